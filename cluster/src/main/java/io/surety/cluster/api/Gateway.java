@@ -1,0 +1,42 @@
+package io.surety.cluster.api;
+
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamRoute;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdicts;
+import io.surety.query.manifest.Manifest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What a node offers its clients, whatever their protocol. Any thread may call it. Futures complete on the node's loops,
+ * within seconds, and fail with {@link SuretyException}.
+ */
+public interface Gateway {
+    /** Forms a cluster of these nodes, this one among them. Refused if any of them already belongs to one. */
+    CompletableFuture<Void> form(List<NodeAddress> nodes, boolean singleMachine);
+
+    /** Declares that a node will never return, so that the others stop waiting for it and rebuild its copies. */
+    CompletableFuture<Void> removeNode(String id);
+
+    CompletableFuture<Manifest> manifest();
+
+    CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun);
+
+    CompletableFuture<Void> deleteTask(String name);
+
+    CompletableFuture<Void> deleteStream(String name);
+
+    /** Starts or advances a manual clock. Completes once every partition would judge by it. */
+    CompletableFuture<Void> advanceClock(String stream, long nowMs);
+
+    CompletableFuture<StreamRoute> route(String stream);
+
+    /** Saves one partition's encoded {@link ReadingBatch}, finding its leader and riding out a short failover. */
+    CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] batch);
+
+    CompletableFuture<Subscription> subscribe(String task, ResultQuery query);
+
+    /** Never fails. */
+    CompletableFuture<ClusterStatus> status();
+}

@@ -1,0 +1,10 @@
+package io.surety.cluster.api;
+
+/**
+ * Where a node listens.
+ *
+ * @param url its HTTP base, such as http://127.0.0.1:7400
+ * @param ingest host:port of the binary protocol
+ * @param peer host:port for other nodes
+ */
+public record NodeAddress(String id, String url, String ingest, String peer) {}

@@ -1,0 +1,28 @@
+package io.surety.consensus;
+
+import io.surety.protocol.SuretyException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** One replica of a replicated state machine. Any loop may call it; futures complete on any loop. */
+public interface Group<R> {
+    /**
+     * Completes once the command is forced to two disks and applied here. Fails with a retryable {@link SuretyException}
+     * if this replica does not lead, is overloaded, or cannot tell what became of the command.
+     */
+    CompletableFuture<R> propose(byte[] command);
+
+    /** Whether this replica leads and has applied every earlier leader's commands. */
+    boolean leads();
+
+    GroupStatus status();
+
+    /** Runs the listener on the machine's loop whenever {@link #leads} or the known leader changes. */
+    void onLeaderChange(Runnable listener);
+
+    /** While it leads, this replica moves the group's membership, and then its leadership, to those given. */
+    void steer(List<String> members, String preferredLeader);
+
+    /** Stops this replica and deletes what it stored. */
+    void delete();
+}

@@ -1,0 +1,16 @@
+package io.surety.consensus;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's view of its group.
+ *
+ * @param members the committed voting members
+ * @param waitingFor why this replica does not yet count as a full, current copy; null once it does
+ */
+public record GroupStatus(
+        @Nullable String leader,
+        long term,
+        List<String> members,
+        @Nullable String waitingFor) {}

@@ -1,0 +1,22 @@
+package io.surety.ingest;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** What a partition's leader learns from the rest of the cluster, and writes into its log. Called on the partition's loop. */
+public interface PartitionContext {
+    /** The stream's clock in epoch milliseconds, or Long.MIN_VALUE while this node cannot tell. */
+    long clockMs();
+
+    /** Whether the clock moves by itself. If not, {@link Partition#sync} is called when it has moved. */
+    boolean wallClock();
+
+    /** In slide order. The list only ever grows. */
+    List<RateLimit> rateLimits();
+
+    /** Nothing needs the blocks up to this slide any more. */
+    long floor();
+
+    /** Calls {@link Partition#lend} at the leader of another partition of the stream. May fail, or run twice. */
+    CompletableFuture<byte[]> borrow(int partition, byte[] request);
+}

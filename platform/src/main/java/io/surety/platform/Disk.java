@@ -1,0 +1,29 @@
+package io.surety.platform;
+
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's data directory. Paths are relative and use '/'. Calls may block, and fail with {@link UncheckedIOException}.
+ * Futures complete on any thread.
+ */
+public interface Disk {
+    /** Opens a file, creating it and its directories if needed. */
+    DiskFile open(String path);
+
+    /** The sorted names in a directory; none if it does not exist. */
+    List<String> list(String directory);
+
+    /** A whole file, or null if there is none. */
+    byte @Nullable [] read(String path);
+
+    /** Writes a whole file durably, without blocking. A crash leaves either the old content or the new. */
+    CompletableFuture<Void> replace(String path, byte[] content);
+
+    /** Deletes a file or a directory tree, if it exists. Power loss may bring it back. */
+    void delete(String path);
+
+    long freeBytes();
+}

@@ -1,0 +1,39 @@
+package io.surety.platform;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs tasks one at a time, in order. Any thread may add one. A task that throws halts the node. */
+public interface Loop extends Executor {
+    /** A scheduled task. */
+    interface Timer {
+        void cancel();
+    }
+
+    Timer schedule(long delayMs, Runnable task);
+
+    /** Continues on this loop. Unlike a future's own callbacks, these cannot swallow an exception. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback only hands over to the loop.
+    default <T extends @Nullable Object> void when(
+            CompletableFuture<T> future, Consumer<? super T> onValue, Consumer<Throwable> onFailure) {
+        future.whenComplete((value, failure) -> execute(() -> {
+            if (failure == null) {
+                onValue.accept(value);
+            } else if (failure instanceof CompletionException && failure.getCause() != null) {
+                onFailure.accept(failure.getCause());
+            } else {
+                onFailure.accept(failure);
+            }
+        }));
+    }
+
+    /** For work that must not fail, such as forcing a file: a failure halts the node. */
+    default <T extends @Nullable Object> void when(CompletableFuture<T> future, Consumer<? super T> onValue) {
+        when(future, onValue, failure -> {
+            throw new IllegalStateException(failure.getMessage(), failure);
+        });
+    }
+}

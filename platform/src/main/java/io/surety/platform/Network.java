@@ -1,0 +1,24 @@
+package io.surety.platform;
+
+import java.util.function.Consumer;
+
+/** Messages between nodes. They arrive whole or not at all, and may be lost, delayed, reordered or repeated. */
+public interface Network {
+    int MAX_MESSAGE_BYTES = 64 << 20;
+
+    /** Lanes have separate connections, so that copying history never delays a heartbeat. */
+    enum Lane {
+        URGENT,
+        BULK
+    }
+
+    /**
+     * Sends from the main loop, without blocking. Drops the message if the peer's bounded queue is full.
+     *
+     * @param address the peer's host:port
+     */
+    void send(String address, Lane lane, byte[] message);
+
+    /** Starts delivering messages, on the main loop. */
+    void listen(Consumer<byte[]> receiver);
+}

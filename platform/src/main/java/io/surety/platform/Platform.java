@@ -1,0 +1,27 @@
+package io.surety.platform;
+
+import java.util.random.RandomGenerator;
+
+/** Everything that a node may touch outside its own memory. Core code reaches the world only through this. */
+public interface Platform {
+    Clock clock();
+
+    /** Safe to use from any loop. */
+    RandomGenerator random();
+
+    /** Runs networking, consensus and coordination. Its tasks never block, and never touch the disk after start-up. */
+    Loop mainLoop();
+
+    /** One of a fixed set of loops for computing and file access. Equal numbers give the same loop. */
+    Loop workerLoop(int number);
+
+    /** A loop of its own for the write-ahead log, so that operators never delay an acknowledgement. */
+    Loop logLoop();
+
+    Disk disk();
+
+    Network network();
+
+    /** Stops the node at once, as a crash would. Damaged state must never carry on. */
+    void halt(Throwable cause);
+}

@@ -1,0 +1,42 @@
+package io.surety.protocol;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts of a stream that never change. Columns are named by their index. Slide E is the second [E-1, E).
+ *
+ * @param keyColumns coarse to fine; the first one picks the partition
+ * @param sequenceColumn -1 if there is none
+ * @param timeUnitNanos the unit of times that are sent as numbers in text
+ * @param timeZone for times that are sent as text with no offset
+ */
+public record StreamSchema(
+        List<Column> columns,
+        int timeColumn,
+        List<Integer> keyColumns,
+        int sequenceColumn,
+        long timeUnitNanos,
+        @Nullable String timeZone,
+        long latenessMs,
+        long aheadMs,
+        long rememberMs) {
+
+    /** The columns that are no part of a reading's identity, in order. */
+    public List<Integer> valueColumns() {
+        return IntStream.range(0, columns.size())
+                .filter(column -> column != timeColumn && column != sequenceColumn && !keyColumns.contains(column))
+                .boxed()
+                .toList();
+    }
+
+    public static long slideOf(long timeMs) {
+        return Math.floorDiv(timeMs, 1000) + 1;
+    }
+
+    /** The newest slide that is closed when the stream's clock shows {@code clockMs}. */
+    public long closedThrough(long clockMs) {
+        return Math.floorDiv(clockMs - latenessMs, 1000);
+    }
+}

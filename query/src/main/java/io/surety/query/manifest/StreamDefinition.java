@@ -1,0 +1,10 @@
+package io.surety.query.manifest;
+
+import io.surety.protocol.StreamSchema;
+
+/**
+ * A stream as a manifest declares it.
+ *
+ * @param maxRate the most readings in one second; 0 for no limit
+ */
+public record StreamDefinition(String name, StreamSchema schema, boolean wallClock, long maxRate) {}

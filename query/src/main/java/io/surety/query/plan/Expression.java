@@ -1,0 +1,4 @@
+package io.surety.query.plan;
+
+/** A scalar expression. */
+public interface Expression {}

@@ -1,0 +1,20 @@
+package io.surety.query.plan;
+
+import io.surety.protocol.ColumnType;
+import java.math.BigDecimal;
+
+/**
+ * An aggregate over all of a stream's readings in a window, answered from value-range counts.
+ *
+ * @param name its SQL name, shown in a result's {@code globals}
+ * @param quantile in [0, 1], for QUANTILE: the value at rank max(1, ceil(quantile * n)). MIN and MAX are 0 and 1.
+ */
+public record GlobalAggregate(
+        String name, Kind kind, Measure measure, long windowSeconds, BigDecimal quantile, ColumnType type) {
+    /** AVG is planned as SUM over COUNT. */
+    public enum Kind {
+        COUNT,
+        SUM,
+        QUANTILE
+    }
+}

@@ -1,0 +1,23 @@
+package io.surety.storage.block;
+
+import io.surety.protocol.StreamSchema;
+import io.surety.storage.MissingSlidesException;
+
+/**
+ * A partition's closed slides, as operators see them, on the partition's loop. Reads throw
+ * {@link MissingSlidesException} while a block awaits repair.
+ */
+public interface BlockSource {
+    StreamSchema schema();
+
+    KeyTable keys();
+
+    /** The first closed slide past {@code after} that has readings, or Long.MAX_VALUE. Throws if a hole comes first. */
+    long nextBlock(long after);
+
+    /** The readings of a slide that has some. The newest few are cached. */
+    Block read(long slide);
+
+    /** At least the readings whose first value column lies in [low, high], found without reading the rest. */
+    Block readBetween(long slide, long low, long high);
+}
