@@ -1,0 +1,95 @@
+package io.surety.platform.sim;
+
+import io.surety.platform.Network.Lane;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/** Carries messages between machines. A cut also loses the messages that are on their way. */
+public final class SimulatedNetwork {
+    /** A reordered message is held for up to this many times the longest delay. */
+    private static final int REORDER_DELAYS = 10;
+
+    private record Direction(String from, String to) {}
+
+    private static final class Link {
+        final long[] lastArrivalUs = new long[Lane.values().length];
+        boolean cut;
+    }
+
+    private final EventQueue events;
+    private final RandomGenerator random;
+    private final Map<String, SimulatedMachine> machines;
+    private final Map<Direction, Link> links = new HashMap<>();
+    private NetworkConditions conditions = NetworkConditions.HEALTHY;
+
+    SimulatedNetwork(EventQueue events, RandomGenerator random, Map<String, SimulatedMachine> machines) {
+        this.events = events;
+        this.random = random;
+        this.machines = machines;
+    }
+
+    public void setConditions(NetworkConditions conditions) {
+        this.conditions = conditions;
+    }
+
+    /** Loses messages in this one direction. */
+    public void cut(String from, String to) {
+        link(from, to).cut = true;
+    }
+
+    /** Cuts a machine off, both ways, from all the others that exist now. */
+    public void isolate(String address) {
+        for (String other : machines.keySet()) {
+            if (!other.equals(address)) {
+                cut(address, other);
+                cut(other, address);
+            }
+        }
+    }
+
+    public void heal(String from, String to) {
+        link(from, to).cut = false;
+    }
+
+    /** Ends every cut. The conditions stay. */
+    public void healAll() {
+        links.values().forEach(link -> link.cut = false);
+    }
+
+    void send(SimulatedMachine sender, String address, Lane lane, byte[] message) {
+        sender.sent().count(message);
+        events.trace(Arrays.hashCode(message));
+        SimulatedMachine receiver = machines.get(address);
+        Link link = link(sender.address(), address);
+        if (receiver == null || link.cut || happens(conditions.loss())) {
+            return;
+        }
+        for (int copies = happens(conditions.duplication()) ? 2 : 1; copies > 0; copies--) {
+            byte[] copy = message.clone();
+            events.at(arrivalUs(link, lane), () -> {
+                if (!link.cut) {
+                    receiver.deliver(copy);
+                }
+            });
+        }
+    }
+
+    private long arrivalUs(Link link, Lane lane) {
+        long arrivalUs = events.nowUs() + random.nextLong(conditions.minDelayUs(), conditions.maxDelayUs() + 1);
+        if (happens(conditions.reordering())) {
+            return arrivalUs + random.nextLong(REORDER_DELAYS * conditions.maxDelayUs() + 1);
+        }
+        link.lastArrivalUs[lane.ordinal()] = Math.max(arrivalUs, link.lastArrivalUs[lane.ordinal()]);
+        return link.lastArrivalUs[lane.ordinal()];
+    }
+
+    private boolean happens(double probability) {
+        return probability > 0 && random.nextDouble() < probability;
+    }
+
+    private Link link(String from, String to) {
+        return links.computeIfAbsent(new Direction(from, to), unused -> new Link());
+    }
+}
