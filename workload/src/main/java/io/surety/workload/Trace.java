@@ -1,0 +1,197 @@
+package io.surety.workload;
+
+import io.surety.protocol.ReadingBatch;
+
+/**
+ * The readings of a fleet, or of a run of its homes: at most one for each plug and second, each a pure function of the
+ * spec, the plug and the second. Homes and plugs are numbered from 0 within this part of the fleet, and a home's plugs
+ * are adjacent. Seconds are epoch seconds. Immutable.
+ */
+public final class Trace {
+    /** In place of a load: the plug has no reading in that second. */
+    public static final int SILENT = -1;
+
+    /** The greatest load, in milliwatts: 16 A at 230 V. */
+    public static final int MAX_LOAD = 3_680_000;
+
+    public static final int MAX_SHARDS = 1000;
+
+    private static final int ALWAYS_ON = Demand.share(0.37);
+    private static final int EVER_ON = Demand.share(0.71);
+    private static final int STANDBY = Demand.share(0.063);
+    private static final int HOT_RANGE_MILLIWATTS = 500;
+    /** The sum of two bytes has a deviation of 104.5, which this makes 5% of {@link Demand#ALL}. */
+    private static final int NOISE_GAIN = 31;
+
+    private final TraceSpec spec;
+    private final Profile profile;
+    private final long demandSeed;
+    private final int[] firstPlugs;
+    private final long[] homeIds;
+    private final long[] plugIds;
+    /** A plug's seed. Its low 16 bits also pick its habit, and the next 16 whether a profile takes it over. */
+    private final long[] plugSeeds;
+
+    private final int[] ratedMilliwatts;
+
+    private Trace(TraceSpec spec, int fromHome, int toHome) {
+        this.spec = spec;
+        profile = spec.profile();
+        demandSeed = Dice.roll(spec.seed(), 0);
+        firstPlugs = new HomeSizes(spec, Dice.roll(spec.seed(), 1)).firstPlugs(fromHome, toHome);
+        int plugsBefore = firstPlugs[0];
+        for (int home = 0; home < firstPlugs.length; home++) {
+            firstPlugs[home] -= plugsBefore;
+        }
+        int plugs = firstPlugs[toHome - fromHome];
+        homeIds = new long[plugs];
+        plugIds = new long[plugs];
+        plugSeeds = new long[plugs];
+        ratedMilliwatts = new int[plugs];
+        for (int home = 0; home < homeCount(); home++) {
+            long homeId = Dice.roll(Dice.roll(spec.seed(), 2), fromHome + home);
+            for (int plug = firstPlugs[home]; plug < firstPlugs[home + 1]; plug++) {
+                long seed = Dice.roll(homeId, plug - firstPlugs[home]);
+                homeIds[plug] = homeId;
+                // An odd multiplier is one-to-one on 32 bits, so these serial numbers are distinct.
+                plugIds[plug] = Integer.toUnsignedLong((plugsBefore + plug + (int) demandSeed) * 0x9E3779B1);
+                plugSeeds[plug] = seed;
+                ratedMilliwatts[plug] = ratedMilliwatts(seed);
+            }
+        }
+    }
+
+    public static Trace of(TraceSpec spec) {
+        return new Trace(spec, 0, spec.homes());
+    }
+
+    /** One of {@code count} parts that together are the whole trace. No home is split. */
+    public static Trace shard(TraceSpec spec, int index, int count) {
+        if (count < 1 || count > MAX_SHARDS || index < 0 || index >= count) {
+            throw new IllegalArgumentException(
+                    "there is no shard " + index + " of " + count + ": number from 0, up to " + MAX_SHARDS + " shards");
+        }
+        long homes = spec.homes();
+        return new Trace(spec, (int) (homes * index / count), (int) (homes * (index + 1) / count));
+    }
+
+    /** A single home, by its number in the whole fleet. */
+    public static Trace home(TraceSpec spec, int home) {
+        if (home < 0 || home >= spec.homes()) {
+            throw new IllegalArgumentException("there is no home " + home + " among " + spec.homes());
+        }
+        return new Trace(spec, home, home + 1);
+    }
+
+    public TraceSpec spec() {
+        return spec;
+    }
+
+    public int homeCount() {
+        return firstPlugs.length - 1;
+    }
+
+    public int plugCount() {
+        return plugIds.length;
+    }
+
+    /** The first plug of a home, or the plug count for the home after the last. */
+    public int firstPlug(int home) {
+        return firstPlugs[home];
+    }
+
+    /** The id of the home that a plug is in. */
+    public long homeId(int plug) {
+        return homeIds[plug];
+    }
+
+    public long plugId(int plug) {
+        return plugIds[plug];
+    }
+
+    /** The time on a plug's reading of that second. */
+    public long timeMs(int plug, long second) {
+        return second * 1000 + (profile == Profile.MESSY ? Math.floorMod(plugSeeds[plug] >> 20, 1000) : 0);
+    }
+
+    /** A load in milliwatts, or {@link #SILENT}. For many plugs, {@link #loads} is faster. */
+    public int load(int plug, long second) {
+        int[] load = new int[1];
+        loads(second, plug, plug + 1, load);
+        return load[0];
+    }
+
+    /** Writes the loads of plugs [fromPlug, toPlug) to the start of {@code into}. */
+    public void loads(long second, int fromPlug, int toPlug, int[] into) {
+        long elapsed = second - spec.startSecond();
+        Demand demand = Demand.at(profile, demandSeed, elapsed);
+        for (int plug = fromPlug; plug < toPlug; plug++) {
+            into[plug - fromPlug] = ordinaryLoad(plug, elapsed, demand);
+        }
+        if (profile != Profile.MOVING) {
+            for (int plug = fromPlug; plug < toPlug; plug++) {
+                into[plug - fromPlug] = profiledLoad(plug, elapsed, demand, into[plug - fromPlug]);
+            }
+        }
+    }
+
+    /** Adds a row for each of those plugs that is not silent, in order, to a batch laid out as {@link PlugStream}. */
+    public void addReadings(long second, int fromPlug, int toPlug, ReadingBatch batch) {
+        int[] loads = new int[toPlug - fromPlug];
+        loads(second, fromPlug, toPlug, loads);
+        for (int plug = fromPlug; plug < toPlug; plug++) {
+            if (loads[plug - fromPlug] != SILENT) {
+                int row = batch.addRow();
+                batch.longs(PlugStream.TIME)[row] = timeMs(plug, second);
+                batch.longs(PlugStream.HOME)[row] = homeIds[plug];
+                batch.longs(PlugStream.PLUG)[row] = plugIds[plug];
+                batch.longs(PlugStream.LOAD)[row] = loads[plug - fromPlug];
+            }
+        }
+    }
+
+    private static int ratedMilliwatts(long seed) {
+        int habit = (int) seed & 0xFFFF;
+        if (habit >= EVER_ON) {
+            return 0;
+        }
+        double watts = habit < STANDBY ? 0.3 + 3 * Dice.uniform(seed, -1) : Dice.logNormal(seed, -1, 3.4, 1.3);
+        return (int) Math.min(1000 * watts, MAX_LOAD / 2);
+    }
+
+    /** Free of branches, which no processor could predict here. */
+    private int ordinaryLoad(int plug, long elapsed, Demand demand) {
+        long seed = plugSeeds[plug];
+        int habit = (int) seed & 0xFFFF;
+        int on = ((habit - ALWAYS_ON) | (spellLot(seed, elapsed, 5) - demand.onShare())) >> 31;
+        long noise = Dice.roll(seed, elapsed);
+        long factor = Demand.ALL + ((noise & 0xFF) + ((noise >>> 8) & 0xFF) - 255) * NOISE_GAIN;
+        return (int) ((ratedMilliwatts[plug] * factor * demand.scale()) >>> 32) & on;
+    }
+
+    private int profiledLoad(int plug, long elapsed, Demand demand, int load) {
+        long seed = plugSeeds[plug];
+        boolean special = ((int) seed >>> 16) < demand.specialShare();
+        int lot = (int) (Dice.roll(seed, elapsed) >>> 48);
+        return switch (profile) {
+            // Three plugs in four skip up to a tenth of their seconds.
+            case REALISTIC, MESSY -> lot < ((seed >>> 32) & 3) * (Demand.ALL / 30) ? SILENT : load;
+            case DRIFT -> special ? demand.specialMilliwatts() + load / 2 : Math.min(load, 1_000_000);
+            case HOT_RANGE -> special ? demand.specialMilliwatts() + lot % HOT_RANGE_MILLIWATTS : load;
+            case ONE_VALUE -> special ? demand.specialMilliwatts() : load;
+            case SURGE -> special ? SILENT : load;
+            case CHURN ->
+                spellLot(Long.reverse(seed), elapsed, 4) < Demand.ALL / 4
+                                || spellLot(homeIds[plug], elapsed, 6) < Demand.ALL / 10
+                        ? SILENT
+                        : load;
+            case MOVING, HUGE_HOMES, OUTAGE -> load;
+        };
+    }
+
+    /** A number below 2^16 that holds for a spell of 2^shortest to 2^(shortest + 7) seconds, as the seed picks. */
+    private static int spellLot(long seed, long elapsed, int shortest) {
+        long spell = (elapsed + (seed >>> 48)) >> (shortest + ((int) (seed >>> 40) & 7));
+        return (int) (Dice.roll(~seed, spell) >>> 48);
+    }
+}

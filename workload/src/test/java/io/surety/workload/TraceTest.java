@@ -1,0 +1,130 @@
+package io.surety.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class TraceTest {
+    private static final long START = 1_800_000_000L;
+
+    @ParameterizedTest
+    @EnumSource
+    void shardsAndSingleHomesMakeUpTheWholeTrace(Profile profile) {
+        TraceSpec spec = new TraceSpec(7, profile, 640, 4_001, START);
+        List<List<Long>> whole = readings(Trace.of(spec));
+        List<List<Long>> shards = new ArrayList<>();
+        IntStream.range(0, 1000).forEach(shard -> shards.addAll(readings(Trace.shard(spec, shard, 1000))));
+        List<List<Long>> homes = new ArrayList<>();
+        IntStream.range(0, spec.homes()).forEach(home -> homes.addAll(readings(Trace.home(spec, home))));
+
+        assertThat(whole).hasSize(spec.plugs()).isEqualTo(shards).isEqualTo(homes);
+        assertThat(whole.stream().map(reading -> reading.get(0)).distinct()).hasSize(spec.homes());
+        assertThat(whole.stream().map(reading -> reading.get(1)).distinct()).hasSize(spec.plugs());
+        assertThat(whole).allSatisfy(reading -> assertThat(reading.get(3)).isBetween(-1L, (long) Trace.MAX_LOAD));
+    }
+
+    @Test
+    void theStartOnlyShiftsTheTraceAndTheSeedChangesIt() {
+        int[] loads = loads(fleet(Profile.MOVING), 5);
+        assertThat(loads(Trace.of(new TraceSpec(1, Profile.MOVING, 3_000, 20_000, 0)), 5))
+                .isEqualTo(loads);
+        assertThat(loads(Trace.of(new TraceSpec(2, Profile.MOVING, 3_000, 20_000, START)), 5))
+                .isNotEqualTo(loads);
+    }
+
+    @Test
+    void realisticPlugsAreMostlyIdleAndSkipSeconds() {
+        Trace trace = fleet(Profile.REALISTIC);
+        for (int elapsed = 0; elapsed < 20_000; elapsed += 1_000) {
+            int[] loads = loads(trace, elapsed);
+            assertThat(loads.length).isBetween(18_500, 19_500);
+            assertThat(share(loads, load -> load == 0)).isBetween(0.47, 0.63);
+            assertThat(share(loads, load -> load < 5_000)).isBetween(0.6, 0.7);
+        }
+    }
+
+    @Test
+    void theMovingMedianIsAboveZeroAndMoves() {
+        int[] medians = medians(fleet(Profile.MOVING));
+        assertThat(medians[0]).isPositive();
+        assertThat(medians[medians.length - 1]).isGreaterThan(2 * medians[0]);
+        assertThat(loads(fleet(Profile.MOVING), 3)).hasSize(20_000);
+    }
+
+    @Test
+    void theDriftingMedianJumpsAGap() {
+        int[] medians = medians(fleet(Profile.DRIFT));
+        assertThat(share(medians, median -> median <= 1_000_000)).isBetween(0.2, 0.8);
+        assertThat(share(medians, median -> median > 1_000_000 && median < 2_000_000))
+                .isZero();
+    }
+
+    @Test
+    void skewedProfilesHoldSeventyPercentOfTheReadings() {
+        assertThat(share(loads(fleet(Profile.ONE_VALUE), 9), load -> load == 60_000))
+                .isBetween(0.68, 0.72);
+        int[] before = loads(fleet(Profile.HOT_RANGE), 29);
+        int middle = before[before.length / 2];
+        IntPredicate hot = load -> Math.abs(load - middle) < 500;
+        assertThat(share(before, hot)).isGreaterThan(0.68);
+        assertThat(share(loads(fleet(Profile.HOT_RANGE), 30), hot)).isLessThan(0.2);
+    }
+
+    @Test
+    void oneHugeHomeHasAFifthOfThePlugs() {
+        assertThat(fleet(Profile.HUGE_HOMES).firstPlug(1)).isBetween(4_000, 4_100);
+    }
+
+    @Test
+    void plugsComeAndGo() {
+        assertThat(loads(fleet(Profile.CHURN), 100).length).isBetween(12_500, 14_500);
+        assertThat(loads(fleet(Profile.SURGE), 60).length).isBetween(6_300, 7_000);
+        assertThat(loads(fleet(Profile.SURGE), 120)).hasSize(20_000);
+    }
+
+    @Test
+    void impossibleFleetsAreRefused() {
+        assertThatIllegalArgumentException().isThrownBy(() -> new TraceSpec(1, Profile.MOVING, 5, 4, START));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Trace.shard(new TraceSpec(1, Profile.MOVING, 5, 5, START), 3, 3));
+    }
+
+    private static Trace fleet(Profile profile) {
+        return Trace.of(new TraceSpec(1, profile, 3_000, 20_000, START));
+    }
+
+    private static List<List<Long>> readings(Trace trace) {
+        return IntStream.range(0, trace.plugCount())
+                .mapToObj(plug -> List.of(trace.homeId(plug), trace.plugId(plug), trace.timeMs(plug, START + 77), (long)
+                        trace.load(plug, START + 77)))
+                .toList();
+    }
+
+    private static int[] loads(Trace trace, int elapsed) {
+        int[] loads = new int[trace.plugCount()];
+        trace.loads(trace.spec().startSecond() + elapsed, 0, loads.length, loads);
+        return Arrays.stream(loads)
+                .filter(load -> load != Trace.SILENT)
+                .sorted()
+                .toArray();
+    }
+
+    private static int[] medians(Trace trace) {
+        return IntStream.range(0, 100)
+                .map(step -> loads(trace, step * 181)[trace.plugCount() / 2])
+                .sorted()
+                .toArray();
+    }
+
+    private static double share(int[] loads, IntPredicate test) {
+        return (double) Arrays.stream(loads).filter(test).count() / loads.length;
+    }
+}
