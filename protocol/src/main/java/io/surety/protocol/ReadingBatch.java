@@ -1,5 +1,15 @@
 package io.surety.protocol;
 
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.MalformedBytesException;
+import io.surety.protocol.bytes.PackedLongs;
+import io.surety.protocol.bytes.PackedStrings;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+
 /** Readings of one stream, column by column. Not thread-safe. */
 public final class ReadingBatch {
     /** The most readings in one encoded batch. */
@@ -8,54 +18,193 @@ public final class ReadingBatch {
     /** The longest VARCHAR key, in UTF-8 bytes. */
     public static final int MAX_TEXT_BYTES = 256;
 
+    private static final int FORMAT_VERSION = 1;
+
+    /** One partition's share of a batch: its row i is row {@code sourceRows[i]} of the whole. */
+    public record Part(int partition, ReadingBatch readings, int[] sourceRows) {}
+
+    private final StreamSchema schema;
+    private final int routingColumn;
+    private final boolean[] isText;
+    private final long[][] longs;
+    private final String[][] strings;
+    private int capacity;
+    private int size;
+
     public ReadingBatch(StreamSchema schema, int expectedRows) {
-        throw new UnsupportedOperationException();
+        this.schema = schema;
+        routingColumn = schema.keyColumns().getFirst();
+        int columns = schema.columns().size();
+        isText = new boolean[columns];
+        for (int column = 0; column < columns; column++) {
+            isText[column] = schema.columns().get(column).type().kind() == ColumnType.Kind.VARCHAR;
+        }
+        longs = new long[columns][0];
+        strings = new String[columns][0];
+        grow(expectedRows);
     }
 
     public StreamSchema schema() {
-        throw new UnsupportedOperationException();
+        return schema;
     }
 
     public int size() {
-        throw new UnsupportedOperationException();
+        return size;
     }
 
     /** Adds a row, whose every column the caller then sets, and returns its index. */
     public int addRow() {
-        throw new UnsupportedOperationException();
+        if (size == capacity) {
+            grow(Math.max(16, Math.multiplyExact(capacity, 2)));
+        }
+        return size++;
     }
 
     /** Adds a copy of another batch's row. */
     public void addRow(ReadingBatch from, int row) {
-        throw new UnsupportedOperationException();
+        int added = addRow();
+        for (int column = 0; column < isText.length; column++) {
+            if (isText[column]) {
+                strings[column][added] = from.strings[column][row];
+            } else {
+                longs[column][added] = from.longs[column][row];
+            }
+        }
     }
 
     /** Drops the rows from {@code size} on. */
     public void truncate(int size) {
-        throw new UnsupportedOperationException();
+        this.size = Objects.checkIndex(size, this.size + 1);
     }
 
     /** The live array behind a column that is not VARCHAR. It may be longer than the batch; adding a row may replace it. */
     public long[] longs(int column) {
-        throw new UnsupportedOperationException();
+        return longs[column];
     }
 
     /** The live array behind a VARCHAR column. */
     public String[] strings(int column) {
-        throw new UnsupportedOperationException();
+        return strings[column];
     }
 
     /** The partition that a row belongs to. */
     public int partitionOf(int row, int partitionCount) {
-        throw new UnsupportedOperationException();
+        return isText[routingColumn]
+                ? Routing.partitionOf(strings[routingColumn][row], partitionCount)
+                : Routing.partitionOf(longs[routingColumn][row], partitionCount);
+    }
+
+    /** Shares out the rows, in order, among the partitions that have any. See {@link Verdicts.Builder#scatter}. */
+    public List<Part> split(int partitionCount) {
+        int[] partitions = new int[size];
+        int[] counts = new int[partitionCount];
+        for (int row = 0; row < size; row++) {
+            partitions[row] = partitionOf(row, partitionCount);
+            counts[partitions[row]]++;
+        }
+        int[][] rows = new int[partitionCount][];
+        Arrays.setAll(rows, partition -> new int[counts[partition]]);
+        for (int row = size - 1; row >= 0; row--) {
+            rows[partitions[row]][--counts[partitions[row]]] = row;
+        }
+        List<Part> parts = new ArrayList<>();
+        for (int partition = 0; partition < partitionCount; partition++) {
+            if (rows[partition].length > 0) {
+                parts.add(new Part(partition, select(rows[partition]), rows[partition]));
+            }
+        }
+        return parts;
+    }
+
+    /** A copy of some rows. */
+    public ReadingBatch select(int[] rows) {
+        ReadingBatch selected = new ReadingBatch(schema, rows.length);
+        selected.size = rows.length;
+        for (int column = 0; column < isText.length; column++) {
+            if (isText[column]) {
+                String[] from = strings[column];
+                Arrays.setAll(selected.strings[column], i -> from[rows[i]]);
+            } else {
+                long[] from = longs[column];
+                long[] to = selected.longs[column];
+                for (int i = 0; i < rows.length; i++) {
+                    to[i] = from[rows[i]];
+                }
+            }
+        }
+        return selected;
     }
 
     /** The form in which readings travel to their partition, and are logged there. */
     public byte[] encode() {
-        throw new UnsupportedOperationException();
+        if (size > MAX_ROWS) {
+            throw new IllegalStateException("a batch holds at most " + MAX_ROWS + " readings, not " + size);
+        }
+        ByteWriter out = new ByteWriter(64 + size * 5);
+        out.putByte(FORMAT_VERSION).putVarint(size).putVarint(isText.length);
+        for (int column = 0; column < isText.length; column++) {
+            if (isText[column]) {
+                PackedStrings.write(out, strings[column], size);
+            } else {
+                PackedLongs.write(out, longs[column], 0, size);
+            }
+        }
+        return out.toBytes();
     }
 
+    /** Throws {@link MalformedBytesException} unless the bytes are a batch of this schema. Values are not checked. */
     public static ReadingBatch decode(StreamSchema schema, byte[] encoded) {
-        throw new UnsupportedOperationException();
+        ReadingBatch batch = new ReadingBatch(schema, 0);
+        batch.load(encoded);
+        return batch;
+    }
+
+    /** Like {@link #decode}, but replaces this batch's rows and reuses its arrays. */
+    public void load(byte[] encoded) {
+        ByteReader in = new ByteReader(encoded);
+        int rows = readRowCount(in);
+        long columns = in.getVarint();
+        if (columns != isText.length) {
+            throw new MalformedBytesException("it has " + columns + " columns, but the stream has " + isText.length);
+        }
+        size = 0;
+        if (rows > capacity) {
+            grow(Math.max(rows, Math.min(MAX_ROWS, capacity * 2)));
+        }
+        for (int column = 0; column < isText.length; column++) {
+            if (isText[column]) {
+                PackedStrings.read(in, strings[column], rows);
+            } else {
+                PackedLongs.read(in, longs[column], 0, rows);
+            }
+        }
+        if (in.remaining() > 0) {
+            throw new MalformedBytesException(in.remaining() + " bytes follow its last column");
+        }
+        size = rows;
+    }
+
+    /** How many readings an encoded batch declares, without decoding them. */
+    public static int rowCount(byte[] encoded) {
+        return readRowCount(new ByteReader(encoded));
+    }
+
+    private static int readRowCount(ByteReader in) {
+        int version = in.getByte();
+        if (version != FORMAT_VERSION) {
+            throw new MalformedBytesException("its format version is " + version + ", not " + FORMAT_VERSION);
+        }
+        return in.getCount(MAX_ROWS);
+    }
+
+    private void grow(int newCapacity) {
+        for (int column = 0; column < isText.length; column++) {
+            if (isText[column]) {
+                strings[column] = Arrays.copyOf(strings[column], newCapacity);
+            } else {
+                longs[column] = Arrays.copyOf(longs[column], newCapacity);
+            }
+        }
+        capacity = newCapacity;
     }
 }

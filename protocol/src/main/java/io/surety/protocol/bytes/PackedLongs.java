@@ -1,16 +1,195 @@
 package io.surety.protocol.bytes;
 
-/** Bit-packs a column of numbers. The one column codec of batches, blocks, counts and rows. */
+/**
+ * Bit-packs a column of numbers. The one column codec of batches, blocks, counts and rows. Equal values give equal bytes.
+ *
+ * <p>Each page of 128 values starts with a tag. A dense page packs either the values or the steps between them, less
+ * the smallest. A sparse page is a bitmap and then a dense page of the marked values; the unmarked ones equal a common
+ * value, or their successor. Arithmetic wraps, so all 64 bits survive.
+ */
 public final class PackedLongs {
+    private static final int PAGE = 128;
+
+    // The tags of dense pages have the width added.
+    private static final int FRAME = 0;
+    private static final int DELTA = 65;
+    private static final int COMMON = 130;
+    private static final int RUNS = 131;
+
+    /** A bitmap slows decoding, so it must save somewhat more than it takes. */
+    private static final int BITMAP_COST_BITS = PAGE + 32;
+
+    private static final int SAMPLES = 8;
+
     private PackedLongs() {}
 
     /** Writes values[from, from + count). The count is not stored. */
     public static void write(ByteWriter out, long[] values, int from, int count) {
-        throw new UnsupportedOperationException();
+        long previous = 0;
+        for (int start = from, end = from + count; start < end; start += PAGE) {
+            int size = Math.min(PAGE, end - start);
+            writePage(out, values, start, size, previous);
+            previous = values[start + size - 1];
+        }
     }
 
-    /** Reads {@code count} values, written by one call of {@link #write}, into values[from...]. */
+    /**
+     * Reads {@code count} values, written by one call of {@link #write}, into values[from...].
+     *
+     * @throws MalformedBytesException if the bytes are not such a column
+     */
     public static void read(ByteReader in, long[] values, int from, int count) {
-        throw new UnsupportedOperationException();
+        long previous = 0;
+        for (int start = from, end = from + count; start < end; start += PAGE) {
+            int size = Math.min(PAGE, end - start);
+            int tag = in.getByte();
+            if (tag == COMMON || tag == RUNS) {
+                readSparse(in, tag, values, start, size, previous);
+            } else {
+                readDense(in, tag, values, start, size, previous);
+            }
+            previous = values[start + size - 1];
+        }
+    }
+
+    private static void writePage(ByteWriter out, long[] values, int from, int size, long previous) {
+        Spread spread = Spread.of(values, from, size);
+        int denseBits = size * spread.bestWidth();
+        if (denseBits > BITMAP_COST_BITS) {
+            long common = commonValue(values, from, size);
+            int uncommon = 0;
+            int runs = 1;
+            for (int i = from; i < from + size; i++) {
+                uncommon += differs(values[i], common);
+            }
+            for (int i = from + 1; i < from + size; i++) {
+                runs += differs(values[i], values[i - 1]);
+            }
+            int commonBits = uncommon * spread.frameWidth;
+            int runsBits = runs * spread.bestWidth();
+            if (Math.min(commonBits, runsBits) + BITMAP_COST_BITS < denseBits) {
+                writeSparse(out, commonBits <= runsBits ? COMMON : RUNS, common, values, from, size, previous);
+                return;
+            }
+        }
+        writeDense(out, spread, values, from, size, previous);
+    }
+
+    /** The most frequent of a few samples, or 0 if none repeats. */
+    private static long commonValue(long[] values, int from, int size) {
+        int stride = size / SAMPLES;
+        long common = 0;
+        int mostRepeats = 0;
+        for (int i = 0; i < SAMPLES / 2; i++) {
+            long sample = values[from + i * stride];
+            int repeats = 0;
+            for (int j = i + 1; j < SAMPLES; j++) {
+                repeats += 1 - differs(sample, values[from + j * stride]);
+            }
+            if (repeats > mostRepeats) {
+                mostRepeats = repeats;
+                common = sample;
+            }
+        }
+        return common;
+    }
+
+    /** 1 or 0, with no branch to mispredict. */
+    private static int differs(long a, long b) {
+        long bits = a ^ b;
+        return (int) ((bits | -bits) >>> 63);
+    }
+
+    private static void writeSparse(
+            ByteWriter out, int tag, long common, long[] values, int from, int size, long previous) {
+        out.putByte(tag);
+        if (tag == COMMON) {
+            out.putSigned(common);
+        }
+        long[] marked = new long[size];
+        int count = 0;
+        for (int word = 0; word < size; word += Long.SIZE) {
+            long bitmap = 0;
+            for (int i = word; i < Math.min(size, word + Long.SIZE); i++) {
+                long value = values[from + i];
+                int mark = tag == COMMON
+                        ? differs(value, common)
+                        : i == size - 1 ? 1 : differs(value, values[from + i + 1]);
+                bitmap |= (long) mark << i;
+                marked[count] = value;
+                count += mark;
+            }
+            out.putLong(bitmap);
+        }
+        writeDense(out, Spread.of(marked, 0, count), marked, 0, count, previous);
+    }
+
+    private static void readSparse(ByteReader in, int tag, long[] values, int from, int size, long previous) {
+        long common = tag == COMMON ? in.getSigned() : 0;
+        long low = in.getLong();
+        long high = size > Long.SIZE ? in.getLong() : 0;
+        int count = Long.bitCount(low) + Long.bitCount(high);
+        if (count == 0 || (size % Long.SIZE != 0 && (size > Long.SIZE ? high : low) >>> size != 0)) {
+            throw new MalformedBytesException("a page's bitmap does not fit its " + size + " values");
+        }
+        readDense(in, in.getByte(), values, from, count, previous);
+        // Spreading backwards overwrites only values that have been moved already.
+        long always = tag == RUNS ? -1 : 0;
+        int source = from + count;
+        for (int i = size - 1; i >= 0; i--) {
+            int mark = (int) ((i < Long.SIZE ? low : high) >>> i) & 1;
+            source -= mark;
+            values[from + i] = common ^ ((values[source] ^ common) & (-mark | always));
+        }
+    }
+
+    private static void writeDense(ByteWriter out, Spread spread, long[] values, int from, int size, long previous) {
+        if (spread.frameWidth <= spread.deltaWidth) {
+            out.putByte(FRAME + spread.frameWidth).putSigned(spread.min - previous);
+            BitPacking.pack(out, values, from, size, spread.min, spread.frameWidth);
+        } else {
+            out.putByte(DELTA + spread.deltaWidth)
+                    .putSigned(values[from] - previous)
+                    .putSigned(spread.minDelta);
+            BitPacking.packDeltas(out, values, from + 1, size - 1, spread.minDelta, spread.deltaWidth);
+        }
+    }
+
+    private static void readDense(ByteReader in, int tag, long[] values, int from, int size, long previous) {
+        if (tag < DELTA) {
+            BitPacking.unpack(in, values, from, size, previous + in.getSigned(), tag - FRAME);
+        } else if (tag < COMMON) {
+            long value = previous + in.getSigned();
+            values[from] = value;
+            BitPacking.unpack(in, values, from + 1, size - 1, in.getSigned(), tag - DELTA);
+            for (int i = from + 1; i < from + size; i++) {
+                value += values[i];
+                values[i] = value;
+            }
+        } else {
+            throw new MalformedBytesException("a page has the unknown tag " + tag);
+        }
+    }
+
+    /** How many bits a page's values need, as they are and as steps. */
+    private record Spread(long min, int frameWidth, long minDelta, int deltaWidth) {
+        static Spread of(long[] values, int from, int size) {
+            long min = values[from];
+            long max = min;
+            long minDelta = Long.MAX_VALUE;
+            long maxDelta = Long.MIN_VALUE;
+            for (int i = from + 1; i < from + size; i++) {
+                long delta = values[i] - values[i - 1];
+                min = Math.min(min, values[i]);
+                max = Math.max(max, values[i]);
+                minDelta = Math.min(minDelta, delta);
+                maxDelta = Math.max(maxDelta, delta);
+            }
+            return new Spread(min, BitPacking.widthOf(max - min), minDelta, BitPacking.widthOf(maxDelta - minDelta));
+        }
+
+        int bestWidth() {
+            return Math.min(frameWidth, deltaWidth);
+        }
     }
 }

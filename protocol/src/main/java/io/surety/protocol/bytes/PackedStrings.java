@@ -1,0 +1,48 @@
+package io.surety.protocol.bytes;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** A column of text: its distinct values in order of appearance, then each row's packed index among them. */
+public final class PackedStrings {
+    private PackedStrings() {}
+
+    /** Writes the first {@code count} values. The count is not stored. */
+    public static void write(ByteWriter out, String[] values, int count) {
+        Map<String, Integer> distinct = new LinkedHashMap<>();
+        long[] indexes = new long[count];
+        for (int i = 0; i < count; i++) {
+            indexes[i] = distinct.computeIfAbsent(values[i], _ -> distinct.size());
+        }
+        out.putVarint(distinct.size());
+        distinct.keySet().forEach(out::putString);
+        PackedLongs.write(out, indexes, 0, count);
+    }
+
+    /** Refuses bytes that are not UTF-8, since replacing them would make different keys equal. */
+    public static void read(ByteReader in, String[] values, int count) {
+        String[] distinct = new String[in.getCount(count)];
+        CharsetDecoder utf8 = StandardCharsets.UTF_8.newDecoder();
+        for (int i = 0; i < distinct.length; i++) {
+            int length = in.getCount(in.remaining());
+            try {
+                distinct[i] = utf8.decode(ByteBuffer.wrap(in.array(), in.skip(length), length))
+                        .toString();
+            } catch (CharacterCodingException _) {
+                throw new MalformedBytesException("a text value is not UTF-8");
+            }
+        }
+        long[] indexes = new long[count];
+        PackedLongs.read(in, indexes, 0, count);
+        for (int i = 0; i < count; i++) {
+            if (indexes[i] < 0 || indexes[i] >= distinct.length) {
+                throw new MalformedBytesException("a row refers to text " + indexes[i] + " of " + distinct.length);
+            }
+            values[i] = distinct[(int) indexes[i]];
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** The building blocks of every binary format. */
+package io.surety.protocol.bytes;
