@@ -1,4 +1,99 @@
 package io.surety.query.plan;
 
-/** A scalar expression. */
-public interface Expression {}
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.surety.protocol.ColumnType;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** A typed scalar expression. Values are held as {@link ColumnType} describes. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "is")
+@JsonSubTypes({
+    @JsonSubTypes.Type(value = Expression.Input.class, name = "input"),
+    @JsonSubTypes.Type(value = Expression.Global.class, name = "global"),
+    @JsonSubTypes.Type(value = Expression.WindowEnd.class, name = "window_end"),
+    @JsonSubTypes.Type(value = Expression.Literal.class, name = "literal"),
+    @JsonSubTypes.Type(value = Expression.Call.class, name = "call")
+})
+public sealed interface Expression {
+    /** The precision of a computed DECIMAL, which may use all 64 bits. */
+    int FULL_PRECISION = 19;
+
+    ColumnType type();
+
+    /** A column: of the stream, by its index in the schema, in an expression over readings; otherwise of a row. */
+    record Input(int index, ColumnType type) implements Expression {}
+
+    /** One of {@link QueryPlan#globals}. In a {@link Gather}, the numbers go on through its summaries' columns. */
+    record Global(int index, ColumnType type) implements Expression {}
+
+    /** The end of the window. Like a global, it never occurs in an expression over readings. */
+    record WindowEnd() implements Expression {
+        @Override
+        public ColumnType type() {
+            return ColumnType.TIMESTAMP;
+        }
+    }
+
+    /** A constant. It is SQL's NULL if it has neither a number nor a text. */
+    record Literal(@Nullable Long number, @Nullable String text, ColumnType type) implements Expression {
+        public static final Literal TRUE = of(1, ColumnType.BOOLEAN);
+
+        public static Literal of(long number, ColumnType type) {
+            return new Literal(number, null, type);
+        }
+
+        public static Literal ofNull(ColumnType type) {
+            return new Literal(null, null, type);
+        }
+    }
+
+    /** An operator applied to operands whose types it accepts. */
+    record Call(Operator operator, List<Expression> operands, ColumnType type) implements Expression {
+        public static Call of(Operator operator, ColumnType type, Expression... operands) {
+            return new Call(operator, List.of(operands), type);
+        }
+    }
+
+    /** Whether this expression or any part of it passes the test. */
+    default boolean contains(Predicate<Expression> test) {
+        return test.test(this)
+                || (this instanceof Call call && call.operands().stream().anyMatch(part -> part.contains(test)));
+    }
+
+    /** Whether the value depends on the row or reading, and not only on the slide. */
+    default boolean readsInput() {
+        return contains(Input.class::isInstance);
+    }
+
+    /** Whether the value depends on globals or on window_end. */
+    default boolean readsSlide() {
+        return contains(part -> part instanceof Global || part instanceof WindowEnd);
+    }
+
+    /** Replaces every part, operands first. */
+    default Expression rewrite(UnaryOperator<Expression> rule) {
+        if (this instanceof Call(Operator operator, List<Expression> operands, ColumnType type)) {
+            return rule.apply(new Call(
+                    operator, operands.stream().map(part -> part.rewrite(rule)).toList(), type));
+        }
+        return rule.apply(this);
+    }
+
+    /** The value where the filter is true, and null elsewhere. */
+    static Expression when(@Nullable Expression filter, Expression value) {
+        return filter == null
+                ? value
+                : Call.of(Operator.CASE, value.type(), filter, value, Literal.ofNull(value.type()));
+    }
+
+    /** Both conditions, where an absent one is true. */
+    static @Nullable Expression both(@Nullable Expression first, @Nullable Expression second) {
+        if (first == null || second == null || first.equals(second)) {
+            return first == null ? second : first;
+        }
+        return Call.of(Operator.AND, ColumnType.BOOLEAN, first, second);
+    }
+}

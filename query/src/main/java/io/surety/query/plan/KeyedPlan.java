@@ -1,4 +1,26 @@
 package io.surety.query.plan;
 
-/** The operators that run at every partition. */
-public record KeyedPlan(long longestWindowSeconds) {}
+import io.surety.protocol.ColumnType;
+import java.util.List;
+
+/**
+ * The operators that run at every partition: window aggregations turn readings into rows, and feeds turn those into
+ * the rows that the partition publishes. Most queries have one of each.
+ */
+public record KeyedPlan(List<WindowAggregation> windows, List<Feed> feeds) {
+    /**
+     * One published table.
+     *
+     * @param window the index of the aggregation whose rows enter the stages
+     * @param columns the types of the rows that leave them
+     * @param keyCount how many leading columns tell a partition's rows apart
+     */
+    public record Feed(int window, List<Stage> stages, List<ColumnType> columns, int keyCount) {}
+
+    public long longestWindowSeconds() {
+        return windows.stream()
+                .mapToLong(WindowAggregation::windowSeconds)
+                .max()
+                .orElseThrow();
+    }
+}

@@ -6,12 +6,16 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A planned query, as plain data that survives {@link Json}. It has a result at every multiple of {@code slideSeconds}.
+ * A planned query, as plain data that survives {@link Json}. It has a result at every multiple of {@code slideSeconds},
+ * made in three steps: the globals, from value-range counts; then the keyed plan, at each partition; then the gather,
+ * wherever the rows are read.
  *
  * @param keyed null if the rows follow from the globals alone
+ * @param columns the result's columns
  */
 public record QueryPlan(
         long slideSeconds,
         List<GlobalAggregate> globals,
         @Nullable KeyedPlan keyed,
+        Gather gather,
         List<Column> columns) {}

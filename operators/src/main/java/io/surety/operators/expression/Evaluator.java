@@ -1,0 +1,96 @@
+package io.surety.operators.expression;
+
+import io.surety.query.plan.Expression;
+import io.surety.query.plan.Expression.Call;
+import io.surety.query.plan.Expression.Input;
+import io.surety.query.plan.Expression.Literal;
+import java.util.List;
+import java.util.function.Function;
+
+/** Evaluates expressions over the columns of some rows. Globals must be bound first, by {@link Scalars}. */
+public final class Evaluator {
+    private final int size;
+    private final Function<Input, Vector> columns;
+
+    public Evaluator(int size, Function<Input, Vector> columns) {
+        this.size = size;
+        this.columns = columns;
+    }
+
+    public Vector evaluate(Expression expression) {
+        return switch (expression) {
+            case Input input -> columns.apply(input);
+            case Literal literal -> Vector.repeat(literal, size);
+            case Call call -> call(call);
+            case Expression.Global _, Expression.WindowEnd _ ->
+                throw new IllegalArgumentException(expression + " is not bound");
+        };
+    }
+
+    private Vector call(Call call) {
+        List<Vector> operands = call.operands().stream().map(this::evaluate).toList();
+        Vector first = operands.getFirst();
+        Vector last = operands.getLast();
+        return switch (call.operator()) {
+            case ADD, SUBTRACT, MULTIPLY, DIVIDE, REMAINDER, ABS, FLOOR, CEIL, CAST ->
+                Arithmetic.apply(call, first, last);
+            case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
+                Comparison.apply(call, first, last);
+            case AND -> connect(first, last, 0);
+            case OR -> connect(first, last, 1);
+            case NOT -> not(first);
+            case IS_NULL -> isNull(first);
+            case CASE -> choose(Vector.allocate(call.type(), size), first, operands.get(1), last);
+            case COALESCE -> choose(Vector.allocate(call.type(), size), isNull(first), last, first);
+        };
+    }
+
+    /** AND and OR: one operand with the deciding value settles the row, whatever the other is. */
+    private Vector connect(Vector left, Vector right, long deciding) {
+        Vector result = booleans().inherit(left).inherit(right);
+        for (int row = 0; row < size; row++) {
+            boolean decided = (left.hasValue(row) && left.numbers()[row] == deciding)
+                    || (right.hasValue(row) && right.numbers()[row] == deciding);
+            result.numbers()[row] = decided ? deciding : 1 - deciding;
+            if (decided) {
+                result.setState(row, Vector.VALUE);
+            }
+        }
+        return result;
+    }
+
+    private Vector not(Vector operand) {
+        Vector result = booleans().inherit(operand);
+        for (int row = 0; row < size; row++) {
+            result.numbers()[row] = operand.numbers()[row] ^ 1;
+        }
+        return result;
+    }
+
+    private Vector isNull(Vector operand) {
+        Vector result = booleans();
+        for (int row = 0; row < size; row++) {
+            if (operand.state(row) == Vector.NULL) {
+                result.numbers()[row] = 1;
+            } else {
+                result.setState(row, operand.state(row));
+            }
+        }
+        return result;
+    }
+
+    private Vector choose(Vector result, Vector condition, Vector then, Vector otherwise) {
+        for (int row = 0; row < size; row++) {
+            if (condition.state(row) > Vector.NULL) {
+                result.setState(row, condition.state(row));
+            } else {
+                result.copy(row, condition.isTrue(row) ? then : otherwise);
+            }
+        }
+        return result;
+    }
+
+    private Vector booleans() {
+        return Vector.of(new long[size], size);
+    }
+}

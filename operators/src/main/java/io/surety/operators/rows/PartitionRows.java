@@ -1,0 +1,94 @@
+package io.surety.operators.rows;
+
+import io.surety.operators.expression.Failure;
+import io.surety.operators.expression.Scalars;
+import io.surety.operators.stage.Changes;
+import io.surety.operators.stage.Pipeline;
+import io.surety.query.plan.Expression;
+import io.surety.query.plan.KeyedPlan;
+import io.surety.query.plan.Stage;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All of a keyed plan that comes after its window aggregations: runs the feeds' stages and encodes the items that
+ * {@link RowView} reads. An item's bytes depend only on the rows now and at the previous {@link #take}.
+ */
+public final class PartitionRows {
+    private final KeyedPlan plan;
+    private final List<Pipeline> pipelines;
+    private final List<RowTable> tables;
+    private @Nullable String takenFailure;
+
+    /** Starts with no rows. */
+    public PartitionRows(KeyedPlan plan) {
+        this.plan = plan;
+        pipelines =
+                plan.feeds().stream().map(feed -> new Pipeline(feed.stages())).toList();
+        tables =
+                plan.feeds().stream().map(feed -> new RowTable(feed.keyCount())).toList();
+    }
+
+    /** Whether rows can change at a slide where no window's rows and no globals do. If so, skip no slide with rows. */
+    public static boolean readsWindowEnd(KeyedPlan plan) {
+        return plan.feeds().stream()
+                .flatMap(feed -> feed.stages().stream())
+                .anyMatch(stage -> stage instanceof Stage.Select(Expression filter, List<Expression> columns)
+                        && (readsWindowEnd(filter) || columns.stream().anyMatch(PartitionRows::readsWindowEnd)));
+    }
+
+    private static boolean readsWindowEnd(@Nullable Expression expression) {
+        return expression != null && expression.contains(Expression.WindowEnd.class::isInstance);
+    }
+
+    /**
+     * Takes changes to the rows of one of the plan's window aggregations. Before each {@link #take}, call it for every
+     * window, with the slide's scalars, even if nothing changed. Many changes may be split over several calls.
+     */
+    public void apply(int window, Changes changes, Scalars scalars) {
+        for (int feed = 0; feed < pipelines.size(); feed++) {
+            if (plan.feeds().get(feed).window() == window) {
+                tables.get(feed).apply(pipelines.get(feed).apply(changes, scalars));
+            }
+        }
+    }
+
+    /**
+     * Ends a slide, and returns its item, or null if a reader needs none. After loading the rows that a reader already
+     * has, call it once and drop the item.
+     *
+     * @param base whether the item must serve a reader who has no earlier one
+     * @param windowFailure why the window aggregations fail at this slide, if they do
+     */
+    public byte @Nullable [] take(boolean base, @Nullable String windowFailure) {
+        String failure = windowFailure == null ? stageFailure() : windowFailure;
+        List<RowChanges.Delta> deltas =
+                tables.stream().map(RowTable::takeChanges).toList();
+        int rowCount = tables.stream().mapToInt(RowTable::size).sum();
+        boolean changed = !Objects.equals(failure, takenFailure)
+                || deltas.stream()
+                        .anyMatch(delta -> !delta.upserted().isEmpty()
+                                || !delta.removedKeys().isEmpty());
+        takenFailure = failure;
+        if (!changed && !(base && (rowCount > 0 || failure != null))) {
+            return null;
+        }
+        if (base) {
+            deltas = tables.stream()
+                    .map(table -> new RowChanges.Delta(table.rows(), List.of()))
+                    .toList();
+        }
+        return new RowChanges(base, rowCount, failure, deltas).encode(plan);
+    }
+
+    private @Nullable String stageFailure() {
+        for (Pipeline pipeline : pipelines) {
+            Failure failure = pipeline.failure();
+            if (failure != null) {
+                return failure.detail();
+            }
+        }
+        return null;
+    }
+}

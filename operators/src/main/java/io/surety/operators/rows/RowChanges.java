@@ -1,0 +1,118 @@
+package io.surety.operators.rows;
+
+import io.surety.operators.stage.Row;
+import io.surety.protocol.ColumnType;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.MalformedBytesException;
+import io.surety.protocol.bytes.PackedLongs;
+import io.surety.query.plan.KeyedPlan;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one partition's rows change at one slide.
+ *
+ * @param base whether the rows replace all earlier ones
+ * @param rowCount the rows that the partition has afterwards
+ * @param failure why the query fails at this partition, from this slide until the next item
+ * @param feeds one for each of the plan's feeds
+ */
+public record RowChanges(
+        boolean base, int rowCount, @Nullable String failure, List<Delta> feeds) {
+    private static final int VERSION = 1;
+
+    /** The new or changed rows of a feed, and the keys of those that are gone, both in key order. */
+    public record Delta(List<Row> upserted, List<Row> removedKeys) {}
+
+    public byte[] encode(KeyedPlan plan) {
+        ByteWriter out = new ByteWriter().putByte(VERSION).putBoolean(base).putVarint(rowCount);
+        out.putString(failure == null ? "" : failure);
+        for (int index = 0; index < feeds.size(); index++) {
+            KeyedPlan.Feed feed = plan.feeds().get(index);
+            writeRows(out, feeds.get(index).upserted(), feed.columns());
+            writeRows(out, feeds.get(index).removedKeys(), feed.columns().subList(0, feed.keyCount()));
+        }
+        return out.toBytes();
+    }
+
+    public static RowChanges decode(KeyedPlan plan, byte[] encoded) {
+        ByteReader in = new ByteReader(encoded);
+        RowChanges header = readHeader(in);
+        List<Delta> feeds = new ArrayList<>();
+        for (KeyedPlan.Feed feed : plan.feeds()) {
+            List<Row> upserted = readRows(in, feed.columns());
+            feeds.add(new Delta(upserted, readRows(in, feed.columns().subList(0, feed.keyCount()))));
+        }
+        return new RowChanges(header.base, header.rowCount, header.failure, feeds);
+    }
+
+    /** Everything but the feeds, which are left empty. */
+    public static RowChanges decodeHeader(byte[] encoded) {
+        return readHeader(new ByteReader(encoded));
+    }
+
+    private static RowChanges readHeader(ByteReader in) {
+        int version = in.getByte();
+        if (version != VERSION) {
+            throw new MalformedBytesException("row changes have the unknown version " + version);
+        }
+        boolean base = in.getBoolean();
+        int rowCount = in.getCount(Integer.MAX_VALUE);
+        String failure = in.getString();
+        return new RowChanges(base, rowCount, failure.isEmpty() ? null : failure, List.of());
+    }
+
+    /** Each column is its null flags, then the values that are not null. */
+    private static void writeRows(ByteWriter out, List<Row> rows, List<ColumnType> types) {
+        out.putVarint(rows.size());
+        long[] nulls = new long[rows.size()];
+        long[] numbers = new long[rows.size()];
+        for (int column = 0; column < types.size() && !rows.isEmpty(); column++) {
+            int count = 0;
+            for (int index = 0; index < nulls.length; index++) {
+                nulls[index] = rows.get(index).isNull(column) ? 1 : 0;
+                numbers[count] = rows.get(index).number(column);
+                count += 1 - (int) nulls[index];
+            }
+            PackedLongs.write(out, nulls, 0, nulls.length);
+            if (types.get(column).kind() != ColumnType.Kind.VARCHAR) {
+                PackedLongs.write(out, numbers, 0, count);
+                continue;
+            }
+            for (Row row : rows) {
+                if (!row.isNull(column)) {
+                    out.putString(row.text(column));
+                }
+            }
+        }
+    }
+
+    private static List<Row> readRows(ByteReader in, List<ColumnType> types) {
+        Row[] rows = new Row[in.getCount(Integer.MAX_VALUE)];
+        Arrays.setAll(rows, _ -> new Row(types.size()));
+        long[] nulls = new long[rows.length];
+        long[] numbers = new long[rows.length];
+        for (int column = 0; column < types.size() && rows.length > 0; column++) {
+            boolean text = types.get(column).kind() == ColumnType.Kind.VARCHAR;
+            PackedLongs.read(in, nulls, 0, rows.length);
+            if (!text) {
+                PackedLongs.read(
+                        in, numbers, 0, rows.length - (int) Arrays.stream(nulls).sum());
+            }
+            int next = 0;
+            for (int index = 0; index < rows.length; index++) {
+                if (nulls[index] != 0) {
+                    rows[index].setNull(column);
+                } else if (text) {
+                    rows[index].set(column, in.getString());
+                } else {
+                    rows[index].set(column, numbers[next++]);
+                }
+            }
+        }
+        return Arrays.asList(rows);
+    }
+}

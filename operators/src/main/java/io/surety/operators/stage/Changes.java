@@ -1,0 +1,45 @@
+package io.surety.operators.stage;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Rows that enter and leave a table, in order. A row that changes leaves, and then its new form enters. */
+public final class Changes {
+    private final List<Row> rows = new ArrayList<>();
+    private final BitSet leaving = new BitSet();
+
+    /** Records a key's change from one row to another, where null is no row. Equal rows record nothing. */
+    public void replace(@Nullable Row before, @Nullable Row after) {
+        if (before != null && before.equals(after)) {
+            return;
+        }
+        if (before != null) {
+            add(before, -1);
+        }
+        if (after != null) {
+            add(after, 1);
+        }
+    }
+
+    /** Records a row that enters, with sign 1, or leaves, with sign -1. */
+    public void add(Row row, int sign) {
+        if (sign < 0) {
+            leaving.set(rows.size());
+        }
+        rows.add(row);
+    }
+
+    public int size() {
+        return rows.size();
+    }
+
+    public Row row(int index) {
+        return rows.get(index);
+    }
+
+    public int sign(int index) {
+        return leaving.get(index) ? -1 : 1;
+    }
+}

@@ -1,0 +1,123 @@
+package io.surety.operators.stage;
+
+import io.surety.query.plan.Stage;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A row of at most {@link Stage#MAX_COLUMNS} columns. Its maker sets each column once, and it never changes after it is
+ * handed on. Rows sort by their columns in turn, nulls last.
+ */
+public final class Row implements Comparable<Row> {
+    private final long[] numbers;
+    private @Nullable String @Nullable [] texts;
+    private long nulls;
+
+    public Row(int width) {
+        numbers = new long[width];
+    }
+
+    public Row set(int column, long number) {
+        numbers[column] = number;
+        return this;
+    }
+
+    public Row set(int column, String text) {
+        if (texts == null) {
+            texts = new String[numbers.length];
+        }
+        texts[column] = text;
+        // The number of a text column is its hash, which spares equals and hashCode most of their work.
+        return set(column, text.hashCode());
+    }
+
+    public Row setNull(int column) {
+        nulls |= 1L << column;
+        return this;
+    }
+
+    public int width() {
+        return numbers.length;
+    }
+
+    public boolean isNull(int column) {
+        return (nulls >>> column & 1) != 0;
+    }
+
+    public long number(int column) {
+        return numbers[column];
+    }
+
+    public String text(int column) {
+        return Objects.requireNonNull(textOrNull(column));
+    }
+
+    /** A new row of {@code width} columns, whose first {@code count} are this row's. */
+    public Row prefix(int count, int width) {
+        Row prefix = new Row(width);
+        for (int column = 0; column < count; column++) {
+            String text = textOrNull(column);
+            if (text != null) {
+                prefix.set(column, text);
+            } else if (isNull(column)) {
+                prefix.setNull(column);
+            } else {
+                prefix.set(column, numbers[column]);
+            }
+        }
+        return prefix;
+    }
+
+    public Row key(int keyCount) {
+        return prefix(keyCount, keyCount);
+    }
+
+    @Override
+    public int compareTo(Row other) {
+        for (int column = 0; column < numbers.length; column++) {
+            int order = Boolean.compare(isNull(column), other.isNull(column));
+            if (order == 0) {
+                String text = textOrNull(column);
+                order = text == null
+                        ? Long.compare(numbers[column], other.numbers[column])
+                        : text.compareTo(other.text(column));
+            }
+            if (order != 0) {
+                return order;
+            }
+        }
+        return 0;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Row row
+                && nulls == row.nulls
+                && Arrays.equals(numbers, row.numbers)
+                && Arrays.equals(texts, row.texts);
+    }
+
+    @Override
+    public int hashCode() {
+        long hash = nulls;
+        for (long number : numbers) {
+            hash = Long.rotateLeft(hash + number, 23) * 0x9E3779B97F4A7C15L;
+        }
+        return Long.hashCode(hash);
+    }
+
+    @Override
+    public String toString() {
+        StringJoiner joined = new StringJoiner(", ", "[", "]");
+        for (int column = 0; column < numbers.length; column++) {
+            joined.add(isNull(column) ? "null" : Objects.toString(textOrNull(column), Long.toString(numbers[column])));
+        }
+        return joined.toString();
+    }
+
+    private @Nullable String textOrNull(int column) {
+        return texts == null ? null : texts[column];
+    }
+}

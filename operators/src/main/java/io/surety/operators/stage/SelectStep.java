@@ -1,0 +1,133 @@
+package io.surety.operators.stage;
+
+import io.surety.operators.expression.Evaluator;
+import io.surety.operators.expression.Failure;
+import io.surety.operators.expression.Scalars;
+import io.surety.operators.expression.Vector;
+import io.surety.query.plan.Expression;
+import io.surety.query.plan.Stage;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Filters and projects. Only if it reads scalars does it keep its input, to go over it again when they change. */
+final class SelectStep implements Step {
+    /** The filter, then the columns. */
+    private final List<Expression> expressions = new ArrayList<>();
+
+    private final Failures failures;
+    private final @Nullable Object2IntOpenHashMap<Row> copiesOfInput;
+    private List<Expression> bound = expressions;
+
+    SelectStep(Stage.Select select, Failures failures) {
+        this.failures = failures;
+        expressions.add(Objects.requireNonNullElse(select.filter(), Expression.Literal.TRUE));
+        expressions.addAll(select.columns());
+        copiesOfInput = expressions.stream().anyMatch(Expression::readsSlide) ? new Object2IntOpenHashMap<>() : null;
+    }
+
+    @Override
+    public Changes apply(Changes input, Scalars scalars) {
+        Changes output = new Changes();
+        if (copiesOfInput != null) {
+            rebind(copiesOfInput, expressions.stream().map(scalars::bind).toList(), output);
+            for (int index = 0; index < input.size(); index++) {
+                if (copiesOfInput.addTo(input.row(index), input.sign(index)) == -input.sign(index)) {
+                    copiesOfInput.removeInt(input.row(index));
+                }
+            }
+        }
+        @Nullable Row[] rows = evaluate(input, 1);
+        for (int index = 0; index < rows.length; index++) {
+            Row row = rows[index];
+            if (row == null) {
+                continue;
+            }
+            // An input row's change often makes no difference to the columns that are selected.
+            if (input.sign(index) < 0 && index + 1 < rows.length && input.sign(index + 1) > 0) {
+                output.replace(row, rows[index + 1]);
+                rows[index + 1] = null;
+            } else {
+                output.add(row, input.sign(index));
+            }
+        }
+        return output;
+    }
+
+    private void rebind(Object2IntOpenHashMap<Row> kept, List<Expression> next, Changes output) {
+        if (next.equals(bound)) {
+            return;
+        }
+        Changes all = new Changes();
+        for (var entry : kept.object2IntEntrySet()) {
+            for (int copy = 0; copy < entry.getIntValue(); copy++) {
+                all.add(entry.getKey(), 1);
+            }
+        }
+        @Nullable Row[] before = evaluate(all, -1);
+        bound = next;
+        @Nullable Row[] after = evaluate(all, 1);
+        for (int index = 0; index < before.length; index++) {
+            output.replace(before[index], after[index]);
+        }
+    }
+
+    /** Each input row's output, or null if it is filtered out or fails. Failures are counted, times {@code sign}. */
+    private @Nullable Row[] evaluate(Changes input, int sign) {
+        @Nullable Row[] rows = new Row[input.size()];
+        if (rows.length == 0) {
+            return rows;
+        }
+        Map<Expression.Input, Vector> read = new HashMap<>();
+        Evaluator evaluator =
+                new Evaluator(rows.length, wanted -> read.computeIfAbsent(wanted, column -> column(input, column)));
+        Vector[] values = bound.stream().map(evaluator::evaluate).toArray(Vector[]::new);
+        for (int index = 0; index < rows.length; index++) {
+            boolean passes = values[0].isTrue(index);
+            Failure failure = values[0].failure(index);
+            for (int column = 1; passes && failure == null && column < values.length; column++) {
+                failure = values[column].failure(index);
+            }
+            if (failure != null) {
+                failures.add(failure, sign * input.sign(index));
+            } else if (passes) {
+                rows[index] = row(values, index);
+            }
+        }
+        return rows;
+    }
+
+    private static Row row(Vector[] values, int index) {
+        Row row = new Row(values.length - 1);
+        for (int column = 0; column < row.width(); column++) {
+            Vector value = values[column + 1];
+            if (!value.hasValue(index)) {
+                row.setNull(column);
+            } else if (value.isText()) {
+                row.set(column, value.texts()[index]);
+            } else {
+                row.set(column, value.numbers()[index]);
+            }
+        }
+        return row;
+    }
+
+    private static Vector column(Changes input, Expression.Input column) {
+        Vector vector = Vector.allocate(column.type(), input.size());
+        for (int index = 0; index < input.size(); index++) {
+            Row row = input.row(index);
+            if (row.isNull(column.index())) {
+                vector.setNull(index);
+            } else if (vector.isText()) {
+                vector.texts()[index] = row.text(column.index());
+            } else {
+                vector.numbers()[index] = row.number(column.index());
+            }
+        }
+        return vector;
+    }
+}

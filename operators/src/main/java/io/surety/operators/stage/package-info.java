@@ -1,0 +1,2 @@
+/** Incremental relational stages: changes in, changes out. */
+package io.surety.operators.stage;

@@ -1,0 +1,39 @@
+package io.surety.query.plan;
+
+/**
+ * What a {@link Expression.Call} computes. Nulls behave as in SQL. A DOUBLE never meets an exact number: the planner
+ * casts first.
+ */
+public enum Operator {
+    /** Operands have the result's scale, as for SUBTRACT and REMAINDER. */
+    ADD,
+    SUBTRACT,
+    /** The result's scale is the sum of the operands'. */
+    MULTIPLY,
+    /** A BIGINT result is truncated; a DECIMAL one is rounded half away from zero. */
+    DIVIDE,
+    REMAINDER,
+    ABS,
+    /** An exact result has scale 0, as for CEIL. */
+    FLOOR,
+    CEIL,
+    /** Exact operands may differ in scale, as for every comparison. */
+    EQUAL,
+    NOT_EQUAL,
+    LESS,
+    LESS_OR_EQUAL,
+    GREATER,
+    GREATER_OR_EQUAL,
+    /** False if either operand is, even where the other failed. */
+    AND,
+    /** True if either operand is, even where the other failed. */
+    OR,
+    NOT,
+    IS_NULL,
+    /** Condition, then, otherwise. The branch that is not taken cannot fail it. */
+    CASE,
+    /** The first operand, or the second where that is null. */
+    COALESCE,
+    /** Between numeric types, rounding half away from zero. */
+    CAST
+}

@@ -1,0 +1,2 @@
+/** Planned queries: records with value equality that survive JSON. Start at QueryPlan. */
+package io.surety.query.plan;
