@@ -7,7 +7,9 @@ public enum ErrorCode {
     BAD_REQUEST(400),
     INVALID_MANIFEST(400),
     UNSUPPORTED_QUERY(400),
+    FORBIDDEN(403),
     NOT_FOUND(404),
+    METHOD_NOT_ALLOWED(405),
     CONFLICT(409),
     GONE(410),
     TOO_LARGE(413),
@@ -35,5 +37,15 @@ public enum ErrorCode {
 
     public String wireName() {
         return name().toLowerCase(Locale.ROOT);
+    }
+
+    /** The code with this wire name; {@link #INTERNAL} for one that a newer node invented. */
+    public static ErrorCode ofWireName(String name) {
+        for (ErrorCode code : values()) {
+            if (code.wireName().equals(name)) {
+                return code;
+            }
+        }
+        return INTERNAL;
     }
 }

@@ -1,0 +1,82 @@
+package io.surety.client;
+
+import io.surety.protocol.bytes.MalformedBytesException;
+import io.surety.protocol.wire.Frame;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+
+/** One socket, with a thread for each direction, so that nobody else ever waits for it. */
+final class Connection {
+    private final Socket socket = new Socket();
+    // Bounded by the writers' pending bytes, and by the link closing a connection that stays silent.
+    private final BlockingQueue<Frame> outbox = new LinkedBlockingQueue<>();
+    private final InetSocketAddress address;
+    private final Consumer<Frame> onFrame;
+    private final Consumer<String> onBroken;
+    private final Thread writer;
+
+    /** The callbacks run on the connection's threads, and may still run after {@link #close}. */
+    Connection(InetSocketAddress unresolved, Consumer<Frame> onFrame, Consumer<String> onBroken) {
+        this.address = unresolved;
+        this.onFrame = onFrame;
+        this.onBroken = onBroken;
+        writer = Thread.ofPlatform().daemon().name("surety-client-out").start(this::connectAndWrite);
+    }
+
+    void send(Frame frame) {
+        outbox.add(frame);
+    }
+
+    void close() {
+        writer.interrupt();
+        try {
+            socket.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void connectAndWrite() {
+        try {
+            socket.setTcpNoDelay(true);
+            // Closing discards what is unsent: it has gone to another node by then.
+            socket.setSoLinger(true, 0);
+            socket.connect(new InetSocketAddress(address.getHostString(), address.getPort()));
+            Thread.ofPlatform().daemon().name("surety-client-in").start(this::read);
+            OutputStream out = new BufferedOutputStream(socket.getOutputStream(), 1 << 16);
+            while (true) {
+                out.write(outbox.take().encode());
+                if (outbox.isEmpty()) {
+                    out.flush();
+                }
+            }
+        } catch (IOException | InterruptedException e) {
+            onBroken.accept(e.toString());
+        }
+    }
+
+    private void read() {
+        try {
+            DataInputStream in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+            while (true) {
+                byte[] bytes = new byte[Frame.checkLength(in.readInt())];
+                in.readFully(bytes);
+                onFrame.accept(Frame.decode(bytes));
+            }
+        } catch (EOFException e) {
+            onBroken.accept("it closed the connection; is this its ingest port?");
+        } catch (IOException | MalformedBytesException e) {
+            onBroken.accept(e.toString());
+        }
+    }
+}

@@ -1,0 +1,178 @@
+package io.surety.client;
+
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.StreamRoute;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.wire.Message;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition's batches in flight. A batch is sent again for three reasons only: its node said so, its node stopped
+ * answering pings, or the partition has a new leader. Owned by the client's loop.
+ */
+final class Lane {
+    private static final long SLOW_NS = Duration.ofMillis(150).toNanos();
+    private static final long FIRST_BACKOFF_NS = Duration.ofMillis(5).toNanos();
+    private static final long UNAVAILABLE_BACKOFF_NS = Duration.ofMillis(100).toNanos();
+    private static final long OVERLOADED_BACKOFF_NS = Duration.ofMillis(500).toNanos();
+    private static final long AVOID_NS = Duration.ofSeconds(1).toNanos();
+
+    /** A batch with no verdicts yet. The first answer counts, whichever attempt it belongs to. */
+    private static final class Flight {
+        final MergedBatch batch;
+        final Message.Ingest request;
+        final long startedNs;
+
+        @Nullable
+        NodeLink node;
+
+        int attempt;
+
+        Flight(MergedBatch batch, Message.Ingest request, long startedNs) {
+            this.batch = batch;
+            this.request = request;
+            this.startedNs = startedNs;
+        }
+    }
+
+    private final long streamId;
+    private final int partition;
+    private final Outbox outbox;
+    private final Nodes nodes;
+    private final ClientOptions options;
+    private final List<Flight> flights = new ArrayList<>();
+    private String leader;
+    private @Nullable NodeLink avoided;
+    private long avoidedUntilNs;
+    private long nextBatchNs;
+    private long backoffNs;
+    private long backoffUntilNs;
+    private String lastFailure = "no node answered";
+
+    Lane(StreamRoute route, int partition, Outbox outbox, Nodes nodes, ClientOptions options) {
+        this.streamId = route.id();
+        this.partition = partition;
+        this.outbox = outbox;
+        this.nodes = nodes;
+        this.options = options;
+        this.leader = route.leaders().get(partition);
+    }
+
+    void dispatch() {
+        long nowNs = nodes.nowNs();
+        if (waitedNs() >= options.giveUpAfter().toNanos()) {
+            failAll(SuretyException.unavailable("no verdict from partition " + partition + " in "
+                    + options.giveUpAfter().toSeconds() + " s, so its readings may or may not be saved: "
+                    + lastFailure));
+        }
+        if (nowNs < backoffUntilNs) {
+            return;
+        }
+        while (flights.size() < options.batchesInFlight()) {
+            MergedBatch batch = outbox.take(partition, nowNs >= nextBatchNs, flights.isEmpty());
+            if (batch == null) {
+                break;
+            }
+            flights.add(new Flight(batch, new Message.Ingest(streamId, partition, batch.readings.encode()), nowNs));
+            nextBatchNs = nowNs + options.batchInterval().toNanos();
+        }
+        for (Flight flight : flights) {
+            if (flight.node == null || !flight.node.alive()) {
+                send(flight, chooseNode());
+            }
+        }
+    }
+
+    boolean busy() {
+        return !flights.isEmpty();
+    }
+
+    /** The node that holds the oldest batch, if that has waited longer than a healthy cluster takes. */
+    @Nullable
+    NodeLink slowNode() {
+        return waitedNs() >= SLOW_NS ? flights.getFirst().node : null;
+    }
+
+    void follow(String newLeader) {
+        if (newLeader.equals(leader)) {
+            return;
+        }
+        leader = newLeader;
+        NodeLink node = nodes.alive(newLeader);
+        if (node != null) {
+            avoided = null;
+            flights.stream().filter(flight -> flight.node != node).forEach(flight -> send(flight, node));
+        }
+    }
+
+    void failAll(SuretyException failure) {
+        flights.forEach(flight -> outbox.fail(flight.batch, failure));
+        flights.clear();
+        outbox.failUnsent(partition, failure);
+    }
+
+    private long waitedNs() {
+        return flights.isEmpty() ? 0 : nodes.nowNs() - flights.getFirst().startedNs;
+    }
+
+    private @Nullable NodeLink chooseNode() {
+        NodeLink avoid = nodes.nowNs() < avoidedUntilNs ? avoided : null;
+        NodeLink node = nodes.alive(leader);
+        if (node == null || node == avoid) {
+            node = nodes.best(avoid);
+        }
+        return node == null ? nodes.best(null) : node;
+    }
+
+    private void send(Flight flight, @Nullable NodeLink node) {
+        if (node != null) {
+            flight.node = node;
+            int attempt = ++flight.attempt;
+            node.request(flight.request, reply -> receive(flight, attempt, reply));
+        }
+    }
+
+    private void receive(Flight flight, int attempt, Message reply) {
+        if (!flights.contains(flight)) {
+            return;
+        }
+        if (reply instanceof Message.Judged judged && judged.verdicts().rows() == flight.batch.size()) {
+            flights.remove(flight);
+            backoffNs = 0;
+            outbox.complete(flight.batch, judged.verdicts());
+            dispatch();
+        } else if (attempt == flight.attempt) {
+            failed(
+                    flight,
+                    reply instanceof Message.Failure failure
+                            ? failure.toException()
+                            : new SuretyException(ErrorCode.INTERNAL, "a node's reply does not match the batch"));
+        }
+    }
+
+    private void failed(Flight flight, SuretyException failure) {
+        if (!failure.code().retryable()) {
+            flights.remove(flight);
+            outbox.fail(flight.batch, failure);
+            return;
+        }
+        long nowNs = nodes.nowNs();
+        boolean overloaded = failure.code() == ErrorCode.OVERLOADED;
+        if (!overloaded) {
+            avoided = flight.node;
+            avoidedUntilNs = nowNs + AVOID_NS;
+        }
+        // Batches that fail together are one signal, not several.
+        if (nowNs >= backoffUntilNs) {
+            backoffNs = Math.clamp(
+                    2 * backoffNs, FIRST_BACKOFF_NS, overloaded ? OVERLOADED_BACKOFF_NS : UNAVAILABLE_BACKOFF_NS);
+            backoffUntilNs = nowNs + ThreadLocalRandom.current().nextLong(backoffNs / 2, backoffNs);
+        }
+        lastFailure = failure.detail();
+        flight.node = null;
+    }
+}

@@ -1,0 +1,86 @@
+package io.surety.client;
+
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdicts;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** One partition's rows from any number of sends, and the way back from its verdicts to theirs. */
+final class MergedBatch {
+    /** A send's rows in this batch, which start at {@code first}. */
+    private record Piece(Send send, int first) {}
+
+    final ReadingBatch readings;
+    final CompletableFuture<Void> answered = new CompletableFuture<>();
+
+    /** Whether it holds later rows of a send than the batch before it, and so must not overtake that one. */
+    final boolean continuation;
+
+    private final List<Piece> pieces = new ArrayList<>();
+    private int[] rowsInSend;
+    private boolean sealed;
+
+    MergedBatch(StreamSchema schema, int expectedRows, boolean continuation) {
+        this.readings = new ReadingBatch(schema, expectedRows);
+        this.rowsInSend = new int[expectedRows];
+        this.continuation = continuation;
+    }
+
+    int size() {
+        return readings.size();
+    }
+
+    /** Takes no more rows, and leaves without waiting for the batch interval. */
+    void seal() {
+        sealed = true;
+    }
+
+    boolean sealed() {
+        return sealed;
+    }
+
+    boolean endsWith(Send send) {
+        return !pieces.isEmpty() && pieces.getLast().send() == send;
+    }
+
+    void add(Send send, ReadingBatch from, int row) {
+        int index = size();
+        if (!endsWith(send)) {
+            pieces.add(new Piece(send, index));
+        }
+        if (index == rowsInSend.length) {
+            rowsInSend = Arrays.copyOf(rowsInSend, 2 * index);
+        }
+        rowsInSend[index] = row;
+        readings.addRow(from, row);
+    }
+
+    void complete(Verdicts verdicts) {
+        int piece = 0;
+        for (Verdicts.Run run : verdicts.runs()) {
+            for (int row = run.first(); row <= run.last(); row++) {
+                while (row >= end(piece)) {
+                    piece++;
+                }
+                pieces.get(piece).send().note(rowsInSend[row], run);
+            }
+        }
+        for (int index = 0; index < pieces.size(); index++) {
+            pieces.get(index).send().answered(end(index) - pieces.get(index).first());
+        }
+        answered.complete(null);
+    }
+
+    void fail(SuretyException failure) {
+        pieces.forEach(piece -> piece.send().future.completeExceptionally(failure));
+        answered.completeExceptionally(failure);
+    }
+
+    private int end(int piece) {
+        return piece + 1 < pieces.size() ? pieces.get(piece + 1).first() : size();
+    }
+}

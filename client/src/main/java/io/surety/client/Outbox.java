@@ -1,0 +1,147 @@
+package io.surety.client;
+
+import io.surety.protocol.ColumnType;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamRoute;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdicts;
+import io.surety.protocol.wire.Frame;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Where callers' threads meet the client's loop: a stream's readings, merged by partition, within a memory bound. */
+final class Outbox {
+    /** A batch of this many rows is worth a log entry of its own. */
+    private static final int PROMPT_ROWS = 1 << 15;
+
+    private final StreamSchema schema;
+    private final Executor callbacks;
+    private final int maxBatchRows;
+    private final long maxPendingRows;
+    private final List<ArrayDeque<MergedBatch>> unsent;
+    private final Set<MergedBatch> unanswered = new LinkedHashSet<>();
+    private long pendingRows;
+    private boolean closed;
+
+    Outbox(StreamRoute route, ClientOptions options, Executor callbacks) {
+        this.schema = route.schema();
+        this.callbacks = callbacks;
+        this.maxBatchRows = Frame.maxRows(schema);
+        int rowBytes = Integer.BYTES
+                + schema.columns().stream()
+                        .mapToInt(column -> column.type().equals(ColumnType.VARCHAR) ? 64 : Long.BYTES)
+                        .sum();
+        this.maxPendingRows = options.maxPendingBytes() / rowBytes;
+        this.unsent = Stream.generate(ArrayDeque<MergedBatch>::new)
+                .limit(route.partitionCount())
+                .toList();
+    }
+
+    synchronized CompletableFuture<Verdicts> add(ReadingBatch batch, Runnable wakeDispatcher) {
+        awaitRoom(batch.size());
+        Send send = new Send(batch.size());
+        if (batch.size() == 0) {
+            send.answered(0);
+        }
+        pendingRows += batch.size();
+        int partitions = unsent.size();
+        for (int row = 0; row < batch.size(); row++) {
+            ArrayDeque<MergedBatch> queue = unsent.get(batch.partitionOf(row, partitions));
+            MergedBatch last = queue.peekLast();
+            if (last == null || last.sealed()) {
+                last = new MergedBatch(
+                        schema,
+                        64 + Math.min(maxBatchRows, batch.size() / partitions * 9 / 8),
+                        last != null && last.endsWith(send));
+                queue.add(last);
+                unanswered.add(last);
+            }
+            last.add(send, batch, row);
+            if (last.size() == maxBatchRows) {
+                last.seal();
+            }
+        }
+        if (batch.size() >= PROMPT_ROWS) {
+            wakeDispatcher.run();
+        }
+        return send.future;
+    }
+
+    /**
+     * Takes a partition's next batch, if it may leave now.
+     *
+     * @param due whether the batch interval has passed
+     * @param idle whether all its earlier batches are answered
+     */
+    synchronized @Nullable MergedBatch take(int partition, boolean due, boolean idle) {
+        MergedBatch next = unsent.get(partition).peek();
+        boolean ready =
+                next != null && (due || next.sealed() || next.size() >= PROMPT_ROWS) && (idle || !next.continuation);
+        return ready ? unsent.get(partition).poll() : null;
+    }
+
+    void complete(MergedBatch batch, Verdicts verdicts) {
+        finish(batch, () -> batch.complete(verdicts));
+    }
+
+    void fail(MergedBatch batch, SuretyException failure) {
+        finish(batch, () -> batch.fail(failure));
+    }
+
+    /** Fails whatever a partition has queued. */
+    synchronized void failUnsent(int partition, SuretyException failure) {
+        unsent.get(partition).forEach(batch -> fail(batch, failure));
+        unsent.get(partition).clear();
+    }
+
+    /** Hurries everything added so far, and returns a future for its answers. */
+    synchronized CompletableFuture<Void> sealAll() {
+        unanswered.forEach(MergedBatch::seal);
+        return CompletableFuture.allOf(
+                unanswered.stream().map(batch -> batch.answered).toArray(CompletableFuture<?>[]::new));
+    }
+
+    synchronized void close() {
+        closed = true;
+        notifyAll();
+    }
+
+    synchronized boolean finished() {
+        return closed && pendingRows == 0;
+    }
+
+    // Room is freed before the callbacks run, since one of them may be waiting for room to send.
+    private synchronized void finish(MergedBatch batch, Runnable answer) {
+        pendingRows -= batch.size();
+        notifyAll();
+        callbacks.execute(() -> {
+            answer.run();
+            forget(batch);
+        });
+    }
+
+    private synchronized void forget(MergedBatch batch) {
+        unanswered.remove(batch);
+    }
+
+    private void awaitRoom(int rows) {
+        try {
+            while (!closed && pendingRows > 0 && pendingRows + rows > maxPendingRows) {
+                wait();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw SuretyException.unavailable("interrupted while waiting for room; the batch was not sent");
+        }
+        if (closed) {
+            throw new IllegalStateException("the writer is closed");
+        }
+    }
+}

@@ -1,0 +1,137 @@
+package io.surety.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Keeps one connection to some node open, and feeds its lines to the sequence. */
+final class ResultReader implements Runnable {
+    // A node writes at least an empty line every second.
+    private static final int SILENCE_MS = 2500;
+    private static final int CONNECT_MS = 1000;
+    private static final long MOST_PAUSE_MS = 250;
+    private static final long MOST_DOUBLINGS = 6;
+    // The client depends on no JSON library. Both kinds of line start with these fields.
+    private static final Pattern RESULT =
+            Pattern.compile("\\{\\s*\"task\":\\s*\"[^\"]*\",\\s*\"window_end\":\\s*(-?\\d+)");
+    private static final Pattern ERROR =
+            Pattern.compile("\\{\"error\":\"(\\w+)\",\"detail\":\"((?:[^\"\\\\]++|\\\\.)*+)\"");
+
+    private final ResultQuery query;
+    private final ResultSequence sequence;
+    private final Duration overdue;
+    private final Duration giveUpAfter;
+    private final boolean spare;
+    private long fruitlessWaits;
+    private long pauseMs;
+
+    ResultReader(ResultQuery query, ResultSequence sequence, Duration overdue, Duration giveUpAfter, boolean spare) {
+        this.query = query;
+        this.sequence = sequence;
+        this.overdue = overdue;
+        this.giveUpAfter = giveUpAfter;
+        this.spare = spare;
+    }
+
+    @Override
+    public void run() {
+        try {
+            if (spare) {
+                sequence.awaitStart();
+            }
+            for (URI node = sequence.swapNode(null); !sequence.ended(); node = sequence.swapNode(node)) {
+                try {
+                    follow(node);
+                } catch (IOException e) {
+                    failed(SuretyException.unavailable("cannot reach " + node + ": " + e));
+                } catch (SuretyException e) {
+                    failed(e);
+                }
+            }
+        } catch (InterruptedException | RuntimeException e) {
+            sequence.end(new SuretyException(ErrorCode.INTERNAL, "the subscriber stopped: " + e));
+        }
+    }
+
+    private void failed(SuretyException failure) throws InterruptedException {
+        if (!failure.code().retryable() || sequence.unservedNs() > giveUpAfter.toNanos()) {
+            sequence.end(failure);
+            return;
+        }
+        Thread.sleep(pauseMs);
+        pauseMs = Math.clamp(2 * pauseMs, 10, MOST_PAUSE_MS);
+    }
+
+    private void follow(URI node) throws IOException, InterruptedException {
+        HttpURLConnection http =
+                (HttpURLConnection) query.uri(node, sequence.next()).toURL().openConnection(Proxy.NO_PROXY);
+        http.setConnectTimeout(CONNECT_MS);
+        http.setReadTimeout((int) Math.min(SILENCE_MS, patience().toMillis()));
+        try {
+            if (http.getResponseCode() != HttpURLConnection.HTTP_OK) {
+                InputStream body = Objects.requireNonNullElseGet(http.getErrorStream(), InputStream::nullInputStream);
+                throw error(new String(body.readNBytes(1 << 16), UTF_8));
+            }
+            readLines(new BufferedReader(new InputStreamReader(http.getInputStream(), UTF_8), 1 << 16));
+        } catch (SocketTimeoutException e) {
+            fruitlessWaits++;
+            throw e;
+        } finally {
+            http.disconnect();
+        }
+    }
+
+    /** Returns when the subscription is over or a result is overdue. A reply that is cut short throws. */
+    private void readLines(BufferedReader lines) throws IOException, InterruptedException {
+        boolean first = true;
+        long deadlineNs = System.nanoTime() + patience().toNanos();
+        while (!sequence.ended()) {
+            String json = lines.readLine();
+            if (json == null) {
+                sequence.end(null);
+            } else if (!json.isEmpty()) {
+                Matcher result = RESULT.matcher(json);
+                if (!result.lookingAt()) {
+                    throw error(json);
+                }
+                boolean whole =
+                        query.rows() == Results.RowMode.ALL || (first && query.rows() == Results.RowMode.CHANGES);
+                sequence.offer(new Results.Line(Long.parseLong(result.group(1)), json, whole, Instant.now()));
+                first = false;
+                fruitlessWaits = 0;
+                pauseMs = 0;
+                deadlineNs = System.nanoTime() + patience().toNanos();
+            } else if (System.nanoTime() - deadlineNs > 0) {
+                fruitlessWaits++;
+                return;
+            }
+            sequence.noteServed();
+        }
+    }
+
+    private Duration patience() {
+        return overdue.multipliedBy(1L << Math.min(fruitlessWaits, MOST_DOUBLINGS));
+    }
+
+    private static SuretyException error(String json) {
+        Matcher error = ERROR.matcher(json);
+        return error.lookingAt()
+                ? new SuretyException(
+                        ErrorCode.ofWireName(error.group(1)), error.group(2).replaceAll("\\\\([\"\\\\])", "$1"))
+                : SuretyException.unavailable("unexpected reply: " + json.substring(0, Math.min(200, json.length())));
+    }
+}

@@ -1,0 +1,153 @@
+package io.surety.client;
+
+import io.surety.protocol.SuretyException;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A task's results as JSON lines, in order, with no gap or repeat, from whichever node has them. */
+public final class Results implements AutoCloseable {
+    /** How much of each result's rows is sent. */
+    public enum RowMode {
+        ALL,
+        CHANGES,
+        NONE
+    }
+
+    /**
+     * One result.
+     *
+     * @param whole whether it has every row. With {@link RowMode#CHANGES} that is so for the first line of each new
+     *     connection: forget the rows that you hold before applying it.
+     * @param received when its last byte arrived
+     */
+    public record Line(long windowEnd, String json, boolean whole, Instant received) {}
+
+    private final ResultSequence sequence;
+
+    private Results(Builder builder) {
+        ResultQuery query = new ResultQuery(
+                builder.task, builder.until, builder.limit, builder.step, builder.rows, builder.key, builder.skipEmpty);
+        sequence = new ResultSequence(query, builder.from, builder.nodes);
+        for (int index = 0; index < Math.min(builder.connections, builder.nodes.size()); index++) {
+            Thread.ofPlatform()
+                    .daemon()
+                    .name("surety-results")
+                    .start(new ResultReader(query, sequence, builder.overdue, builder.giveUpAfter, index > 0));
+        }
+    }
+
+    /** Starts to describe a subscription, given nodes' HTTP addresses such as http://127.0.0.1:7400. */
+    public static Builder of(List<String> nodeUrls, String task) {
+        return new Builder(nodeUrls, task);
+    }
+
+    /**
+     * Waits for the next result. Empty after the last one asked for, or once closed.
+     *
+     * @throws SuretyException if no node can go on: the task was deleted, its query failed or the results are gone
+     */
+    public Optional<Line> next() throws InterruptedException {
+        return sequence.take();
+    }
+
+    /** Any thread may call it. The connections end within a few seconds. */
+    @Override
+    public void close() {
+        sequence.close();
+    }
+
+    /** What to subscribe to. The first methods mirror the parameters of the HTTP call. */
+    public static final class Builder {
+        private final List<URI> nodes;
+        private final String task;
+        private @Nullable Long from;
+        private long until = Long.MAX_VALUE;
+        private long limit = Long.MAX_VALUE;
+        private long step = 1;
+        private RowMode rows = RowMode.ALL;
+        private List<String> key = List.of();
+        private boolean skipEmpty;
+        private int connections = 1;
+        private Duration overdue = Duration.ofSeconds(5);
+        private Duration giveUpAfter = Duration.ofMinutes(5);
+
+        private Builder(List<String> nodeUrls, String task) {
+            this.nodes = nodeUrls.stream().map(URI::create).toList();
+            this.task = task;
+            if (nodes.isEmpty()
+                    || nodes.stream()
+                            .anyMatch(node -> !String.valueOf(node.getScheme()).matches("https?"))) {
+                throw new IllegalArgumentException("give node URLs such as http://127.0.0.1:7400, not " + nodeUrls);
+            }
+        }
+
+        public Builder from(long windowEnd) {
+            from = windowEnd;
+            return this;
+        }
+
+        public Builder until(long windowEnd) {
+            until = windowEnd;
+            return this;
+        }
+
+        public Builder limit(long results) {
+            limit = positive(results, "limit");
+            return this;
+        }
+
+        public Builder step(long seconds) {
+            step = positive(seconds, "step");
+            return this;
+        }
+
+        public Builder rows(RowMode mode) {
+            rows = mode;
+            return this;
+        }
+
+        public Builder key(String... values) {
+            key = List.of(values);
+            return this;
+        }
+
+        public Builder skipEmpty() {
+            skipEmpty = true;
+            return this;
+        }
+
+        /** Listens to this many nodes at once and takes each line from the first. With 2, one node's fault costs no time. */
+        public Builder connections(int count) {
+            connections = (int) positive(count, "connections");
+            return this;
+        }
+
+        /** Tries another node after this long with no result. The wait doubles while no node has one. */
+        public Builder overdue(Duration wait) {
+            positive(wait.toMillis(), "overdue");
+            overdue = wait;
+            return this;
+        }
+
+        /** Fails once no node has served the subscription for this long. */
+        public Builder giveUpAfter(Duration wait) {
+            giveUpAfter = wait;
+            return this;
+        }
+
+        public Results open() {
+            return new Results(this);
+        }
+
+        private static long positive(long value, String name) {
+            if (value < 1) {
+                throw new IllegalArgumentException(name + " must be positive");
+            }
+            return value;
+        }
+    }
+}

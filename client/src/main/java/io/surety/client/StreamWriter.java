@@ -1,0 +1,69 @@
+package io.surety.client;
+
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdicts;
+import java.util.concurrent.CompletableFuture;
+
+/** Sends one stream's readings until each has a verdict. Thread-safe. */
+public final class StreamWriter implements AutoCloseable {
+    private final StreamSchema schema;
+    private final Outbox outbox;
+    private final Runnable wakeDispatcher;
+
+    StreamWriter(StreamSchema schema, Outbox outbox, Runnable wakeDispatcher) {
+        this.schema = schema;
+        this.outbox = outbox;
+        this.wakeDispatcher = wakeDispatcher;
+    }
+
+    public StreamSchema schema() {
+        return schema;
+    }
+
+    /** An empty batch, to fill through its columns or with {@link Rows#add}. */
+    public ReadingBatch newBatch() {
+        return new ReadingBatch(schema, 16);
+    }
+
+    /**
+     * Sends a batch of any size. Its rows are copied, so the caller may reuse it. Blocks while too many readings await
+     * their verdicts. A reading that was resent after a failure may be reported as a duplicate of itself.
+     *
+     * @return the verdicts, on a thread that all writers share and that must not be kept long. It fails with a {@link
+     *     SuretyException} if the stream is deleted, the client is closed or it gives up; some rows may have been saved.
+     */
+    public CompletableFuture<Verdicts> send(ReadingBatch batch) {
+        if (!batch.schema().equals(schema)) {
+            throw new IllegalArgumentException("the batch has another stream's schema");
+        }
+        Rows.checkTexts(batch);
+        return outbox.add(batch, wakeDispatcher);
+    }
+
+    /** Sends one reading, given as for {@link Rows#add}. */
+    public CompletableFuture<Verdicts> sendRow(Object... values) {
+        ReadingBatch batch = new ReadingBatch(schema, 1);
+        Rows.add(batch, values);
+        return send(batch);
+    }
+
+    /**
+     * Waits until the future of every earlier send is complete. Do not call it from a callback of one.
+     *
+     * @throws SuretyException if any of those that it waited for failed
+     */
+    public void flush() {
+        CompletableFuture<Void> answered = outbox.sealAll();
+        wakeDispatcher.run();
+        SuretyClient.await(answered);
+    }
+
+    /** Refuses further sends, then flushes. */
+    @Override
+    public void close() {
+        outbox.close();
+        flush();
+    }
+}

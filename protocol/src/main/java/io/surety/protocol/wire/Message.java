@@ -1,0 +1,34 @@
+package io.surety.protocol.wire;
+
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.StreamRoute;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdicts;
+
+/** What a {@link Frame} carries. Each request gets one reply, in any order. */
+public sealed interface Message {
+    /** Asks for a {@link Pong}. */
+    record Ping() implements Message {}
+
+    /** Shows that the node is running and hears the sender. Also sent unasked while a long frame arrives. */
+    record Pong() implements Message {}
+
+    /** Asks for a {@link Route}. */
+    record FindRoute(String stream) implements Message {}
+
+    /** Where a stream's partitions are. */
+    record Route(StreamRoute route) implements Message {}
+
+    /** Asks a node to save one partition's encoded batch. The reply is {@link Judged}. */
+    record Ingest(long streamId, int partition, byte[] batch) implements Message {}
+
+    /** The verdicts of an {@link Ingest}. */
+    record Judged(Verdicts verdicts) implements Message {}
+
+    /** The reply to any request that failed. */
+    record Failure(ErrorCode code, String detail) implements Message {
+        public SuretyException toException() {
+            return new SuretyException(code, detail);
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package io.surety.protocol.wire;
+
+import io.surety.protocol.Column;
+import io.surety.protocol.ColumnType;
+import io.surety.protocol.StreamRoute;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** A {@link StreamRoute} as bytes. */
+final class RouteCodec {
+    private RouteCodec() {}
+
+    static void write(ByteWriter out, StreamRoute route) {
+        StreamSchema schema = route.schema();
+        out.putVarint(route.id());
+        writeList(
+                out,
+                schema.columns(),
+                column -> out.putString(column.name())
+                        .putByte(column.type().kind().ordinal())
+                        .putByte(column.type().precision())
+                        .putByte(column.type().scale()));
+        out.putVarint(schema.timeColumn());
+        writeList(out, schema.keyColumns(), column -> out.putVarint(column));
+        out.putVarint(schema.sequenceColumn() + 1L)
+                .putVarint(schema.timeUnitNanos())
+                .putString(Objects.requireNonNullElse(schema.timeZone(), ""))
+                .putVarint(schema.latenessMs())
+                .putVarint(schema.aheadMs())
+                .putVarint(schema.rememberMs());
+        writeList(out, route.leaders(), out::putString);
+        writeList(out, route.nodes(), out::putString);
+    }
+
+    static StreamRoute read(ByteReader in) {
+        long id = in.getVarint();
+        return new StreamRoute(id, readSchema(in), readList(in, in::getString), readList(in, in::getString));
+    }
+
+    private static StreamSchema readSchema(ByteReader in) {
+        ColumnType.Kind[] kinds = ColumnType.Kind.values();
+        List<Column> columns = readList(
+                in,
+                () -> new Column(
+                        in.getString(),
+                        new ColumnType(kinds[in.getCount(kinds.length - 1)], in.getByte(), in.getByte())));
+        int timeColumn = in.getCount(columns.size() - 1);
+        List<Integer> keyColumns = readList(in, () -> in.getCount(columns.size() - 1));
+        int sequenceColumn = in.getCount(columns.size()) - 1;
+        long timeUnitNanos = in.getVarint();
+        String zone = in.getString();
+        return new StreamSchema(
+                columns,
+                timeColumn,
+                keyColumns,
+                sequenceColumn,
+                timeUnitNanos,
+                zone.isEmpty() ? null : zone,
+                in.getVarint(),
+                in.getVarint(),
+                in.getVarint());
+    }
+
+    private static <T> void writeList(ByteWriter out, List<T> list, Consumer<T> writeOne) {
+        out.putVarint(list.size());
+        list.forEach(writeOne);
+    }
+
+    private static <T> List<T> readList(ByteReader in, Supplier<T> readOne) {
+        return Stream.generate(readOne).limit(in.getCount(in.remaining())).toList();
+    }
+}

@@ -1,0 +1,2 @@
+/** The binary protocol between senders and nodes. */
+package io.surety.protocol.wire;
