@@ -34,5 +34,10 @@
       <artifactId>surety-sql</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.surety</groupId>
+      <artifactId>surety-workload</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,6 +1,7 @@
 package io.surety.operators.counts;
 
 import io.surety.protocol.StreamSchema;
+import io.surety.protocol.bytes.ByteReader;
 import io.surety.query.plan.Measure;
 import io.surety.storage.block.Block;
 import io.surety.storage.block.KeyTable;
@@ -13,16 +14,107 @@ public final class SlideCounts {
 
     /** Counts a block. Readings whose measure cannot be computed, as on overflow, are counted as failures. */
     public static byte @Nullable [] of(Measure measure, StreamSchema schema, Block block, KeyTable keys) {
-        throw new UnsupportedOperationException();
+        if (measure.equals(Measure.EVERY_READING)) {
+            return ofZeros(block.size());
+        }
+        MeasuredValues measured = MeasuredValues.of(measure, schema, block, keys);
+        return ofSorted(measured.sorted(), measured.size(), measured.failures());
+    }
+
+    /** A measure with no value counts its readings as zeros. */
+    private static byte @Nullable [] ofZeros(int count) {
+        if (count == 0) {
+            return null;
+        }
+        Pairs pairs = new Pairs();
+        pairs.append(0, count);
+        CountsWriter writer = new CountsWriter(32);
+        writer.drain(Buckets.of(0), pairs);
+        return writer.toBytes();
+    }
+
+    /** Counts the first {@code size} values, which are in ascending order. */
+    public static byte @Nullable [] ofSorted(long[] values, int size, long failures) {
+        CountsWriter writer = new CountsWriter(64 + size);
+        writer.addFailures(failures);
+        Pairs pairs = new Pairs();
+        int from = 0;
+        while (from < size) {
+            int bucket = Buckets.of(values[from]);
+            int to = Pairs.firstAbove(values, Buckets.highest(bucket), from + 1, size);
+            countRuns(values, from, to, Buckets.lowest(bucket), pairs);
+            writer.drain(bucket, pairs);
+            from = to;
+        }
+        return writer.isEmpty() ? null : writer.toBytes();
+    }
+
+    private static void countRuns(long[] values, int from, int to, long lowest, Pairs pairs) {
+        if (values[from] == values[to - 1]) {
+            pairs.append(values[from] - lowest, to - from);
+            return;
+        }
+        pairs.reserve(to - from);
+        long[] offsets = pairs.offsets;
+        long[] ends = pairs.counts;
+        int last = 0;
+        long previous = values[from];
+        long steps = 0;
+        // Where a run ends cannot be predicted, so every reading overwrites its run's pair, with no branch.
+        for (int i = from; i < to; i++) {
+            long step = previous - values[i];
+            steps |= -step;
+            last += (int) (step >>> 63);
+            previous = values[i];
+            offsets[last] = previous - lowest;
+            ends[last] = i + 1L - from;
+        }
+        if (steps < 0) {
+            throw new IllegalArgumentException("the values to count are not sorted");
+        }
+        for (int i = last; i > 0; i--) {
+            ends[i] -= ends[i - 1];
+        }
+        pairs.size = last + 1;
     }
 
     /** The pairs within a range. Failures go to the lowest range. */
     public static byte @Nullable [] slice(byte[] counts, ValueRange range) {
-        throw new UnsupportedOperationException();
+        if (range.equals(ValueRange.ALL)) {
+            return counts;
+        }
+        CountsReader reader = new CountsReader(counts);
+        CountsWriter writer = new CountsWriter(Math.min(counts.length, 4096));
+        if (range.fromBucket() == 0) {
+            writer.addFailures(reader.header().failures());
+        }
+        for (reader.advanceTo(range.fromBucket()); reader.bucket() < range.toBucket(); reader.advance()) {
+            writer.copy(reader);
+        }
+        return writer.isEmpty() ? null : writer.toBytes();
     }
 
     /** The sum of one or more slides' counts. */
     public static byte[] merge(List<byte[]> counts) {
-        throw new UnsupportedOperationException();
+        if (counts.isEmpty()) {
+            throw new IllegalArgumentException("there are no counts to merge");
+        }
+        return counts.size() == 1 ? counts.getFirst() : new CountsMerger(counts).merge();
+    }
+
+    /** The readings counted, failures included. */
+    public static long readings(byte[] counts) {
+        CountsHeader header = CountsHeader.read(new ByteReader(counts));
+        return Math.addExact(header.count(), header.failures());
+    }
+
+    /**
+     * Adds each bucket's number of pairs, which is what it costs its owner, to an array of {@link ValueRange#BUCKETS}.
+     * Decodes no pairs.
+     */
+    public static void addPairsByBucket(byte[] counts, long[] pairsByBucket) {
+        for (CountsReader reader = new CountsReader(counts); reader.hasSection(); reader.advance()) {
+            pairsByBucket[reader.bucket()] += reader.pairs();
+        }
     }
 }

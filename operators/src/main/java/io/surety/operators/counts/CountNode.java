@@ -1,0 +1,70 @@
+package io.surety.operators.counts;
+
+import io.surety.protocol.bytes.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The counts of 2^bits neighbouring values within a bucket, addressed by their offsets in that bucket. A node takes
+ * the form that suits how many of them occur, so memory follows the distinct values, up and down.
+ */
+abstract sealed class CountNode permits SortedLeaf, DenseLeaf, CountBranch {
+    static final int MAX_DENSE_BITS = 12;
+    private static final int MAX_SORTED_PAIRS = 256;
+
+    /** The lowest offset covered. */
+    final long base;
+
+    final int bits;
+    long total;
+    long distinct;
+
+    CountNode(long base, int bits) {
+        this.base = base;
+        this.bits = bits;
+    }
+
+    /**
+     * Adds pairs[from, to), or subtracts them if {@code sign} is -1.
+     *
+     * @return the node to use in this one's place, or null if nothing is left
+     */
+    final @Nullable CountNode update(Pairs pairs, int from, int to, int sign) {
+        int sortedLimit = (int) Math.min(MAX_SORTED_PAIRS, 1L << bits >> 4);
+        CountNode node = this;
+        if (sign > 0 && this instanceof SortedLeaf && distinct + (to - from) > sortedLimit) {
+            node = copyTo(bits <= MAX_DENSE_BITS ? new DenseLeaf(base, bits) : new CountBranch(base, bits));
+        }
+        node.apply(pairs, from, to, sign);
+        if (node.distinct == 0) {
+            return null;
+        }
+        // Only at half the limit, so that a node near it does not change form every slide.
+        boolean shrunk = node.distinct < sortedLimit / 2 && !(node instanceof SortedLeaf);
+        return shrunk ? node.copyTo(new SortedLeaf(base, bits)) : node;
+    }
+
+    private CountNode copyTo(CountNode empty) {
+        Pairs pairs = new Pairs((int) distinct);
+        appendTo(pairs);
+        empty.apply(pairs, 0, pairs.size, 1);
+        return empty;
+    }
+
+    /** Changes the counts, {@link #total} and {@link #distinct}, keeping this form. */
+    abstract void apply(Pairs pairs, int from, int to, int sign);
+
+    /** For a rank from 1 to {@link #total}. */
+    abstract long offsetAtRank(long rank);
+
+    /** For an offset that the node covers. */
+    abstract long countAtMost(long offset);
+
+    abstract void appendTo(Pairs pairs);
+
+    /** Writes the leaves, for {@link CountTree#read}. */
+    abstract void write(ByteWriter out, Pairs scratch);
+
+    static IllegalStateException negativeCount() {
+        return new IllegalStateException("counts are damaged: a slide subtracts readings that were never added");
+    }
+}
