@@ -1,0 +1,145 @@
+package io.surety.storage.block;
+
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.MalformedBytesException;
+import io.surety.protocol.bytes.PackedLongs;
+
+/**
+ * A block's bytes: a version, the row count, a directory and the pages. The directory has each page's first value, the
+ * block's last value, and each page's length. A page has one chunk for key ids, one for each stored column and one for
+ * milliseconds; a chunk is a two-byte length and {@link PackedLongs}.
+ */
+final class BlockFormat {
+    static final int PAGE_ROWS = 256;
+
+    private static final int VERSION = 1;
+
+    /** Covers the directory of about 100,000 rows. */
+    private static final int FIRST_READ_BYTES = 2048;
+
+    /** Up to {@code length} bytes of a block. */
+    interface Parts {
+        byte[] get(int offset, int length);
+    }
+
+    private BlockFormat() {}
+
+    /** Writes the rows in the given order. The block comes back with its key ids and first column already decoded. */
+    static PagedBlock encode(BlockColumns layout, long slide, int[] stamps, long[][] columns, int[] order, int size) {
+        int pages = Math.ceilDiv(size, PAGE_ROWS);
+        long[] bounds = new long[pages + 1];
+        long[] lengths = new long[pages];
+        int[] keyIds = new int[size];
+        long[] firstColumn = new long[columns.length > 0 ? size : 0];
+        long[] chunk = new long[Math.min(size, PAGE_ROWS)];
+        long[] milliseconds = new long[chunk.length];
+        ByteWriter body = new ByteWriter(64 + size * 3);
+        for (int page = 0; page < pages; page++) {
+            int from = page * PAGE_ROWS;
+            int rows = Math.min(PAGE_ROWS, size - from);
+            int start = body.size();
+            for (int i = 0; i < rows; i++) {
+                int stamp = stamps[order[from + i]];
+                keyIds[from + i] = stamp >>> SlideReadings.MILLISECOND_BITS;
+                chunk[i] = keyIds[from + i];
+                milliseconds[i] = stamp & SlideReadings.MILLISECOND_MASK;
+            }
+            writeChunk(body, chunk, rows);
+            for (int position = 0; position < columns.length; position++) {
+                gather(columns[position], order, from, rows, chunk);
+                writeChunk(body, chunk, rows);
+                if (position == 0) {
+                    System.arraycopy(chunk, 0, firstColumn, from, rows);
+                    bounds[page] = chunk[0];
+                    bounds[page + 1] = chunk[rows - 1];
+                }
+            }
+            writeChunk(body, milliseconds, rows);
+            lengths[page] = (long) body.size() - start;
+        }
+        ByteWriter directory = new ByteWriter();
+        PackedLongs.write(directory, bounds, 0, pages + 1);
+        PackedLongs.write(directory, lengths, 0, pages);
+        byte[] bytes = new ByteWriter(16 + directory.size() + body.size())
+                .putByte(VERSION)
+                .putVarint(size)
+                .putBytes(directory.toBytes())
+                .putRaw(body.reserve(0), 0, body.size())
+                .toBytes();
+        PagedBlock block = decode(layout, slide, bytes);
+        block.setDecoded(keyIds, columns.length > 0 ? firstColumn : null);
+        return block;
+    }
+
+    static PagedBlock decode(BlockColumns layout, long slide, byte[] bytes) {
+        Header header = Header.read(bytes);
+        return new PagedBlock(layout, slide, bytes, header.pagesStart, header.rows);
+    }
+
+    /** The pages that may hold first values in [low, high]. */
+    static PagedBlock decodeBetween(BlockColumns layout, long slide, Parts parts, long low, long high) {
+        byte[] head = parts.get(0, FIRST_READ_BYTES);
+        Header header = Header.read(head);
+        if (head.length < header.pagesStart) {
+            head = parts.get(0, header.pagesStart);
+        }
+        int pages = Math.ceilDiv(header.rows, PAGE_ROWS);
+        long[] bounds = new long[pages + 1];
+        long[] lengths = new long[pages];
+        ByteReader directory = new ByteReader(head, header.directoryStart, header.pagesStart - header.directoryStart);
+        PackedLongs.read(directory, bounds, 0, pages + 1);
+        PackedLongs.read(directory, lengths, 0, pages);
+
+        int first = 0;
+        int offset = header.pagesStart;
+        while (first < pages && bounds[first + 1] < low) {
+            offset += (int) lengths[first++];
+        }
+        int end = first;
+        int length = 0;
+        while (end < pages && bounds[end] <= high) {
+            length += (int) lengths[end++];
+        }
+        if (end == first) {
+            return PagedBlock.empty(layout, slide);
+        }
+        int rows = Math.min(header.rows, end * PAGE_ROWS) - first * PAGE_ROWS;
+        return offset + length <= head.length
+                ? new PagedBlock(layout, slide, head, offset, rows)
+                : new PagedBlock(layout, slide, parts.get(offset, length), 0, rows);
+    }
+
+    static int readChunkLength(ByteReader in) {
+        return in.getByte() | in.getByte() << Byte.SIZE;
+    }
+
+    private static void writeChunk(ByteWriter out, long[] values, int rows) {
+        int start = out.putByte(0).putByte(0).size();
+        PackedLongs.write(out, values, 0, rows);
+        int length = out.size() - start;
+        byte[] bytes = out.reserve(0);
+        bytes[start - 2] = (byte) length;
+        bytes[start - 1] = (byte) (length >>> Byte.SIZE);
+    }
+
+    private static void gather(long[] column, int[] order, int from, int rows, long[] into) {
+        for (int i = 0; i < rows; i++) {
+            into[i] = column[order[from + i]];
+        }
+    }
+
+    private record Header(int rows, int directoryStart, int pagesStart) {
+        static Header read(byte[] head) {
+            ByteReader in = new ByteReader(head);
+            int version = in.getByte();
+            if (version != VERSION) {
+                throw new MalformedBytesException("a block has format version " + version + ", not " + VERSION);
+            }
+            int rows = in.getCount(Integer.MAX_VALUE);
+            int directoryLength = in.getCount(Integer.MAX_VALUE);
+            int directoryStart = head.length - in.remaining();
+            return new Header(rows, directoryStart, directoryStart + directoryLength);
+        }
+    }
+}

@@ -1,0 +1,229 @@
+package io.surety.storage.block;
+
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.storage.MissingSlidesException;
+import io.surety.storage.SlideLog;
+import io.surety.storage.Span;
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition's readings: its keys, its open slides in memory, and its closed ones as blocks in a log. It stores what it
+ * is given; verdicts are the caller's business. To build blocks from readings, {@link #addAll} and {@link #closeThrough}.
+ */
+public final class BlockStore implements BlockSource {
+    private static final int CACHED_BLOCKS = 4;
+    private static final int CACHED_SEARCHES = 4;
+
+    private final StreamSchema schema;
+    private final BlockColumns layout;
+    private final Supplier<SlideLog> log;
+    private final long origin;
+    private final long hashSeed;
+    private final RowSorter sorter = new RowSorter();
+    private final Long2ObjectSortedMap<SlideReadings> open = new Long2ObjectAVLTreeMap<>();
+    private final Long2ObjectLinkedOpenHashMap<PagedBlock> blocks = new Long2ObjectLinkedOpenHashMap<>();
+    private final Long2ObjectLinkedOpenHashMap<SlideReadings> searches = new Long2ObjectLinkedOpenHashMap<>();
+    private HashKeyTable keys;
+    private long closedThrough;
+    private long floor;
+    private int lastClosedRows;
+
+    /**
+     * @param origin slides up to this one are closed and empty
+     * @param hashSeed any number; it changes no id and no byte
+     */
+    public BlockStore(StreamSchema schema, Supplier<SlideLog> log, long origin, long hashSeed) {
+        this.schema = schema;
+        this.log = log;
+        this.origin = origin;
+        this.hashSeed = hashSeed;
+        layout = BlockColumns.of(schema);
+        keys = new HashKeyTable(schema, hashSeed);
+        closedThrough = origin;
+        floor = origin;
+    }
+
+    @Override
+    public StreamSchema schema() {
+        return schema;
+    }
+
+    @Override
+    public HashKeyTable keys() {
+        return keys;
+    }
+
+    public long closedThrough() {
+        return closedThrough;
+    }
+
+    public long floor() {
+        return floor;
+    }
+
+    /** Lets the ids of keys with no reading past this slide be reused. */
+    public void raiseFloor(long slide) {
+        floor = Math.max(floor, Math.min(slide, closedThrough));
+    }
+
+    /** Adds every row to its open slide, with no check of identity. */
+    public void addAll(ReadingBatch batch) {
+        for (int row = 0; row < batch.size(); row++) {
+            long timeMs = batch.longs(schema.timeColumn())[row];
+            SlideReadings readings = openOrStart(StreamSchema.slideOf(timeMs));
+            int id = keys.find(batch, row);
+            id = id == HashKeyTable.ABSENT ? keys.add(batch, row, floor) : id;
+            keys.noteReading(id, timeMs, schema.sequenceColumn() < 0 ? 0 : batch.longs(schema.sequenceColumn())[row]);
+            readings.add(id, batch, row);
+        }
+    }
+
+    /** An open slide, or null if it has no readings. */
+    public @Nullable SlideReadings open(long slide) {
+        return open.get(slide);
+    }
+
+    /** An open slide, to which the caller is about to add a reading. */
+    public SlideReadings openOrStart(long slide) {
+        if (slide <= closedThrough) {
+            throw new IllegalArgumentException("slide " + slide + " is closed");
+        }
+        return open.computeIfAbsent(slide, _ -> new SlideReadings(layout, slide, lastClosedRows + lastClosedRows / 16));
+    }
+
+    public int rowsIn(long openSlide) {
+        SlideReadings readings = open.get(openSlide);
+        return readings == null ? 0 : readings.size();
+    }
+
+    public long openRows() {
+        return open.values().stream().mapToLong(SlideReadings::size).sum();
+    }
+
+    /** What an open slide would be if it closed now, or null if it has no readings. */
+    public @Nullable Block preview(long slide) {
+        SlideReadings readings = open.get(slide);
+        return readings == null ? null : readings.seal(sorter);
+    }
+
+    /** Seals the open slides up to this one and logs them, with the empty ones between. Returns their row count. */
+    public long closeThrough(long slide) {
+        if (slide <= closedThrough) {
+            return 0;
+        }
+        long rows = 0;
+        long held = log.get().heldThrough(closedThrough);
+        List<Span.Item> items = new ArrayList<>();
+        while (!open.isEmpty() && open.firstLongKey() <= slide) {
+            long closing = open.firstLongKey();
+            SlideReadings readings = open.remove(closing);
+            rows += readings.size();
+            lastClosedRows = readings.size();
+            // A replay after a restart finds most of its blocks already there.
+            if (closing > held) {
+                PagedBlock block = readings.seal(sorter);
+                items.add(new Span.Item(closing, block.bytes()));
+                keep(blocks, closing, block, CACHED_BLOCKS);
+            }
+        }
+        if (held < slide) {
+            log.get().append(new Span(held, slide, items));
+        }
+        closedThrough = slide;
+        return rows;
+    }
+
+    @Override
+    public long nextBlock(long after) {
+        long from = Math.max(after, origin);
+        if (from >= closedThrough) {
+            return Long.MAX_VALUE;
+        }
+        long next = log.get().nextItem(from);
+        long held = log.get().heldThrough(from);
+        if (held < Math.min(next, closedThrough)) {
+            throw new MissingSlidesException("the block of slide " + (held + 1) + " is missing");
+        }
+        return next <= closedThrough ? next : Long.MAX_VALUE;
+    }
+
+    @Override
+    public Block read(long slide) {
+        requireClosed(slide);
+        PagedBlock block = blocks.getAndMoveToLast(slide);
+        if (block != null) {
+            return block;
+        }
+        byte[] bytes = slide <= origin ? null : log.get().get(slide);
+        return bytes == null
+                ? PagedBlock.empty(layout, slide)
+                : keep(blocks, slide, BlockFormat.decode(layout, slide, bytes), CACHED_BLOCKS);
+    }
+
+    @Override
+    public Block readBetween(long slide, long low, long high) {
+        requireClosed(slide);
+        if (layout.valueCount() == 0 || nextBlock(slide - 1) != slide) {
+            return read(slide);
+        }
+        PagedBlock cached = blocks.get(slide);
+        BlockFormat.Parts parts = cached == null
+                ? (offset, length) -> log.get().getPart(slide, offset, length)
+                : (offset, length) ->
+                        Arrays.copyOfRange(cached.bytes(), offset, Math.min(offset + length, cached.bytes().length));
+        return BlockFormat.decodeBetween(layout, slide, parts, low, high);
+    }
+
+    /** A closed slide, for looking up identities. The last few are cached. */
+    public SlideReadings search(long slide) {
+        SlideReadings readings = searches.getAndMoveToLast(slide);
+        return readings != null
+                ? readings
+                : keep(searches, slide, SlideReadings.of(layout, slide, read(slide)), CACHED_SEARCHES);
+    }
+
+    /** Writes everything but the blocks. */
+    public void write(ByteWriter out) {
+        out.putSigned(closedThrough).putSigned(floor);
+        keys.write(out);
+        out.putVarint(open.size());
+        open.forEach((slide, readings) -> readings.write(out.putSigned(slide)));
+    }
+
+    /** Replaces everything but the blocks with what {@link #write} wrote. */
+    public void restore(ByteReader in) {
+        closedThrough = in.getSigned();
+        floor = in.getSigned();
+        keys = HashKeyTable.read(schema, hashSeed, in);
+        open.clear();
+        for (int left = in.getCount(in.remaining()); left > 0; left--) {
+            long slide = in.getSigned();
+            open.put(slide, SlideReadings.read(layout, slide, in));
+        }
+    }
+
+    /** After a restart the log may hold later blocks, whose key ids this replica does not know yet. */
+    private void requireClosed(long slide) {
+        if (slide > closedThrough) {
+            throw new MissingSlidesException("slide " + slide + " has not closed at this replica");
+        }
+    }
+
+    private static <T> T keep(Long2ObjectLinkedOpenHashMap<T> cache, long slide, T value, int limit) {
+        cache.putAndMoveToLast(slide, value);
+        if (cache.size() > limit) {
+            cache.removeFirst();
+        }
+        return value;
+    }
+}

@@ -1,0 +1,280 @@
+package io.surety.storage.block;
+
+import io.surety.protocol.ColumnType;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.PackedLongs;
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * Numbers a partition's keys, and remembers each one's newest reading. Ids depend only on the order of the calls, never
+ * on the hash, so replicas agree while each has a seed that senders cannot guess.
+ */
+public final class HashKeyTable implements KeyTable {
+    public static final int MAX_KEYS = 4_000_000;
+    public static final int ABSENT = KeySlots.ABSENT;
+
+    /** The most rows for one {@link #findAll}: what it loads is still in the cache when the caller gets to them. */
+    public static final int LOOKUP_ROWS = 256;
+
+    /** Ids examined for reuse before a new one is taken. Dead keys then stay near a quarter of the table. */
+    private static final int SWEEP_IDS = 4;
+
+    private static final int SWEEP_IDS_WHEN_FULL = 256;
+    private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    private final int[] keyColumns;
+    private final boolean[] isText;
+    private final boolean anyText;
+    private final boolean sequenced;
+    private final long seed;
+    private final int parts;
+    private final int stride;
+    private final KeySlots slots = new KeySlots(this::hashOfId);
+    private final long[] hashes = new long[LOOKUP_ROWS];
+
+    /** For each id: its parts (for text, a hash), then its newest time and, if the stream has one, that sequence. */
+    private long[] records = new long[0];
+
+    private final String[][] texts;
+    private int idLimit;
+    private int sweepHand;
+    private long reuses;
+
+    HashKeyTable(StreamSchema schema, long seed) {
+        this.seed = seed;
+        keyColumns = schema.keyColumns().stream().mapToInt(Integer::intValue).toArray();
+        parts = keyColumns.length;
+        isText = new boolean[parts];
+        boolean any = false;
+        for (int part = 0; part < parts; part++) {
+            isText[part] = schema.columns().get(keyColumns[part]).type().kind() == ColumnType.Kind.VARCHAR;
+            any |= isText[part];
+        }
+        anyText = any;
+        sequenced = schema.sequenceColumn() >= 0;
+        stride = parts + (sequenced ? 2 : 1);
+        texts = new String[parts][0];
+    }
+
+    @Override
+    public int idLimit() {
+        return idLimit;
+    }
+
+    @Override
+    public long longPart(int id, int keyPosition) {
+        return records[Objects.checkIndex(id, idLimit) * stride + keyPosition];
+    }
+
+    @Override
+    public String stringPart(int id, int keyPosition) {
+        return texts[keyPosition][Objects.checkIndex(id, idLimit)];
+    }
+
+    /** The id of a row's key, or {@link #ABSENT}. */
+    public int find(ReadingBatch batch, int row) {
+        long hash = seed;
+        for (int part = 0; part < parts; part++) {
+            hash = mix(hash, partOf(batch, row, part));
+        }
+        for (int slot = slots.first(hash); slot != ABSENT; slot = slots.next(hash, slot)) {
+            if (matches(slots.idAt(slot), batch, row)) {
+                return slots.idAt(slot);
+            }
+        }
+        return ABSENT;
+    }
+
+    /**
+     * Finds rows [from, from + count) into ids[0...]. Each step is a short loop of independent loads, so that their
+     * cache misses overlap. The ids hold until {@link #reuses} changes.
+     */
+    public void findAll(ReadingBatch batch, int from, int count, int[] ids) {
+        Arrays.fill(hashes, 0, count, seed);
+        for (int part = 0; part < parts; part++) {
+            if (isText[part]) {
+                hashTexts(batch.strings(keyColumns[part]), from, count);
+            } else {
+                long[] column = batch.longs(keyColumns[part]);
+                for (int i = 0; i < count; i++) {
+                    hashes[i] = mix(hashes[i], column[from + i]);
+                }
+            }
+        }
+        slots.firstIds(hashes, count, ids);
+        for (int part = 0; part < parts; part++) {
+            long[] column = batch.longs(keyColumns[part]);
+            String[] text = batch.strings(keyColumns[part]);
+            boolean numeric = !isText[part];
+            for (int i = 0; i < count; i++) {
+                int id = ids[i];
+                if (id != ABSENT
+                        && (numeric
+                                ? records[id * stride + part] != column[from + i]
+                                : !texts[part][id].equals(text[from + i]))) {
+                    ids[i] = find(batch, from + i);
+                }
+            }
+        }
+    }
+
+    /** Adds a key that is absent, perhaps under the id of one with no reading past {@code floor}. ABSENT if full. */
+    public int add(ReadingBatch batch, int row, long floor) {
+        int id = reclaim(floor);
+        if (id == ABSENT) {
+            if (idLimit == MAX_KEYS) {
+                return ABSENT;
+            }
+            if (idLimit * stride == records.length) {
+                resize(Math.min(MAX_KEYS, Math.max(64, idLimit + idLimit / 2)));
+            }
+            id = idLimit++;
+        }
+        for (int part = 0; part < parts; part++) {
+            records[id * stride + part] = partOf(batch, row, part);
+            if (isText[part]) {
+                texts[part][id] = batch.strings(keyColumns[part])[row];
+            }
+        }
+        records[id * stride + parts] = Long.MIN_VALUE;
+        slots.add(id);
+        return id;
+    }
+
+    /** How often an id has passed to another key. */
+    public long reuses() {
+        return reuses;
+    }
+
+    /** Whether this time and sequence come after all the key's readings, which proves that the identity is new. */
+    public boolean isAfterNewest(int id, long timeMs, long sequence) {
+        int at = id * stride + parts;
+        return timeMs > records[at] || (sequenced && timeMs == records[at] && sequence > records[at + 1]);
+    }
+
+    /** Must be told of every reading that is saved. */
+    public void noteReading(int id, long timeMs, long sequence) {
+        if (isAfterNewest(id, timeMs, sequence)) {
+            records[id * stride + parts] = timeMs;
+            if (sequenced) {
+                records[id * stride + parts + 1] = sequence;
+            }
+        }
+    }
+
+    void write(ByteWriter out) {
+        out.putVarint(idLimit).putVarint(sweepHand);
+        long[] column = new long[idLimit];
+        for (int field = 0; field < stride; field++) {
+            boolean text = field < parts && isText[field];
+            for (int id = 0; id < idLimit; id++) {
+                if (text) {
+                    out.putString(texts[field][id]);
+                } else {
+                    column[id] = records[id * stride + field];
+                }
+            }
+            PackedLongs.write(out, column, 0, text ? 0 : idLimit);
+        }
+    }
+
+    static HashKeyTable read(StreamSchema schema, long seed, ByteReader in) {
+        HashKeyTable keys = new HashKeyTable(schema, seed);
+        keys.idLimit = in.getCount(MAX_KEYS);
+        keys.sweepHand = in.getCount(keys.idLimit);
+        keys.resize(keys.idLimit);
+        for (int field = 0; field < keys.stride; field++) {
+            keys.readField(in, field);
+        }
+        for (int id = 0; id < keys.idLimit; id++) {
+            keys.slots.add(id);
+        }
+        return keys;
+    }
+
+    private void readField(ByteReader in, int field) {
+        long[] column = new long[idLimit];
+        if (field < parts && isText[field]) {
+            for (int id = 0; id < idLimit; id++) {
+                texts[field][id] = in.getString();
+                column[id] = hashOfText(texts[field][id]);
+            }
+        } else {
+            PackedLongs.read(in, column, 0, idLimit);
+        }
+        for (int id = 0; id < idLimit; id++) {
+            records[id * stride + field] = column[id];
+        }
+    }
+
+    private int reclaim(long floor) {
+        for (int left = Math.min(idLimit, idLimit == MAX_KEYS ? SWEEP_IDS_WHEN_FULL : SWEEP_IDS); left > 0; left--) {
+            int id = sweepHand;
+            sweepHand = (id + 1) % idLimit;
+            if (StreamSchema.slideOf(records[id * stride + parts]) <= floor) {
+                slots.remove(id);
+                reuses++;
+                return id;
+            }
+        }
+        return ABSENT;
+    }
+
+    private void resize(int ids) {
+        records = Arrays.copyOf(records, Math.multiplyExact(ids, stride));
+        for (int part = 0; anyText && part < parts; part++) {
+            texts[part] = Arrays.copyOf(texts[part], isText[part] ? ids : 0);
+        }
+    }
+
+    private boolean matches(int id, ReadingBatch batch, int row) {
+        for (int part = 0; part < parts; part++) {
+            if (isText[part]
+                    ? !texts[part][id].equals(batch.strings(keyColumns[part])[row])
+                    : records[id * stride + part] != batch.longs(keyColumns[part])[row]) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private long partOf(ReadingBatch batch, int row, int part) {
+        return isText[part] ? hashOfText(batch.strings(keyColumns[part])[row]) : batch.longs(keyColumns[part])[row];
+    }
+
+    private void hashTexts(String[] column, int from, int count) {
+        for (int i = 0; i < count; i++) {
+            hashes[i] = mix(hashes[i], hashOfText(column[from + i]));
+        }
+    }
+
+    /** Not String.hashCode, whose collisions are easy to come by. */
+    private long hashOfText(String text) {
+        long hash = seed + text.length();
+        long word = 0;
+        for (int i = 0; i < text.length(); i++) {
+            word = word << Character.SIZE | text.charAt(i);
+            if ((i & 3) == 3) {
+                hash = mix(hash, word);
+            }
+        }
+        return mix(hash, word);
+    }
+
+    private long hashOfId(int id) {
+        long hash = seed;
+        for (int part = 0; part < parts; part++) {
+            hash = mix(hash, records[id * stride + part]);
+        }
+        return hash;
+    }
+
+    private static long mix(long hash, long value) {
+        long input = hash ^ value;
+        return (Math.multiplyHigh(input, MULTIPLIER) ^ (input * MULTIPLIER)) * MULTIPLIER;
+    }
+}

@@ -1,0 +1,188 @@
+package io.surety.storage.block;
+
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.Verdict;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.PackedLongs;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** One slide's readings in the order that they were saved, searchable by identity. */
+public final class SlideReadings {
+    /** A stamp is a key id and a millisecond in one int. */
+    static final int MILLISECOND_BITS = 10;
+
+    static final int MILLISECOND_MASK = (1 << MILLISECOND_BITS) - 1;
+
+    /** Most slides are searched seldom or never, and this many scans cost less than building an index. */
+    private static final int SCANS_BEFORE_INDEXING = 16;
+
+    private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    private final BlockColumns layout;
+    private final long slide;
+    private final int expectedRows;
+    private final long[][] columns;
+    private int[] stamps = new int[0];
+    private int size;
+
+    private int scans;
+    /** Linear probing over row + 1, for the first {@link #indexedRows} rows. */
+    private int[] index = new int[0];
+
+    private int indexedRows;
+
+    private byte @Nullable [] encoded;
+    private int encodedRows;
+
+    SlideReadings(BlockColumns layout, long slide, int expectedRows) {
+        this.layout = layout;
+        this.slide = slide;
+        this.expectedRows = expectedRows;
+        columns = new long[layout.stored().length][0];
+    }
+
+    /** Makes a closed slide searchable. It shares the block's arrays, so nothing may be added. */
+    static SlideReadings of(BlockColumns layout, long slide, Block block) {
+        SlideReadings readings = new SlideReadings(layout, slide, 0);
+        readings.size = block.size();
+        readings.stamps = new int[block.size()];
+        int[] keyIds = block.keyIds();
+        long[] timesMs = block.column(layout.timeColumn());
+        for (int row = 0; row < block.size(); row++) {
+            readings.stamps[row] = readings.stampOf(keyIds[row], timesMs[row]);
+        }
+        Arrays.setAll(readings.columns, position -> block.column(layout.stored()[position]));
+        return readings;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** Adds a row of this slide whose identity is new. */
+    public void add(int keyId, ReadingBatch batch, int row) {
+        if (size == stamps.length) {
+            grow();
+        }
+        stamps[size] = stampOf(keyId, batch.longs(layout.timeColumn())[row]);
+        int[] stored = layout.stored();
+        for (int position = 0; position < stored.length; position++) {
+            columns[position][size] = batch.longs(stored[position])[row];
+        }
+        size++;
+    }
+
+    /** DUPLICATE or CONFLICT if the slide holds the identity of a row, otherwise null. */
+    public @Nullable Verdict compare(int keyId, ReadingBatch batch, int row) {
+        int stamp = stampOf(keyId, batch.longs(layout.timeColumn())[row]);
+        long sequence = layout.sequenced() ? batch.longs(layout.stored()[layout.valueCount()])[row] : 0;
+        int saved = scans < SCANS_BEFORE_INDEXING ? scan(stamp, sequence) : lookUp(stamp, sequence);
+        if (saved < 0) {
+            return null;
+        }
+        for (int position = 0; position < layout.valueCount(); position++) {
+            if (columns[position][saved] != batch.longs(layout.stored()[position])[row]) {
+                return Verdict.CONFLICT;
+            }
+        }
+        return Verdict.DUPLICATE;
+    }
+
+    /** The readings so far as a block. Sealing again with nothing added reuses the bytes. */
+    PagedBlock seal(RowSorter sorter) {
+        if (encoded != null && encodedRows == size) {
+            return BlockFormat.decode(layout, slide, encoded);
+        }
+        int[] order = sorter.sort(stamps, layout.valueCount() > 0 ? columns[0] : null, size);
+        PagedBlock block = BlockFormat.encode(layout, slide, stamps, columns, order, size);
+        encoded = block.bytes();
+        encodedRows = size;
+        return block;
+    }
+
+    void write(ByteWriter out) {
+        out.putVarint(size);
+        long[] field = new long[size];
+        Arrays.setAll(field, row -> stamps[row] >>> MILLISECOND_BITS);
+        PackedLongs.write(out, field, 0, size);
+        Arrays.setAll(field, row -> stamps[row] & MILLISECOND_MASK);
+        PackedLongs.write(out, field, 0, size);
+        for (long[] column : columns) {
+            PackedLongs.write(out, column, 0, size);
+        }
+    }
+
+    static SlideReadings read(BlockColumns layout, long slide, ByteReader in) {
+        SlideReadings readings = new SlideReadings(layout, slide, 0);
+        int size = in.getCount(Integer.MAX_VALUE);
+        readings.resize(size);
+        readings.size = size;
+        long[] field = new long[size];
+        PackedLongs.read(in, field, 0, size);
+        Arrays.setAll(readings.stamps, row -> (int) field[row] << MILLISECOND_BITS);
+        PackedLongs.read(in, field, 0, size);
+        Arrays.setAll(readings.stamps, row -> readings.stamps[row] | (int) field[row]);
+        for (long[] column : readings.columns) {
+            PackedLongs.read(in, column, 0, size);
+        }
+        return readings;
+    }
+
+    private int stampOf(int keyId, long timeMs) {
+        return keyId << MILLISECOND_BITS | (int) (timeMs - BlockColumns.startMs(slide));
+    }
+
+    private long sequenceAt(int row) {
+        return layout.sequenced() ? columns[layout.valueCount()][row] : 0;
+    }
+
+    private int scan(int stamp, long sequence) {
+        scans++;
+        for (int row = size - 1; row >= 0; row--) {
+            if (stamps[row] == stamp && sequenceAt(row) == sequence) {
+                return row;
+            }
+        }
+        return -1;
+    }
+
+    private int lookUp(int stamp, long sequence) {
+        if (index.length < size * 2 + 1) {
+            index = new int[Integer.highestOneBit(stamps.length + 1) * 4];
+            indexedRows = 0;
+        }
+        int mask = index.length - 1;
+        for (; indexedRows < size; indexedRows++) {
+            int slot = hash(stamps[indexedRows], sequenceAt(indexedRows)) & mask;
+            while (index[slot] != 0) {
+                slot = (slot + 1) & mask;
+            }
+            index[slot] = indexedRows + 1;
+        }
+        for (int slot = hash(stamp, sequence) & mask; index[slot] != 0; slot = (slot + 1) & mask) {
+            int row = index[slot] - 1;
+            if (stamps[row] == stamp && sequenceAt(row) == sequence) {
+                return row;
+            }
+        }
+        return -1;
+    }
+
+    private static int hash(int stamp, long sequence) {
+        long hash = (sequence * MULTIPLIER + stamp) * MULTIPLIER;
+        return (int) (((hash ^ (hash >>> 32)) * MULTIPLIER) >>> 32);
+    }
+
+    /** Jumps to the expected size only once an eighth of it has come, so memory stays in proportion to readings. */
+    private void grow() {
+        boolean jump = size < expectedRows && size >= expectedRows / 8;
+        resize(jump ? expectedRows : size < expectedRows ? size * 2 + 4 : size + size / 2 + 4);
+    }
+
+    private void resize(int rows) {
+        stamps = Arrays.copyOf(stamps, rows);
+        Arrays.setAll(columns, position -> Arrays.copyOf(columns[position], rows));
+    }
+}

@@ -1,0 +1,96 @@
+package io.surety.storage.block;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.protocol.Column;
+import io.surety.protocol.ColumnType;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class HashKeyTableTest {
+    private static final StreamSchema SCHEMA = new StreamSchema(
+            List.of(
+                    new Column("ts", ColumnType.TIMESTAMP),
+                    new Column("site", ColumnType.VARCHAR),
+                    new Column("unit", ColumnType.BIGINT)),
+            0,
+            List.of(1, 2),
+            -1,
+            1,
+            null,
+            0,
+            0,
+            0);
+    private static final int KEPT_SLIDES = 5;
+
+    @Test
+    void idsUnderChurnDependOnNeitherSeedNorRestores() {
+        assertThat(churn(1, false)).isEqualTo(churn(2, true));
+    }
+
+    @Test
+    void aFullTableRefusesKeysUntilSomeExpire() {
+        StreamSchema schema = BlockFormatTest.schema(0, false);
+        HashKeyTable keys = new HashKeyTable(schema, 3);
+        ReadingBatch batch = new ReadingBatch(schema, 1);
+        batch.addRow();
+        for (int key = 0; key < HashKeyTable.MAX_KEYS; key++) {
+            batch.longs(1)[0] = key;
+            keys.noteReading(keys.add(batch, 0, 0), 0, 0);
+        }
+        assertThat(keys.find(batch, 0)).isEqualTo(HashKeyTable.MAX_KEYS - 1);
+        batch.longs(1)[0] = -1;
+        assertThat(keys.add(batch, 0, 0)).isEqualTo(HashKeyTable.ABSENT);
+        assertThat(keys.add(batch, 0, 1)).isNotNegative().isEqualTo(keys.find(batch, 0));
+    }
+
+    /** Returns the id of every reading, having checked that a key keeps its id for as long as it is needed. */
+    private static List<Integer> churn(long hashSeed, boolean restore) {
+        record Seen(int id, long slide) {}
+        SplittableRandom random = new SplittableRandom(7);
+        HashKeyTable keys = new HashKeyTable(SCHEMA, hashSeed);
+        Map<Long, Seen> model = new HashMap<>();
+        List<Integer> ids = new ArrayList<>();
+        int[] found = new int[HashKeyTable.LOOKUP_ROWS];
+        for (long slide = 1; slide <= 300; slide++) {
+            ReadingBatch batch = new ReadingBatch(SCHEMA, found.length);
+            while (batch.size() < found.length) {
+                int row = batch.addRow();
+                long key = slide * 50 + random.nextInt(600);
+                batch.strings(1)[row] = "site number " + key % 37;
+                batch.longs(2)[row] = key << 40;
+            }
+            keys.findAll(batch, 0, found.length, found);
+            for (int row = 0; row < found.length; row++) {
+                assertThat(found[row]).isEqualTo(keys.find(batch, row));
+            }
+            for (int row = 0; row < found.length; row++) {
+                int id = keys.find(batch, row);
+                id = id == HashKeyTable.ABSENT ? keys.add(batch, row, slide - KEPT_SLIDES) : id;
+                keys.noteReading(id, BlockColumns.startMs(slide), 0);
+                Seen before = model.put(batch.longs(2)[row], new Seen(id, slide));
+                if (before != null && before.slide > slide - KEPT_SLIDES) {
+                    assertThat(id).isEqualTo(before.id);
+                }
+                assertThat(keys.stringPart(id, 0)).isEqualTo(batch.strings(1)[row]);
+                assertThat(keys.longPart(id, 1)).isEqualTo(batch.longs(2)[row]);
+                ids.add(id);
+            }
+            if (restore) {
+                ByteWriter out = new ByteWriter();
+                keys.write(out);
+                keys = HashKeyTable.read(SCHEMA, slide, new ByteReader(out.toBytes()));
+            }
+        }
+        assertThat(keys.idLimit()).as("ids are reused").isLessThan(model.size() / 10);
+        return ids;
+    }
+}
