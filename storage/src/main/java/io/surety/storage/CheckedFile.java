@@ -1,19 +1,54 @@
 package io.surety.storage;
 
 import io.surety.platform.Disk;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Small whole files with a format version and a checksum. */
 public final class CheckedFile {
+    /** What the envelope adds to the content: a magic number, the version and the checksum. */
+    static final int ENVELOPE_BYTES = 12;
+
+    private static final Logger LOG = LoggerFactory.getLogger(CheckedFile.class);
+    private static final int MAGIC = 'S' | 'R' << 8 | 'T' << 16 | 'Y' << 24;
+
     private CheckedFile() {}
 
     public static CompletableFuture<Void> write(Disk disk, String path, int formatVersion, byte[] content) {
-        throw new UnsupportedOperationException();
+        return disk.replace(path, wrap(formatVersion, content));
     }
 
     /** Null if the file is absent or damaged. Throws if it is intact but has another format version. */
     public static byte @Nullable [] read(Disk disk, String path, int formatVersion) {
-        throw new UnsupportedOperationException();
+        byte[] stored = disk.read(path);
+        return stored == null ? null : unwrap(path, formatVersion, stored);
+    }
+
+    static byte[] wrap(int formatVersion, byte[] content) {
+        ByteWriter out = new ByteWriter(content.length + ENVELOPE_BYTES);
+        out.putInt(MAGIC).putInt(formatVersion).putRaw(content, 0, content.length);
+        return out.putInt(Checksum.of(out.reserve(0), 0, out.size())).toBytes();
+    }
+
+    static byte @Nullable [] unwrap(String path, int formatVersion, byte[] stored) {
+        if (stored.length >= ENVELOPE_BYTES) {
+            ByteReader in = new ByteReader(stored);
+            int magic = in.getInt();
+            int version = in.getInt();
+            byte[] content = in.getRaw(stored.length - ENVELOPE_BYTES);
+            if (magic == MAGIC && in.getInt() == Checksum.of(stored, 0, stored.length - Checksum.BYTES)) {
+                if (version != formatVersion) {
+                    throw new IllegalStateException(path + " has format version " + version
+                            + ", but this release of Surety reads version " + formatVersion);
+                }
+                return content;
+            }
+        }
+        LOG.warn("{} is damaged or incomplete", path);
+        return null;
     }
 }

@@ -2,42 +2,82 @@ package io.surety.storage;
 
 import io.surety.platform.Disk;
 import io.surety.platform.Loop;
+import io.surety.storage.Coverage.Extent;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Immutable per-slide values on disk, with checksums. It may have holes: spans can be added in any order, and data that
  * is found damaged becomes a hole, which a peer's copy can fill. Used from one loop.
  */
 public final class SlideLog implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SlideLog.class);
+    private static final int SCRUB_STEP_BYTES = 1 << 20;
+
+    private final String directory;
+    private final Segments segments;
+    private final Loop loop;
+    private final Coverage coverage = new Coverage();
+    private long scrubbedThrough = Long.MIN_VALUE;
+
+    private SlideLog(String directory, Segments segments, Loop loop) {
+        this.directory = directory;
+        this.segments = segments;
+        this.loop = loop;
+        for (Segment segment : segments.newestFirst()) {
+            long after = segment.index().after();
+            for (long damaged : segment.index().damagedSlides()) {
+                coverage.fill(after, damaged - 1, segment);
+                if (heldThrough(damaged - 1) < damaged) {
+                    warnDamaged(segment, damaged);
+                }
+                after = damaged;
+            }
+            coverage.fill(after, segment.index().through(), segment);
+        }
+    }
+
     /** Opens or creates the log in a directory of its own. */
     public static SlideLog open(Disk disk, String directory, Loop loop) {
-        throw new UnsupportedOperationException();
+        return open(disk, directory, loop, SegmentLimits.DEFAULT);
+    }
+
+    /** With other file sizes, such as small ones that make a short test roll and trim. */
+    public static SlideLog open(Disk disk, String directory, Loop loop, SegmentLimits limits) {
+        return new SlideLog(directory, new Segments(disk, directory, loop, limits), loop);
     }
 
     /** Adds the parts of a span that the log lacks. They are readable at once, and durable after {@link #force}. */
     public void append(Span span) {
-        throw new UnsupportedOperationException();
+        requireWellFormed(span);
+        for (long at = heldThrough(span.after()); at < span.through(); at = heldThrough(at)) {
+            Segment segment = segments.append(span.slice(at, holeEnd(at)));
+            coverage.fill(at, segment.index().through(), segment);
+        }
     }
 
     /** The greatest slide T such that all of (after, T] is held; {@code after} if the next slide is not. */
     public long heldThrough(long after) {
-        throw new UnsupportedOperationException();
+        return coverage.heldThrough(after);
     }
 
     /** Where the hole that follows {@code after} ends: the least T >= after with T+1 held, or Long.MAX_VALUE. */
     public long holeEnd(long after) {
-        throw new UnsupportedOperationException();
+        return coverage.holeEnd(after);
     }
 
     /** The first held slide past {@code after} that has a value, or Long.MAX_VALUE. Reads no file. */
     public long nextItem(long after) {
-        throw new UnsupportedOperationException();
+        return coverage.nextItem(after);
     }
 
     /** The last held slide at or before {@code slide} that has a value, or Long.MIN_VALUE. Reads no file. */
     public long previousItem(long slide) {
-        throw new UnsupportedOperationException();
+        return coverage.previousItem(slide);
     }
 
     /**
@@ -47,7 +87,33 @@ public final class SlideLog implements AutoCloseable {
      * @throws MissingSlidesException if the first slide is not held
      */
     public Span read(long after, long through, int maxBytes) {
-        throw new UnsupportedOperationException();
+        List<Span.Item> items = new ArrayList<>();
+        long at = after;
+        long budgetBytes = Math.max(1, maxBytes);
+        while (at < through && budgetBytes > 0) {
+            Extent extent = coverage.following(at);
+            if (extent == null) {
+                break;
+            }
+            SegmentIndex index = extent.segment().index();
+            long stop = Math.min(through, extent.through());
+            int first = index.countThrough(at);
+            int end = first;
+            for (int limit = index.countThrough(stop); end < limit && budgetBytes > 0; end++) {
+                budgetBytes -= index.length(end);
+            }
+            int reached = extent.segment().readItems(first, end, items);
+            if (reached < end) {
+                discard(extent, index.slide(reached));
+                at = index.slide(reached) - 1;
+            } else {
+                at = budgetBytes > 0 ? stop : index.slide(end - 1);
+            }
+        }
+        if (at == after && after < through) {
+            throw missing(after + 1);
+        }
+        return new Span(after, at, items);
     }
 
     /**
@@ -56,35 +122,103 @@ public final class SlideLog implements AutoCloseable {
      * @throws MissingSlidesException if the slide is not held
      */
     public byte @Nullable [] get(long slide) {
-        throw new UnsupportedOperationException();
+        List<Span.Item> items = read(slide - 1, slide, 1).items();
+        return items.isEmpty() ? null : items.getFirst().value();
     }
 
-    /** Up to {@code length} bytes of a slide's value. Reads and checks only the few kilobytes around them. */
+    /**
+     * Up to {@code length} bytes of a slide's value: fewer at its end, and none if the slide is empty. Reads and checks
+     * only the few kilobytes around them.
+     *
+     * @throws MissingSlidesException if the slide is not held
+     */
     public byte[] getPart(long slide, int offset, int length) {
-        throw new UnsupportedOperationException();
+        if (offset < 0 || length < 0) {
+            throw new IllegalArgumentException("offset " + offset + " or length " + length + " is negative");
+        }
+        Extent extent = coverage.following(slide - 1);
+        if (extent == null) {
+            throw missing(slide);
+        }
+        SegmentIndex index = extent.segment().index();
+        int item = index.countThrough(slide) - 1;
+        if (item < 0 || index.slide(item) != slide || offset >= index.length(item)) {
+            return new byte[0];
+        }
+        byte[] part = extent.segment().readPart(item, offset, offset + Math.min(length, index.length(item) - offset));
+        if (part == null) {
+            discard(extent, slide);
+            throw missing(slide);
+        }
+        return part;
     }
 
-    /** Makes everything appended so far durable. Completes on the log's loop. */
+    /** Makes everything held so far durable, even what was found on opening. Completes on the log's loop. */
     public CompletableFuture<Void> force() {
-        throw new UnsupportedOperationException();
+        CompletableFuture<Void> forced = new CompletableFuture<>();
+        loop.when(segments.force(), forced::complete, forced::completeExceptionally);
+        return forced;
     }
 
     /** Frees the files that hold only slides up to {@code slide}. */
     public void dropThrough(long slide) {
-        throw new UnsupportedOperationException();
+        coverage.remove(segments.dropThrough(slide));
     }
 
     /** Checks about {@code maxBytes} more of the files, round and round, so that damage is found while peers have a copy. */
     public void scrub(int maxBytes) {
-        throw new UnsupportedOperationException();
+        long budgetBytes = maxBytes;
+        while (budgetBytes > 0) {
+            long slide = nextItem(scrubbedThrough);
+            if (slide == Long.MAX_VALUE) {
+                scrubbedThrough = Long.MIN_VALUE;
+                return;
+            }
+            try {
+                Span span = read(slide - 1, Long.MAX_VALUE, (int) Math.min(budgetBytes, SCRUB_STEP_BYTES));
+                budgetBytes -= span.items().stream()
+                        .mapToLong(item -> item.value().length)
+                        .sum();
+                scrubbedThrough = span.through();
+            } catch (MissingSlidesException nowAHole) {
+                scrubbedThrough = slide;
+            }
+        }
     }
 
     public long diskBytes() {
-        throw new UnsupportedOperationException();
+        return segments.diskBytes();
     }
 
     @Override
     public void close() {
-        throw new UnsupportedOperationException();
+        segments.close();
+    }
+
+    private void discard(Extent extent, long slide) {
+        warnDamaged(extent.segment(), slide);
+        extent.segment().index().markDamaged(slide);
+        coverage.punch(extent, slide);
+    }
+
+    private static void warnDamaged(Segment segment, long slide) {
+        LOG.warn("Slide {} in {} is damaged, and is treated as missing", slide, segment.path());
+    }
+
+    private MissingSlidesException missing(long slide) {
+        return new MissingSlidesException(directory + " does not hold slide " + slide);
+    }
+
+    private static void requireWellFormed(Span span) {
+        long previous = span.after();
+        for (Span.Item item : span.items()) {
+            if (item.slide() <= previous || item.value().length > Records.MAX_VALUE_BYTES) {
+                throw new IllegalArgumentException("slide " + item.slide() + " is out of order, or over 1 GiB");
+            }
+            previous = item.slide();
+        }
+        if (previous > span.through()) {
+            throw new IllegalArgumentException("slide " + previous + " is past the span's end, " + span.through());
+        }
     }
 }

@@ -1,0 +1,154 @@
+package io.surety.storage;
+
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One file of a slide log: an unbroken run of slides that grows only at its end. */
+final class Segment {
+    private static final Logger LOG = LoggerFactory.getLogger(Segment.class);
+    private static final int READ_BATCH_BYTES = 256 << 10;
+
+    private final long sequence;
+    private final String path;
+    private final OpenFiles files;
+    private final SegmentIndex index;
+    private int sizeBytes;
+
+    Segment(long sequence, String path, OpenFiles files, SegmentIndex index, int sizeBytes) {
+        this.sequence = sequence;
+        this.path = path;
+        this.files = files;
+        this.index = index;
+        this.sizeBytes = sizeBytes;
+    }
+
+    /** Orders a log's segments by age. */
+    long sequence() {
+        return sequence;
+    }
+
+    String path() {
+        return path;
+    }
+
+    SegmentIndex index() {
+        return index;
+    }
+
+    int sizeBytes() {
+        return sizeBytes;
+    }
+
+    boolean isFull(SegmentLimits limits) {
+        return limits.reached(sizeBytes, index.after(), index.through());
+    }
+
+    /** Writes a span that starts where this segment ends, or as much as the limits allow, but at least one record. */
+    void append(Span span, SegmentLimits limits) {
+        ByteWriter out = new ByteWriter();
+        if (sizeBytes == 0) {
+            SegmentFormat.writeHeader(out);
+        }
+        IntArrayList positions = new IntArrayList();
+        long through = span.after();
+        do {
+            if (positions.size() < span.items().size()) {
+                Span.Item item = span.items().get(positions.size());
+                out.reserve(Records.MAX_HEADER_BYTES + Records.storedBytes(item.value().length));
+                Records.writeHeader(out, through, item.slide(), item.value().length);
+                positions.add(sizeBytes + out.size());
+                Records.writeValue(out, item.slide(), item.value());
+                through = item.slide();
+            } else {
+                Records.writeHeader(out, through, span.through(), Records.NO_VALUE);
+                through = span.through();
+            }
+        } while (through < span.through() && !limits.reached(sizeBytes + out.size(), index.after(), through));
+
+        // The index changes only once the write has succeeded.
+        write(out.reserve(0), out.size());
+        for (int i = 0; i < positions.size(); i++) {
+            Span.Item item = span.items().get(i);
+            index.add(item.slide(), positions.getInt(i), item.value().length);
+        }
+        index.endAt(through);
+    }
+
+    CompletableFuture<Void> force() {
+        return files.get(path).force();
+    }
+
+    /** Call this only once the records are durable: a file with a footer is opened without checking them. */
+    void writeFooter() {
+        byte[] footer = SegmentFormat.footer(index);
+        write(footer, footer.length);
+        index.trim();
+    }
+
+    /** Reads the items numbered [first, end), and returns the number of the first that is damaged, or else the end. */
+    int readItems(int first, int end, List<Span.Item> into) {
+        int item = first;
+        int batchBytes = READ_BATCH_BYTES;
+        while (item < end) {
+            int start = index.position(item);
+            int last = item;
+            while (last + 1 < end && index.endPosition(last + 1) - start <= batchBytes) {
+                last++;
+            }
+            ByteReader in = read(start, index.endPosition(last) - start);
+            if (in == null && last == item) {
+                return item;
+            } else if (in == null) {
+                // Go on an item at a time, to find which one cannot be read.
+                batchBytes = 0;
+                continue;
+            }
+            for (; item <= last; item++) {
+                in.skip(index.position(item) - start - in.skip(0));
+                byte[] value = Records.readChunks(in, index.slide(item), 0, index.length(item));
+                if (value == null) {
+                    return item;
+                }
+                into.add(new Span.Item(index.slide(item), value));
+            }
+        }
+        return end;
+    }
+
+    /** Bytes [from, to) of an item's value, or null if they are damaged. */
+    byte @Nullable [] readPart(int item, int from, int to) {
+        int firstChunk = from / Records.CHUNK_BYTES;
+        int start = firstChunk * Records.CHUNK_BYTES;
+        int end = Math.min(index.length(item), Math.ceilDiv(to, Records.CHUNK_BYTES) * Records.CHUNK_BYTES);
+        int position = index.position(item) + firstChunk * Records.STORED_CHUNK_BYTES;
+        ByteReader in = read(position, Records.storedBytes(end - start));
+        byte[] chunks = in == null ? null : Records.readChunks(in, index.slide(item), firstChunk, end - start);
+        return chunks == null || chunks.length == to - from
+                ? chunks
+                : Arrays.copyOfRange(chunks, from - start, to - start);
+    }
+
+    private void write(byte[] bytes, int length) {
+        files.get(path).write(sizeBytes, bytes, 0, length);
+        sizeBytes += length;
+    }
+
+    /** A bad sector is damage like any other. Failing to open the file is not, and throws. */
+    private @Nullable ByteReader read(int position, int length) {
+        var file = files.get(path);
+        try {
+            return SegmentFormat.read(file, position, length);
+        } catch (UncheckedIOException e) {
+            LOG.warn("Cannot read {}: {}", path, e.getMessage());
+            return null;
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package io.surety.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.surety.platform.sim.SimulatedDisk;
+import io.surety.platform.sim.SingleMachine;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SlideLogTest {
+    private final SingleMachine machine = new SingleMachine(1);
+    private final SimulatedDisk disk = machine.diskFaults();
+    private SlideLog log = open();
+
+    private SlideLog open() {
+        return SlideLog.open(machine.disk(), "log", machine.loop());
+    }
+
+    private void forceAndReopen() {
+        machine.await(log.force());
+        machine.runFor(100);
+        machine.restart();
+        log = open();
+    }
+
+    private static Span values(long after, long through, int bytes) {
+        return new Span(
+                after,
+                through,
+                LongStream.rangeClosed(after + 1, through)
+                        .mapToObj(slide -> new Span.Item(slide, new byte[bytes]))
+                        .toList());
+    }
+
+    @Test
+    void jumpsOfYearsCostAFewBytes() {
+        for (long year = -50; year < 50; year++) {
+            log.append(Span.empty(year * 31_536_000, (year + 1) * 31_536_000));
+        }
+        forceAndReopen();
+        assertThat(log.heldThrough(-1_000_000_000)).isEqualTo(50 * 31_536_000L);
+        assertThat(disk.paths()).hasSize(1);
+        assertThat(log.diskBytes()).isEqualTo(disk.usedBytes()).isLessThan(1_000);
+    }
+
+    @Test
+    void anIdleLogIsTrimmed() {
+        for (long slide = 0; slide < 50_000; slide++) {
+            log.append(Span.empty(slide, slide + 1));
+            log.dropThrough(slide - 3_600);
+        }
+        assertThat(log.diskBytes()).isLessThan(50_000);
+        assertThat(log.heldThrough(50_000 - 3_600)).isEqualTo(50_000);
+    }
+
+    @Test
+    void sealedFilesAreOpenedFromTheirFooters() {
+        log.append(values(0, 90_112, 30));
+        forceAndReopen();
+        assertThat(log.diskBytes()).isLessThan(90_112 * 44);
+        assertThat(disk.bytesRead()).isLessThan(90_112 * 4);
+        assertThat(log.read(0, Long.MAX_VALUE, Integer.MAX_VALUE).items()).hasSize(90_112);
+    }
+
+    @Test
+    void aPartOfALargeValueCostsAChunkOrTwo() {
+        log.append(values(0, 1, 5_000_000));
+        assertThat(log.getPart(1, 3_000_000, 100)).hasSize(100);
+        assertThat(log.getPart(1, 4_999_990, Integer.MAX_VALUE)).hasSize(10);
+        assertThat(disk.bytesRead()).isLessThan(10_000);
+    }
+
+    @Test
+    void theHeadAndAHoleGrowWithoutNewFiles() {
+        for (long slide = 0; slide < 100; slide++) {
+            log.append(values(1_000 + slide, 1_001 + slide, 10));
+            log.append(values(slide, slide + 1, 10));
+        }
+        assertThat(disk.paths()).hasSize(2);
+    }
+
+    @Test
+    void scrubbingFindsOneDamagedSlideAndItsRepairLasts() {
+        log.append(values(0, 100, 1_000));
+        disk.flipByte(disk.paths().getFirst(), 50_000);
+        for (int i = 0; i < 10; i++) {
+            log.scrub(10_000);
+        }
+        assertThat(log.heldThrough(0)).isEqualTo(49);
+        assertThat(log.heldThrough(50)).isEqualTo(100);
+        log.append(values(0, 100, 1_000));
+        forceAndReopen();
+        assertThat(log.read(0, 100, Integer.MAX_VALUE).items()).hasSize(100);
+    }
+
+    @Test
+    void aFullDiskLosesNothing() {
+        log.append(values(0, 1, 100));
+        disk.fill(10);
+        assertThatThrownBy(() -> log.append(values(1, 2, 100))).isInstanceOf(UncheckedIOException.class);
+        assertThat(log.heldThrough(0)).isEqualTo(1);
+        disk.heal();
+        log.append(values(1, 2, 100));
+        forceAndReopen();
+        assertThat(log.heldThrough(0)).isEqualTo(2);
+    }
+
+    @Test
+    void aNewerFormatIsRefusedUntouched() {
+        machine.await(machine.disk().replace("log/1_0.slides", new byte[5]));
+        machine.await(CheckedFile.write(machine.disk(), "log/2_0.slides", SegmentFormat.VERSION + 1, new byte[0]));
+        assertThatThrownBy(this::open).hasMessageContaining("log/2_0.slides has format version 2");
+        assertThat(disk.paths()).hasSize(2);
+    }
+
+    @Test
+    void refusesItemsOutsideTheirSpan() {
+        Span span = new Span(0, 5, List.of(new Span.Item(6, new byte[1])));
+        assertThatThrownBy(() -> log.append(span)).isInstanceOf(IllegalArgumentException.class);
+    }
+}
