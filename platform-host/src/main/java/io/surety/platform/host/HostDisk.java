@@ -1,0 +1,194 @@
+package io.surety.platform.host;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.surety.platform.Disk;
+import io.surety.platform.DiskFile;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A locked data directory. Files that are half written or half deleted live in a scratch directory, out of sight. */
+final class HostDisk implements Disk {
+    private static final String SCRATCH = ".scratch";
+
+    private final Path root;
+    private final Path scratch;
+    private final Executor blockingCalls;
+    private final DirectoryLock lock;
+    private final AtomicLong scratchNames = new AtomicLong();
+    private final Map<String, CompletableFuture<Void>> lastReplacements = new ConcurrentHashMap<>();
+
+    /** Held while names change, so that a directory is not deleted between being made and being used. */
+    private final Object names = new Object();
+
+    HostDisk(Path directory, Executor blockingCalls) {
+        this.root = directory.toAbsolutePath().normalize();
+        this.scratch = root.resolve(SCRATCH);
+        this.blockingCalls = blockingCalls;
+        Path existing = root;
+        while (!Files.exists(existing)) {
+            existing = parent(existing);
+        }
+        this.lock = new DirectoryLock(root);
+        forceName(root, existing);
+        deleteTree(scratch);
+        Io.run("create", scratch, () -> Files.createDirectory(scratch));
+    }
+
+    @Override
+    public DiskFile open(String path) {
+        Path file = resolve(path);
+        FileChannel channel = Io.get("open", file, () -> {
+            synchronized (names) {
+                createParent(file);
+                return FileChannel.open(file, CREATE, READ, WRITE);
+            }
+        });
+        return new HostFile(file, channel, blockingCalls, () -> forceName(file, root));
+    }
+
+    @Override
+    public List<String> list(String directory) {
+        Path folder = resolve(directory);
+        return Io.get("list", folder, () -> {
+            try (Stream<Path> entries = Files.list(folder)) {
+                return entries.filter(entry -> !entry.equals(scratch) && !entry.endsWith(DirectoryLock.FILE_NAME))
+                        .map(entry -> entry.getFileName().toString())
+                        .sorted()
+                        .toList();
+            } catch (NoSuchFileException absent) {
+                return List.of();
+            }
+        });
+    }
+
+    @Override
+    public byte @Nullable [] read(String path) {
+        Path file = resolve(path);
+        return Io.<byte @Nullable []>get("read", file, () -> {
+            try {
+                byte[] content = Files.readAllBytes(file);
+                // A process killed during a replacement leaves a name that power loss could still take back.
+                forceName(file, root);
+                return content;
+            } catch (NoSuchFileException absent) {
+                return null;
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> replace(String path, byte[] content) {
+        Path file = resolve(path);
+        Runnable work = () -> Io.run("replace", file, () -> replaceNow(file, content));
+        CompletableFuture<Void> done = lastReplacements.compute(
+                path,
+                (unused, earlier) -> earlier == null
+                        ? CompletableFuture.runAsync(work, blockingCalls)
+                        : earlier.exceptionally(reported -> null).thenRunAsync(work, blockingCalls));
+        return done.whenComplete((value, failure) -> lastReplacements.remove(path, done));
+    }
+
+    private void replaceNow(Path file, byte[] content) throws IOException {
+        Path draft = newScratchPath();
+        try (FileChannel channel = FileChannel.open(draft, CREATE_NEW, WRITE)) {
+            HostFile.write(channel, 0, content, 0, content.length);
+            channel.force(false);
+            synchronized (names) {
+                createParent(file);
+                Files.move(draft, file, ATOMIC_MOVE);
+            }
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+        forceName(file, root);
+    }
+
+    /** Only renames, since freeing a large file's blocks would hold up the caller's loop. */
+    @Override
+    public void delete(String path) {
+        Path target = resolve(path);
+        Path doomed = newScratchPath();
+        synchronized (names) {
+            if (!Files.exists(target)) {
+                return;
+            }
+            Io.run("delete", target, () -> Files.move(target, doomed, ATOMIC_MOVE));
+        }
+        blockingCalls.execute(() -> deleteTree(doomed));
+    }
+
+    @Override
+    public long freeBytes() {
+        return root.toFile().getUsableSpace();
+    }
+
+    void close() {
+        lock.close();
+    }
+
+    private Path resolve(String path) {
+        Path resolved = root.resolve(path).normalize();
+        if (!resolved.startsWith(root)) {
+            throw new IllegalArgumentException(path + " is outside the data directory");
+        }
+        return resolved;
+    }
+
+    private Path newScratchPath() {
+        return scratch.resolve(Long.toString(scratchNames.incrementAndGet()));
+    }
+
+    private static void createParent(Path file) throws IOException {
+        if (!Files.isDirectory(parent(file))) {
+            Files.createDirectories(parent(file));
+        }
+    }
+
+    /** Forces every directory from a file's own up to {@code top}. */
+    private static void forceName(Path file, Path top) {
+        for (Path entry = file; !entry.equals(top); entry = parent(entry)) {
+            Path directory = parent(entry);
+            Io.run("force", directory, () -> {
+                try (FileChannel channel = FileChannel.open(directory, READ)) {
+                    channel.force(true);
+                } catch (NoSuchFileException deleted) {
+                    // The file went with it, so there is no name left to keep.
+                }
+            });
+        }
+    }
+
+    private static void deleteTree(Path top) {
+        if (Files.exists(top)) {
+            Io.run("delete", top, () -> {
+                try (Stream<Path> tree = Files.walk(top)) {
+                    for (Path path : tree.sorted(Comparator.reverseOrder()).toList()) {
+                        Files.delete(path);
+                    }
+                }
+            });
+        }
+    }
+
+    private static Path parent(Path path) {
+        return Objects.requireNonNull(path.getParent());
+    }
+}

@@ -1,0 +1,83 @@
+package io.surety.platform.host;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.surety.platform.Network;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** Peer messages over TCP. A node sends on connections that it opened, and receives on those that it accepted. */
+final class HostNetwork implements Network {
+    private record Route(String address, Lane lane) {}
+
+    private final EventLoop eventLoop;
+    private final HostLoop mainLoop;
+    private final Executor nameLookups;
+    private final ChannelHandler closeOnFailure;
+    private final Map<Route, PeerConnection> connections = new HashMap<>();
+    private volatile Consumer<byte[]> receiver = unheard -> {};
+
+    HostNetwork(EventLoop eventLoop, HostLoop mainLoop, Executor nameLookups, Consumer<Throwable> halt) {
+        this.eventLoop = eventLoop;
+        this.mainLoop = mainLoop;
+        this.nameLookups = nameLookups;
+        this.closeOnFailure = new CloseOnFailure(halt);
+    }
+
+    void bind(InetSocketAddress address) {
+        ChannelFuture bound = Transport.server(eventLoop)
+                .childHandler(new ChannelInitializer<Channel>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        channel.pipeline().addLast(Frames.newSplitter(), new Delivery(), closeOnFailure);
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new IllegalStateException(
+                    "cannot listen for peers on " + address.getHostString() + ":" + address.getPort() + ": "
+                            + bound.cause().getMessage(),
+                    bound.cause());
+        }
+    }
+
+    @Override
+    public void send(String address, Lane lane, byte[] message) {
+        if (!eventLoop.inEventLoop()) {
+            throw new IllegalStateException("messages must be sent from the main loop");
+        }
+        if (message.length > MAX_MESSAGE_BYTES) {
+            throw new IllegalArgumentException("a message of " + message.length + " bytes is over the limit");
+        }
+        connections
+                .computeIfAbsent(new Route(address, lane), this::newConnection)
+                .send(message);
+    }
+
+    private PeerConnection newConnection(Route route) {
+        return new PeerConnection(route.address, route.lane, eventLoop, mainLoop, nameLookups, closeOnFailure);
+    }
+
+    @Override
+    public void listen(Consumer<byte[]> receiver) {
+        this.receiver = receiver;
+    }
+
+    private final class Delivery extends SimpleChannelInboundHandler<ByteBuf> {
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+            byte[] message = Frames.decode(frame);
+            mainLoop.runNow(() -> receiver.accept(message));
+        }
+    }
+}

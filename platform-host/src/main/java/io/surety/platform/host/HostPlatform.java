@@ -1,0 +1,127 @@
+package io.surety.platform.host;
+
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.DefaultEventExecutor;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.surety.platform.Clock;
+import io.surety.platform.Disk;
+import io.surety.platform.Loop;
+import io.surety.platform.Network;
+import io.surety.platform.Platform;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's platform on this machine. Its threads are daemons, and sleep when they have nothing to do. */
+public final class HostPlatform implements Platform, AutoCloseable {
+    /** The exit status of a process that halted itself. */
+    public static final int HALT_STATUS = 70;
+
+    private static final Logger LOG = LoggerFactory.getLogger(HostPlatform.class);
+    private static final int MAX_WORKERS = 8;
+
+    private final Clock clock = new HostClock();
+    private final RandomGenerator random = new SecureRandom();
+    private final ExecutorService blockingCalls = Executors.newCachedThreadPool(threads("blocking"));
+    private final Consumer<Throwable> halt;
+    private final HostDisk disk;
+    private final HostLoop mainLoop;
+    private final HostLoop logLoop;
+    private final List<HostLoop> workers;
+    private final HostNetwork network;
+
+    /** Locks the data directory, creating it if needed, and listens for peers. Throws if either is in use. */
+    public HostPlatform(Path dataDirectory, InetSocketAddress peerBindAddress) {
+        this(dataDirectory, peerBindAddress, HostPlatform::haltProcess);
+    }
+
+    HostPlatform(Path dataDirectory, InetSocketAddress peerBindAddress, Consumer<Throwable> halt) {
+        this.halt = halt;
+        this.disk = new HostDisk(dataDirectory, blockingCalls);
+        EventLoop eventLoop = Transport.newEventLoop(threads("main"));
+        this.mainLoop = new HostLoop(eventLoop, halt);
+        this.logLoop = new HostLoop(new DefaultEventExecutor(threads("log")), halt);
+        DefaultThreadFactory workerThreads = threads("worker");
+        this.workers = IntStream.range(
+                        0, Math.min(MAX_WORKERS, Runtime.getRuntime().availableProcessors()))
+                .mapToObj(unused -> new HostLoop(new DefaultEventExecutor(workerThreads), halt))
+                .toList();
+        this.network = new HostNetwork(eventLoop, mainLoop, blockingCalls, halt);
+        try {
+            network.bind(peerBindAddress);
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    private static DefaultThreadFactory threads(String name) {
+        return new DefaultThreadFactory("surety-" + name, true);
+    }
+
+    private static void haltProcess(Throwable cause) {
+        try {
+            LOG.error("Halting, because this node's state can no longer be trusted: {}", cause.toString(), cause);
+        } finally {
+            Runtime.getRuntime().halt(HALT_STATUS);
+        }
+    }
+
+    @Override
+    public Clock clock() {
+        return clock;
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    @Override
+    public Loop mainLoop() {
+        return mainLoop;
+    }
+
+    @Override
+    public Loop workerLoop(int number) {
+        return workers.get(Math.floorMod(number, workers.size()));
+    }
+
+    @Override
+    public Loop logLoop() {
+        return logLoop;
+    }
+
+    @Override
+    public Disk disk() {
+        return disk;
+    }
+
+    @Override
+    public Network network() {
+        return network;
+    }
+
+    @Override
+    public void halt(Throwable cause) {
+        halt.accept(cause);
+    }
+
+    /** Frees the threads, the port and the lock of an idle platform. A node has no need of this: it just exits. */
+    @Override
+    public void close() {
+        mainLoop.stop();
+        logLoop.stop();
+        workers.forEach(HostLoop::stop);
+        blockingCalls.close();
+        disk.close();
+    }
+}

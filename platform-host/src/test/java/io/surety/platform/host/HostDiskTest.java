@@ -1,0 +1,78 @@
+package io.surety.platform.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.surety.platform.DiskFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class HostDiskTest {
+    private final ExecutorService threads = Executors.newCachedThreadPool();
+    private HostDisk disk;
+
+    @BeforeEach
+    void open(@TempDir Path directory) {
+        disk = new HostDisk(directory.resolve("not/made/yet"), threads);
+    }
+
+    @AfterEach
+    void close() {
+        threads.close();
+        disk.close();
+    }
+
+    @Test
+    void forcesCompleteAfterTheFileIsClosed() {
+        byte[] data = new byte[1_000_000];
+        new Random(1).nextBytes(data);
+        DiskFile file = disk.open("a/b/file");
+        file.write(0, data, 0, data.length);
+        List<CompletableFuture<Void>> forces =
+                IntStream.range(0, 50).mapToObj(unused -> file.force()).toList();
+        file.close();
+        forces.forEach(CompletableFuture::join);
+
+        try (DiskFile again = disk.open("a/b/file")) {
+            byte[] read = new byte[data.length];
+            again.read(0, read, 0, read.length);
+            assertThat(read).isEqualTo(data);
+            again.truncate(10);
+            assertThatThrownBy(() -> again.read(5, read, 0, 6)).isInstanceOf(UncheckedIOException.class);
+        }
+    }
+
+    @Test
+    void theLastReplacementWins() {
+        IntStream.range(0, 20)
+                .mapToObj(i -> disk.replace("d/file", new byte[] {(byte) i}))
+                .toList()
+                .forEach(CompletableFuture::join);
+        assertThat(disk.read("d/file")).containsExactly(19);
+        assertThat(disk.list("")).containsExactly("d");
+        assertThat(disk.list("d")).containsExactly("file");
+    }
+
+    @Test
+    void deletesTreesAndStaysInsideItsDirectory() {
+        disk.open("a/b/c").close();
+        disk.delete("a");
+        disk.delete("a");
+        assertThat(disk.list("a")).isEmpty();
+        assertThat(disk.read("a/b/c")).isNull();
+        assertThat(disk.freeBytes()).isPositive();
+        assertThatThrownBy(() -> disk.open("../outside")).isInstanceOf(IllegalArgumentException.class);
+    }
+}
