@@ -1,0 +1,237 @@
+package io.surety.operators.keyed;
+
+import io.surety.operators.expression.Failure;
+import io.surety.operators.expression.Readings;
+import io.surety.operators.expression.Vector;
+import io.surety.operators.keyed.aggregate.Accumulator;
+import io.surety.operators.keyed.aggregate.GroupSet;
+import io.surety.operators.keyed.aggregate.GroupedValues;
+import io.surety.operators.keyed.aggregate.Slice;
+import io.surety.operators.keyed.aggregate.WindowReadings;
+import io.surety.operators.keyed.group.Grouping;
+import io.surety.query.plan.Expression;
+import io.surety.query.plan.Measure;
+import io.surety.query.plan.WindowAggregation;
+import io.surety.storage.block.Block;
+import io.surety.storage.block.BlockSource;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Slides a window over the blocks, and hands the readings that enter and expire to accumulators. Each block is read and
+ * evaluated before anything changes, so a read that throws leaves everything as it was.
+ */
+final class BlockWindow {
+    /** Fetching any part of a block costs about as much as counting this many readings. */
+    private static final int WORK_PER_READ = 1500;
+
+    private static final int WORK_PER_EXPRESSION = 4;
+    private static final int WORK_PER_VALUE_GROUP = 32;
+    private static final Vector NO_VALUES = Vector.of(new long[0], 0);
+
+    private final WindowAggregation plan;
+    private final BlockSource blocks;
+    private final Grouping grouping;
+    private final GroupSet touched;
+    private final int sortColumn;
+    private final Map<Measure, List<Accumulator>> accumulatorsByMeasure = new LinkedHashMap<>();
+    private final List<Accumulator> accumulators = new ArrayList<>();
+    private final Map<Failure, Long> newestFailures = new EnumMap<>(Failure.class);
+    // The accumulators hold the blocks in (expiredThrough, enteredThrough]. If there are any, the last is at the end.
+    private long expiredThrough;
+    private long enteredThrough;
+    private int groupCapacity;
+
+    /** @param touched told of the groups whose readings enter or expire */
+    BlockWindow(WindowAggregation plan, BlockSource blocks, long origin, Grouping grouping, GroupSet touched) {
+        this.plan = plan;
+        this.blocks = blocks;
+        this.grouping = grouping;
+        this.touched = touched;
+        sortColumn = blocks.schema().valueColumns().stream().findFirst().orElse(-1);
+        expiredThrough = origin;
+        enteredThrough = origin;
+    }
+
+    void register(Measure measure, Accumulator accumulator) {
+        accumulatorsByMeasure.computeIfAbsent(measure, _ -> new ArrayList<>()).add(accumulator);
+        accumulators.add(accumulator);
+    }
+
+    List<Accumulator> accumulators() {
+        return accumulators;
+    }
+
+    /** Accumulators have room for the groups below this. */
+    int groupCapacity() {
+        return groupCapacity;
+    }
+
+    boolean isEmpty() {
+        return enteredThrough == expiredThrough;
+    }
+
+    /** Why some reading in the window could not be evaluated, if one could not. */
+    @Nullable
+    Failure failure() {
+        for (Map.Entry<Failure, Long> newest : newestFailures.entrySet()) {
+            if (newest.getValue() > expiredThrough) {
+                return newest.getKey();
+            }
+        }
+        return null;
+    }
+
+    /** The first closed slide with readings that is still to enter the window that ends at {@code end}, or a later one. */
+    long nextToEnter(long end) {
+        return blocks.nextBlock(Math.max(enteredThrough, end - plan.windowSeconds()));
+    }
+
+    /** Works towards the window that ends at {@code end}, and says whether it holds all of it that has closed. */
+    boolean slideTo(long end, Slice slice) {
+        long start = end - plan.windowSeconds();
+        while (digest(slice)) {
+            long oldest = expiredThrough < start ? nextHeld(expiredThrough) : Long.MAX_VALUE;
+            if (oldest <= start) {
+                if (slice.isOver()) {
+                    return false;
+                }
+                apply(oldest, -1, slice);
+                expiredThrough = oldest;
+                continue;
+            }
+            expiredThrough = Math.max(expiredThrough, start);
+            enteredThrough = Math.max(enteredThrough, start);
+            long next = enteredThrough < end ? blocks.nextBlock(enteredThrough) : Long.MAX_VALUE;
+            if (next > end || slice.isOver()) {
+                return next > end;
+            }
+            apply(next, 1, slice);
+            enteredThrough = next;
+        }
+        return false;
+    }
+
+    /** Lets an accumulator of a measure read the window again. */
+    WindowReadings readingsOf(Measure measure) {
+        boolean sorted = isSorted(measure);
+        return new WindowReadings() {
+            @Override
+            public long nextBlock(long after) {
+                return nextHeld(Math.max(after, expiredThrough));
+            }
+
+            @Override
+            public GroupedValues between(long slide, long low, long high, Slice slice) {
+                boolean whole = !sorted || (low == Long.MIN_VALUE && high == Long.MAX_VALUE);
+                Block block = whole ? blocks.read(slide) : blocks.readBetween(slide, low, high);
+                slice.spend(WORK_PER_READ + (long) block.size());
+                Vector values = evaluate(measure, block, slice);
+                int[] groups = grouping.groupsOf(block, valueGroups(block, slice), 0);
+                return select(block.size(), groups, values, sorted);
+            }
+        };
+    }
+
+    private long nextHeld(long after) {
+        return after < enteredThrough ? blocks.nextBlock(after) : Long.MAX_VALUE;
+    }
+
+    private boolean digest(Slice slice) {
+        for (Accumulator accumulator : accumulators) {
+            if (!accumulator.digest(slice)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void apply(long slide, int delta, Slice slice) {
+        Block block = blocks.read(slide);
+        List<Vector> valueGroups = valueGroups(block, slice);
+        List<Vector> measured = new ArrayList<>();
+        for (Measure measure : accumulatorsByMeasure.keySet()) {
+            measured.add(evaluate(measure, block, slice));
+        }
+        int[] groups = grouping.groupsOf(block, valueGroups, delta);
+        makeRoom(grouping.groupLimit());
+        touched.addAll(groups, block.size());
+        int index = 0;
+        for (Map.Entry<Measure, List<Accumulator>> entry : accumulatorsByMeasure.entrySet()) {
+            GroupedValues readings = select(block.size(), groups, measured.get(index++), isSorted(entry.getKey()));
+            for (Accumulator accumulator : entry.getValue()) {
+                if (delta > 0) {
+                    accumulator.add(slide, readings);
+                } else {
+                    accumulator.remove(slide, readings);
+                }
+            }
+        }
+        if (delta > 0) {
+            measured.forEach(values -> noteFailures(slide, values));
+            valueGroups.forEach(values -> noteFailures(slide, values));
+        }
+        slice.spend(WORK_PER_READ + (long) block.size() * accumulators.size());
+    }
+
+    private void makeRoom(int groupLimit) {
+        if (groupLimit > groupCapacity) {
+            groupCapacity = Math.max(groupLimit, groupCapacity + groupCapacity / 8);
+            touched.grow(groupCapacity);
+            accumulators.forEach(accumulator -> accumulator.grow(groupCapacity));
+        }
+    }
+
+    private Vector evaluate(Measure measure, Block block, Slice slice) {
+        boolean unfiltered = measure.filter() == null && plan.where() == null;
+        if (unfiltered && measure.value() == null) {
+            return NO_VALUES;
+        }
+        if (!unfiltered || !(measure.value() instanceof Expression.Input)) {
+            slice.spend((long) WORK_PER_EXPRESSION * block.size());
+        }
+        return new Readings(blocks.schema(), block, blocks.keys()).measure(measure, plan.where());
+    }
+
+    private List<Vector> valueGroups(Block block, Slice slice) {
+        List<Vector> values = new ArrayList<>();
+        for (Expression value : plan.valueGroups()) {
+            values.add(evaluate(new Measure(value, null), block, slice));
+            slice.spend((long) WORK_PER_VALUE_GROUP * block.size());
+        }
+        return values;
+    }
+
+    private void noteFailures(long slide, Vector values) {
+        for (int i = 0; !values.allValues() && i < values.size(); i++) {
+            Failure failure = values.failure(i);
+            if (failure != null) {
+                newestFailures.put(failure, slide);
+            }
+        }
+    }
+
+    private boolean isSorted(Measure measure) {
+        return measure.value() instanceof Expression.Input input && input.index() == sortColumn;
+    }
+
+    /** Leaves out the readings that have no value. */
+    private static GroupedValues select(int size, int[] groups, Vector values, boolean sorted) {
+        if (values.allValues()) {
+            return new GroupedValues(size, groups, values.numbers(), sorted);
+        }
+        int[] keptGroups = new int[size];
+        long[] keptValues = new long[size];
+        int kept = 0;
+        for (int i = 0; i < size; i++) {
+            keptGroups[kept] = groups[i];
+            keptValues[kept] = values.numbers()[i];
+            kept += values.hasValue(i) ? 1 : 0;
+        }
+        return new GroupedValues(kept, keptGroups, keptValues, sorted);
+    }
+}

@@ -1,0 +1,158 @@
+package io.surety.operators.keyed;
+
+import io.surety.operators.expression.Failure;
+import io.surety.operators.expression.Scalars;
+import io.surety.operators.keyed.AggregateColumns.Column;
+import io.surety.operators.keyed.aggregate.Accumulator;
+import io.surety.operators.keyed.aggregate.GroupSet;
+import io.surety.operators.keyed.aggregate.Slice;
+import io.surety.operators.keyed.group.Grouping;
+import io.surety.operators.keyed.threshold.BandLimits;
+import io.surety.operators.stage.Changes;
+import io.surety.operators.stage.Row;
+import io.surety.query.plan.WindowAggregation;
+import io.surety.storage.block.BlockSource;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One window aggregation's rows, brought from one result to the next. */
+final class WindowRows {
+    private static final int WORK_PER_LOOK = 8;
+    private static final int WORK_PER_CHANGE = 100;
+    private static final int NOT_PUBLISHING = -1;
+
+    private final int keyCount;
+    private final Grouping grouping;
+    private final BlockWindow window;
+    private final AggregateColumns aggregates;
+    private final GroupSet touched = new GroupSet();
+    private final GroupSet changed = new GroupSet();
+    private final IntSet overflowing = new IntOpenHashSet();
+    private final boolean[] nulls;
+    private final long[] values;
+    private @Nullable Row[] rows = new Row[0];
+    private int rowCount;
+    private int nextChanged = NOT_PUBLISHING;
+
+    WindowRows(WindowAggregation plan, long slideSeconds, BlockSource blocks, long origin, BandLimits limits) {
+        keyCount = plan.keyPositions().size() + plan.valueGroups().size();
+        grouping = Grouping.of(plan, blocks);
+        window = new BlockWindow(plan, blocks, origin, grouping, touched);
+        aggregates = new AggregateColumns(plan, slideSeconds, window, touched, limits);
+        nulls = new boolean[plan.aggregates().size()];
+        values = new long[nulls.length];
+    }
+
+    /** Whether there are no readings, and no rows either. */
+    boolean isIdle() {
+        return window.isEmpty() && rowCount == 0;
+    }
+
+    long nextToEnter(long windowEnd) {
+        return window.nextToEnter(windowEnd);
+    }
+
+    @Nullable
+    Failure failure() {
+        return overflowing.isEmpty() ? window.failure() : Failure.OVERFLOW;
+    }
+
+    /** Takes in what has closed of the next result's window, and says whether that is done. */
+    boolean slideTo(long windowEnd, Slice slice) {
+        return window.slideTo(windowEnd, slice);
+    }
+
+    /** Says whether more is waiting. */
+    boolean prepareThresholds(Slice slice) {
+        return aggregates.prepare(slice);
+    }
+
+    /** Works towards a result's rows, handing on their changes at least once, and says whether that is done. */
+    boolean publish(Scalars scalars, Slice slice, Consumer<Changes> sink) {
+        if (nextChanged == NOT_PUBLISHING) {
+            if (!aggregate(scalars, slice)) {
+                return false;
+            }
+            nextChanged = 0;
+        }
+        Changes changes = new Changes();
+        while (nextChanged < changed.size() && !slice.isOver()) {
+            refresh(changed.get(nextChanged++), changes, slice);
+        }
+        sink.accept(changes);
+        if (nextChanged < changed.size()) {
+            return false;
+        }
+        nextChanged = NOT_PUBLISHING;
+        changed.clear();
+        grouping.reclaim();
+        return true;
+    }
+
+    private boolean aggregate(Scalars scalars, Slice slice) {
+        // Thresholds move for nothing while the window is empty, and then its readings are counted only once.
+        if (window.isEmpty() && !aggregates.moveThresholds(scalars, slice)) {
+            return false;
+        }
+        if (!window.slideTo(scalars.windowEnd(), slice) || !aggregates.moveThresholds(scalars, slice)) {
+            return false;
+        }
+        for (Accumulator accumulator : window.accumulators()) {
+            if (!accumulator.catchUp(slice)) {
+                return false;
+            }
+        }
+        if (rows.length < window.groupCapacity()) {
+            rows = Arrays.copyOf(rows, window.groupCapacity());
+            changed.grow(rows.length);
+        }
+        slice.spend(touched.size() / 2);
+        aggregates.findChanged(changed);
+        return true;
+    }
+
+    private void refresh(int group, Changes changes, Slice slice) {
+        Row before = rows[group];
+        Row after = aggregates.hasRow(group) ? rowOf(group, before) : null;
+        if (aggregates.overflows(group)) {
+            overflowing.add(group);
+        } else if (!overflowing.isEmpty()) {
+            overflowing.remove(group);
+        }
+        int size = changes.size();
+        changes.replace(before, after);
+        rows[group] = after;
+        rowCount += (after == null ? 0 : 1) - (before == null ? 0 : 1);
+        slice.spend(WORK_PER_LOOK + (long) WORK_PER_CHANGE * (changes.size() - size));
+    }
+
+    /** A group's row, which is the one from before if it has not changed. */
+    private Row rowOf(int group, @Nullable Row before) {
+        List<Column> columns = aggregates.columns();
+        boolean same = before != null;
+        for (int i = 0; i < columns.size(); i++) {
+            nulls[i] = columns.get(i).isNull().test(group);
+            values[i] = nulls[i] ? 0 : columns.get(i).value().applyAsLong(group);
+            same &= before != null
+                    && before.isNull(keyCount + i) == nulls[i]
+                    && before.number(keyCount + i) == values[i];
+        }
+        if (before != null && same) {
+            return before;
+        }
+        int width = keyCount + columns.size();
+        Row row = before == null ? grouping.newRow(group, width) : before.prefix(keyCount, width);
+        for (int i = 0; i < columns.size(); i++) {
+            if (nulls[i]) {
+                row.setNull(keyCount + i);
+            } else {
+                row.set(keyCount + i, values[i]);
+            }
+        }
+        return row;
+    }
+}

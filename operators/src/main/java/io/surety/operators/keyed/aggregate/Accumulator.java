@@ -1,0 +1,28 @@
+package io.surety.operators.keyed.aggregate;
+
+/** Every group's state for one aggregate. Slides are removed in the order of adding, with the same readings. */
+public interface Accumulator {
+    /** Makes room for the groups below {@code groupLimit}. */
+    void grow(int groupLimit);
+
+    void add(long slide, GroupedValues readings);
+
+    void remove(long slide, GroupedValues readings);
+
+    /** Continues an add or remove that is too slow for one slice, and says whether the next may follow. */
+    default boolean digest(Slice slice) {
+        return true;
+    }
+
+    /** Does what is still needed before groups are looked at, and says whether that is done. */
+    default boolean catchUp(Slice slice) {
+        return true;
+    }
+
+    boolean isEmpty(int group);
+
+    /** Adds the touched groups that may differ, in value or emptiness, from the last time this was called. */
+    default void findChanged(GroupSet touched, GroupSet changed) {
+        changed.addAll(touched);
+    }
+}

@@ -1,0 +1,69 @@
+package io.surety.operators.keyed.aggregate;
+
+import java.util.Arrays;
+
+/**
+ * For each group, the readings that may yet be its least: a queue in which slides and values both ascend. It keeps only
+ * the least of each period, so it is exact only while whole periods expire.
+ */
+final class CandidateQueues {
+    private static final long[] NONE = new long[0];
+    private static final int ENTRY_LONGS = 2;
+
+    // Each holds (slide, value) pairs in [head, tail).
+    private long[][] queues = new long[0][];
+    private int[] heads = new int[0];
+    private int[] tails = new int[0];
+
+    void grow(int groupLimit) {
+        int before = queues.length;
+        queues = Arrays.copyOf(queues, groupLimit);
+        Arrays.fill(queues, before, groupLimit, NONE);
+        heads = Arrays.copyOf(heads, groupLimit);
+        tails = Arrays.copyOf(tails, groupLimit);
+    }
+
+    /** @param periodStart the first slide of this slide's period */
+    void offer(int group, long slide, long periodStart, long value) {
+        long[] queue = queues[group];
+        int head = heads[group];
+        int tail = tails[group];
+        while (tail > head && queue[tail - 1] >= value) {
+            tail -= ENTRY_LONGS;
+        }
+        if (tail == head || queue[tail - ENTRY_LONGS] < periodStart) {
+            if (tail == queue.length) {
+                tail -= head;
+                queue = makeRoom(group, tail);
+            }
+            queue[tail++] = slide;
+            queue[tail++] = value;
+        }
+        tails[group] = tail;
+    }
+
+    void expire(int group, long throughSlide) {
+        while (!isEmpty(group) && queues[group][heads[group]] <= throughSlide) {
+            heads[group] += ENTRY_LONGS;
+        }
+    }
+
+    boolean isEmpty(int group) {
+        return heads[group] == tails[group];
+    }
+
+    /** Long.MAX_VALUE for an empty queue. */
+    long least(int group) {
+        return isEmpty(group) ? Long.MAX_VALUE : queues[group][heads[group] + 1];
+    }
+
+    private long[] makeRoom(int group, int length) {
+        long[] queue = queues[group];
+        int wanted = length + (length / (4 * ENTRY_LONGS) + 1) * ENTRY_LONGS;
+        long[] moved = wanted <= queue.length ? queue : new long[wanted];
+        System.arraycopy(queue, heads[group], moved, 0, length);
+        queues[group] = moved;
+        heads[group] = 0;
+        return moved;
+    }
+}

@@ -1,0 +1,90 @@
+package io.surety.operators.keyed.aggregate;
+
+/**
+ * MIN or MAX. One queue of candidates would hold every reading of a rising column, such as the time. So the window keeps
+ * one candidate for each period of about sqrt(window / slide) results, and the oldest period's worth of blocks is read
+ * again, ahead of expiry, for one candidate a result.
+ */
+public final class Extremes implements Accumulator {
+    private static final int WORK_PER_READING = 4;
+
+    private final CandidateQueues whole = new CandidateQueues();
+    private final CandidateQueues oldest = new CandidateQueues();
+    private final WindowReadings window;
+    private final long windowSeconds;
+    private final long slideSeconds;
+    private final long periodSeconds;
+    // Inverting every bit reverses the order of values.
+    private final long flip;
+    private long rereadThrough = Long.MIN_VALUE;
+    private long wantedThrough = Long.MIN_VALUE;
+
+    public Extremes(boolean greatest, WindowReadings window, long windowSeconds, long slideSeconds) {
+        this.window = window;
+        this.windowSeconds = windowSeconds;
+        this.slideSeconds = slideSeconds;
+        this.periodSeconds = slideSeconds * (long) Math.sqrt((double) Math.ceilDiv(windowSeconds, slideSeconds));
+        this.flip = greatest ? -1 : 0;
+    }
+
+    @Override
+    public void grow(int groupLimit) {
+        whole.grow(groupLimit);
+        oldest.grow(groupLimit);
+    }
+
+    @Override
+    public void add(long slide, GroupedValues readings) {
+        offer(whole, slide, startOfPeriod(slide, periodSeconds), readings);
+    }
+
+    @Override
+    public void remove(long slide, GroupedValues readings) {
+        int[] groups = readings.groups();
+        for (int i = 0; i < readings.size(); i++) {
+            whole.expire(groups[i], slide);
+            oldest.expire(groups[i], slide);
+        }
+        wantedThrough = startOfPeriod(slide, slideSeconds) + periodSeconds - 1;
+    }
+
+    @Override
+    public boolean catchUp(Slice slice) {
+        while (rereadThrough < wantedThrough) {
+            long slide = window.nextBlock(rereadThrough);
+            if (slide > wantedThrough) {
+                return true;
+            }
+            if (slice.isOver()) {
+                return false;
+            }
+            GroupedValues readings = window.between(slide, Long.MIN_VALUE, Long.MAX_VALUE, slice);
+            offer(oldest, slide, startOfPeriod(slide, slideSeconds), readings);
+            rereadThrough = slide;
+            slice.spend((long) WORK_PER_READING * readings.size());
+        }
+        return true;
+    }
+
+    @Override
+    public boolean isEmpty(int group) {
+        return whole.isEmpty(group) && oldest.isEmpty(group);
+    }
+
+    public long extreme(int group) {
+        return Math.min(whole.least(group), oldest.least(group)) ^ flip;
+    }
+
+    private void offer(CandidateQueues queues, long slide, long periodStart, GroupedValues readings) {
+        int[] groups = readings.groups();
+        long[] values = readings.values();
+        for (int i = 0; i < readings.size(); i++) {
+            queues.offer(groups[i], slide, periodStart, values[i] ^ flip);
+        }
+    }
+
+    /** Periods start where windows do. */
+    private long startOfPeriod(long slide, long seconds) {
+        return slide - Math.floorMod(slide - 1 + windowSeconds, seconds);
+    }
+}

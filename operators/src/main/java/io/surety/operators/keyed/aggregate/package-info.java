@@ -1,0 +1,2 @@
+/** Aggregates of each group's readings over a sliding window. */
+package io.surety.operators.keyed.aggregate;

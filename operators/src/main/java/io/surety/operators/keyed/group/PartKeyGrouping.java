@@ -1,0 +1,57 @@
+package io.surety.operators.keyed.group;
+
+import io.surety.operators.expression.Vector;
+import io.surety.operators.stage.Row;
+import io.surety.storage.block.Block;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.List;
+
+/** Groups by some key columns. An id's group is looked up whenever the id enters the window, since ids are recycled. */
+final class PartKeyGrouping implements Grouping {
+    private final KeyColumns columns;
+    private final GroupNumbers numbers = new GroupNumbers();
+    private int[] groupOfId = new int[0];
+    private long[] readingsOfId = new long[0];
+    private int[] groups = new int[0];
+
+    PartKeyGrouping(KeyColumns columns) {
+        this.columns = columns;
+    }
+
+    @Override
+    public int[] groupsOf(Block block, List<Vector> values, int delta) {
+        groupOfId = IntArrays.grow(groupOfId, columns.idLimit());
+        readingsOfId = LongArrays.grow(readingsOfId, columns.idLimit());
+        groups = IntArrays.grow(groups, block.size(), 0);
+        int[] ids = block.keyIds();
+        for (int i = 0, size = block.size(); i < size; i++) {
+            int id = ids[i];
+            long before = readingsOfId[id];
+            readingsOfId[id] = before + delta;
+            if (before == 0) {
+                groupOfId[id] = numbers.numberOf(columns.newRow(id, columns.count()));
+                numbers.hold(groupOfId[id], 1);
+            } else if (before + delta == 0) {
+                numbers.hold(groupOfId[id], -1);
+            }
+            groups[i] = groupOfId[id];
+        }
+        return groups;
+    }
+
+    @Override
+    public int groupLimit() {
+        return numbers.limit();
+    }
+
+    @Override
+    public Row newRow(int group, int width) {
+        return numbers.newRow(group, width);
+    }
+
+    @Override
+    public void reclaim() {
+        numbers.reclaim();
+    }
+}

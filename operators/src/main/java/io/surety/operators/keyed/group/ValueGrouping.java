@@ -1,0 +1,52 @@
+package io.surety.operators.keyed.group;
+
+import io.surety.operators.expression.Vector;
+import io.surety.operators.stage.Row;
+import io.surety.storage.block.Block;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.List;
+
+/** Groups by key columns and by values of the reading, which takes a lookup for each reading. */
+final class ValueGrouping implements Grouping {
+    private final KeyColumns columns;
+    private final GroupNumbers numbers = new GroupNumbers();
+    private int[] groups = new int[0];
+
+    ValueGrouping(KeyColumns columns) {
+        this.columns = columns;
+    }
+
+    @Override
+    public int[] groupsOf(Block block, List<Vector> values, int delta) {
+        groups = IntArrays.grow(groups, block.size(), 0);
+        int[] ids = block.keyIds();
+        for (int i = 0; i < block.size(); i++) {
+            Row key = columns.newRow(ids[i], columns.count() + values.size());
+            for (int part = 0; part < values.size(); part++) {
+                if (values.get(part).hasValue(i)) {
+                    key.set(columns.count() + part, values.get(part).numbers()[i]);
+                } else {
+                    key.setNull(columns.count() + part);
+                }
+            }
+            groups[i] = numbers.numberOf(key);
+            numbers.hold(groups[i], delta);
+        }
+        return groups;
+    }
+
+    @Override
+    public int groupLimit() {
+        return numbers.limit();
+    }
+
+    @Override
+    public Row newRow(int group, int width) {
+        return numbers.newRow(group, width);
+    }
+
+    @Override
+    public void reclaim() {
+        numbers.reclaim();
+    }
+}

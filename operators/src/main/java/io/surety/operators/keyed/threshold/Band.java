@@ -1,0 +1,167 @@
+package io.surety.operators.keyed.threshold;
+
+import io.surety.operators.keyed.aggregate.GroupedValues;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The window's readings in one range of values, as adjoining cells that split as they fill. Never without a cell. */
+final class Band {
+    private List<Cell> cells = new ArrayList<>();
+
+    /** Starts with no readings. */
+    Band(long low, long high) {
+        cells.add(new PostingCell(low, high));
+    }
+
+    long low() {
+        return cells.getFirst().low;
+    }
+
+    long high() {
+        return cells.getLast().high;
+    }
+
+    boolean covers(long value) {
+        return value >= low() && value <= high();
+    }
+
+    int cellCount() {
+        return cells.size();
+    }
+
+    /** Adds those of the newest slide's readings that lie in this band. */
+    void add(GroupedValues readings, int maxPostings, int groupLimit) {
+        forEachRun(readings, (index, from, to) -> {
+            cells.get(index).add(readings, from, to, groupLimit);
+            splitWhileOverfull(index, maxPostings, groupLimit);
+        });
+    }
+
+    /** Removes those of the oldest slide's readings that lie in this band. */
+    void remove(GroupedValues readings) {
+        forEachRun(readings, (index, from, to) -> cells.get(index).remove(readings, from, to));
+    }
+
+    /** Applies a move within this band, and returns the work. */
+    long cross(Move move, Sides sides) {
+        long work = 0;
+        for (int i = indexOf(move.low()), last = indexOf(move.high()); i <= last; i++) {
+            work += cells.get(i).cross(move, sides);
+        }
+        return work;
+    }
+
+    /** Takes the cells of a band that adjoins this one. */
+    void join(Band other) {
+        cells.addAll(other.low() > high() ? cells.size() : 0, other.cells);
+    }
+
+    /** The memory of the cells past the one nearest to {@code centre}, upwards for 1 and downwards for -1. */
+    long bytesBeyond(long centre, int direction) {
+        long bytes = 0;
+        for (int i = indexOf(centre) + direction; i >= 0 && i < cells.size(); i += direction) {
+            bytes += cells.get(i).memoryBytes();
+        }
+        return bytes;
+    }
+
+    /** Drops the farthest cells in one direction, until {@link #bytesBeyond} is at most {@code maxBytes}. */
+    void trim(long centre, int direction, long maxBytes) {
+        long bytes = 0;
+        for (int i = indexOf(centre) + direction; i >= 0 && i < cells.size(); i += direction) {
+            bytes += cells.get(i).memoryBytes();
+            if (bytes > maxBytes) {
+                (direction > 0 ? cells.subList(i, cells.size()) : cells.subList(0, i + 1)).clear();
+                return;
+            }
+        }
+    }
+
+    /** Replaces each run of empty cells by one. Others cannot merge, since their postings do not name their slides. */
+    void mergeEmptyCells() {
+        List<Cell> merged = new ArrayList<>(cells.size());
+        for (Cell cell : cells) {
+            if (cell.isEmpty()) {
+                boolean joins = !merged.isEmpty() && merged.getLast().isEmpty();
+                merged.add(new PostingCell(joins ? merged.removeLast().low : cell.low, cell.high));
+            } else {
+                merged.add(cell);
+            }
+        }
+        cells = merged;
+    }
+
+    /** Takes readings[from, to), which all lie in the cell at {@code index}. */
+    private interface RunConsumer {
+        void accept(int index, int from, int to);
+    }
+
+    private void forEachRun(GroupedValues readings, RunConsumer consumer) {
+        long[] values = readings.values();
+        long low = low();
+        long high = high();
+        boolean sorted = readings.sorted();
+        int from = sorted && low > Long.MIN_VALUE ? readings.firstAbove(low - 1) : 0;
+        int end = sorted ? readings.firstAbove(high) : readings.size();
+        int index = 0;
+        while (from < end) {
+            long value = values[from];
+            int to = from + 1;
+            if (value >= low && value <= high) {
+                index = sorted ? indexFrom(index, value) : indexOf(value);
+                Cell cell = cells.get(index);
+                if (sorted && cell instanceof TieCell) {
+                    to = readings.firstAbove(value);
+                }
+                while (to < end && values[to] >= cell.low && values[to] <= cell.high) {
+                    to++;
+                }
+                consumer.accept(index, from, to);
+            }
+            from = to;
+        }
+    }
+
+    private void splitWhileOverfull(int index, int maxPostings, int groupLimit) {
+        for (int at = index, last = index; at <= last; ) {
+            if (cells.get(at) instanceof PostingCell cell && cell.isOverfull(maxPostings, groupLimit)) {
+                List<Cell> parts = cell.split(groupLimit);
+                cells.remove(at);
+                cells.addAll(at, parts);
+                last += parts.size() - 1;
+            } else {
+                at++;
+            }
+        }
+    }
+
+    /** The cell nearest to a value. */
+    private int indexOf(long value) {
+        return search(0, cells.size() - 1, value);
+    }
+
+    /** Gallops, since the next of a sorted block's values usually lies in one of the next few cells. */
+    private int indexFrom(int start, long value) {
+        int from = start;
+        int to = start;
+        for (int step = 1; cells.get(to).high < value; step *= 2) {
+            from = to + 1;
+            to = Math.min(to + step, cells.size() - 1);
+        }
+        return search(from, to, value);
+    }
+
+    private int search(int first, int last, long value) {
+        int from = first;
+        int to = last;
+        while (from < to) {
+            int middle = (from + to) >>> 1;
+            if (cells.get(middle).high < value) {
+                from = middle + 1;
+            } else {
+                to = middle;
+            }
+        }
+        return from;
+    }
+}

@@ -1,0 +1,169 @@
+package io.surety.operators.keyed.threshold;
+
+import io.surety.operators.keyed.aggregate.GroupedValues;
+import io.surety.operators.keyed.aggregate.Slice;
+import io.surety.operators.keyed.aggregate.WindowReadings;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps {@link Sides} right as slides come and go and the pivot moves. A move needs the readings that it crosses. Those
+ * near the pivot are in a {@link Band}, which is extended ahead of need. A move past the band reads them from the blocks.
+ */
+final class Pivot {
+    // Shares of the band's memory. A side that falls under the margin is extended, and the other side makes room.
+    private static final double MARGIN = 1 / 8.0;
+    private static final double BEHIND = 3 / 16.0;
+    private static final double EXTENSION = 1 - MARGIN - BEHIND;
+    private static final double AFTER_JUMP = 1 / 2.0;
+
+    private final Sides sides;
+    private final WindowReadings window;
+    private final BandLimits limits;
+    private long value;
+    // Always covers the value, except while a jump is being loaded.
+    private Band band = new Band(Long.MIN_VALUE, Long.MAX_VALUE);
+    private @Nullable BandLoad load;
+    private int shortDirection;
+    private long readingCount;
+    private long blockCount;
+    private long workSinceTidying;
+
+    Pivot(Sides sides, WindowReadings window, BandLimits limits) {
+        this.sides = sides;
+        this.window = window;
+        this.limits = limits;
+    }
+
+    void add(GroupedValues readings) {
+        requireNoJump();
+        readingCount += readings.size();
+        blockCount++;
+        sides.count(readings, value, 1);
+        band.add(readings, cellPostings(), sides.groupLimit());
+        tidyAfter(readings.size());
+    }
+
+    void remove(long slide, GroupedValues readings) {
+        requireNoJump();
+        readingCount -= readings.size();
+        blockCount--;
+        sides.count(readings, value, -1);
+        band.remove(readings);
+        if (load != null) {
+            load.remove(slide, readings);
+        }
+        if (readingCount == 0) {
+            band = new Band(Long.MIN_VALUE, Long.MAX_VALUE);
+            load = null;
+            shortDirection = 0;
+        }
+        tidyAfter(readings.size());
+    }
+
+    boolean moveTo(long target, Slice slice) {
+        while (value != target) {
+            if (load != null
+                    && (load.jump() != null
+                            || (!band.covers(target) && load.band().covers(target)))) {
+                if (!continueLoad(load, slice)) {
+                    return false;
+                }
+                continue;
+            }
+            long reached = Math.clamp(target, band.low(), band.high());
+            if (reached != value) {
+                long work = band.cross(new Move(value, reached), sides);
+                value = reached;
+                slice.spend(work);
+                workSinceTidying += work;
+            }
+            if (reached != target) {
+                startJump(new Move(value, target));
+            }
+        }
+        tidyAfter(0);
+        return true;
+    }
+
+    boolean prepare(Slice slice) {
+        if (load == null && shortDirection != 0) {
+            startExtension(shortDirection);
+        }
+        if (load != null) {
+            continueLoad(load, slice);
+        }
+        return load != null || shortDirection != 0;
+    }
+
+    private void startJump(Move jump) {
+        band = new Band(value, value);
+        long ahead = share(AFTER_JUMP);
+        long behind = share(BEHIND);
+        boolean up = jump.direction() > 0;
+        Band fresh = new Band(Long.MIN_VALUE, Long.MAX_VALUE);
+        load = new BandLoad(fresh, jump.to(), up ? behind : ahead, up ? ahead : behind, blockCount, jump);
+    }
+
+    private void startExtension(int direction) {
+        band.trim(value, -direction, share(BEHIND));
+        Band fresh =
+                direction > 0 ? new Band(band.high() + 1, Long.MAX_VALUE) : new Band(Long.MIN_VALUE, band.low() - 1);
+        load = new BandLoad(fresh, value, share(EXTENSION), share(EXTENSION), blockCount, null);
+    }
+
+    private boolean continueLoad(BandLoad current, Slice slice) {
+        if (!current.advance(window, sides, cellPostings(), slice)) {
+            return false;
+        }
+        Move jump = current.jump();
+        if (jump == null) {
+            band.join(current.band());
+        } else {
+            band = current.band();
+            value = jump.to();
+        }
+        load = null;
+        tidy();
+        return true;
+    }
+
+    /** Tidying visits every cell, so it waits until other work has paid for that. */
+    private void tidyAfter(long work) {
+        workSinceTidying += work;
+        if (workSinceTidying > 8L * band.cellCount()) {
+            tidy();
+        }
+    }
+
+    private void tidy() {
+        workSinceTidying = 0;
+        band.mergeEmptyCells();
+        long low = band.low();
+        long high = band.high();
+        long below = band.bytesBeyond(value, -1);
+        long above = band.bytesBeyond(value, 1);
+        long budget = share(1);
+        band.trim(value, -1, Math.max(budget / 2, budget - above));
+        band.trim(value, 1, Math.max(budget / 2, budget - below));
+        if (load != null && (load.band().low() > high ? band.high() != high : band.low() != low)) {
+            load = null;
+        }
+        boolean shortAbove = above < share(MARGIN) && band.high() < Long.MAX_VALUE;
+        boolean shortBelow = below < share(MARGIN) && band.low() > Long.MIN_VALUE;
+        shortDirection = shortAbove && (!shortBelow || above <= below) ? 1 : shortBelow ? -1 : 0;
+    }
+
+    private long share(double share) {
+        return (long) (share * (double) limits.bytes(readingCount, sides.groupLimit()));
+    }
+
+    private int cellPostings() {
+        return limits.cellPostings(readingCount / Math.max(1, blockCount));
+    }
+
+    private void requireNoJump() {
+        if (load != null && load.jump() != null) {
+            throw new IllegalStateException("the window moved while its threshold was moving");
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Decides whether each group's quantile is above a moving threshold, without keeping the group's readings. */
+package io.surety.operators.keyed.threshold;
