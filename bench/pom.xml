@@ -33,8 +33,20 @@
       <artifactId>HdrHistogram</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-api</artifactId>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>../examples</directory>
+        <targetPath>io/surety/bench</targetPath>
+        <includes>
+          <include>voltline.yaml</include>
+        </includes>
+      </resource>
+    </resources>
+  </build>
 </project>

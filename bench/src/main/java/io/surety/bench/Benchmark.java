@@ -1,0 +1,132 @@
+package io.surety.bench;
+
+import io.surety.bench.check.Findings;
+import io.surety.bench.cluster.Admin;
+import io.surety.bench.cluster.LocalCluster;
+import io.surety.workload.Delivery;
+import java.io.IOException;
+import java.util.function.Consumer;
+
+/** One run of a scenario: fill, time, then check. */
+public final class Benchmark {
+    /** After going live, for the change of clock and of subscribers to pass. */
+    private static final int SETTLE_SECONDS = 10;
+    /** A trace under a manual clock ends this long before the present, so that the wall never holds it back. */
+    private static final int PAST_SECONDS = 600;
+
+    private final Settings settings;
+    private final Admin admin;
+    private final Site site;
+    private final Consumer<String> progress;
+    private final int latenessSeconds;
+    private final Report report = new Report();
+
+    private Benchmark(Settings settings, Admin admin, Site site, Consumer<String> progress) {
+        this.settings = settings;
+        this.admin = admin;
+        this.site = site;
+        this.progress = progress;
+        latenessSeconds = settings.voltline().latenessSeconds();
+    }
+
+    public static Report run(Settings settings, Site site, Consumer<String> progress)
+            throws IOException, InterruptedException {
+        if (settings.faults() > 0 && site.localCluster().isEmpty()) {
+            throw new IllegalArgumentException("faults need a cluster that the benchmark has started itself");
+        }
+        try (Admin admin = new Admin(site.urls())) {
+            return new Benchmark(settings, admin, site, progress).run();
+        }
+    }
+
+    private Report run() throws IOException, InterruptedException {
+        describe();
+        boolean live = settings.scenario().live();
+        long fillSeconds = settings.scenario() == Scenario.REPLAY ? 0 : settings.windowSeconds();
+        long start = Session.nowSecond() - fillSeconds - (live ? latenessSeconds : settings.seconds() + PAST_SECONDS);
+        try (Session session = new Session(admin, settings, start, progress)) {
+            long lastEnd = live ? timeLive(session) : timeFlatOut(session, start + fillSeconds);
+            site.localCluster().ifPresent(cluster -> report.put("disk_mb", cluster.diskBytes() / 1e6, 0));
+            report.put("refused", session.tally().refused().values().stream().reduce(0L, Long::sum));
+            report.put("refused_on_time", session.tally().refusedOnTime());
+            progress.accept("refused " + session.tally().refused() + "; not yet checked: " + report);
+            site.close();
+            Findings findings = session.check(lastEnd);
+            findings.examples().forEach(example -> progress.accept("WRONG: " + example));
+            report.put(
+                    "results_checked",
+                    (lastEnd + 1 - session.firstEnd()) * session.records().size());
+            report.put("homes_checked", Math.ceilDiv(settings.homes(), settings.homeStep()));
+            report.put("wrong", findings.wrong());
+        }
+        return report;
+    }
+
+    private void describe() {
+        report.put("scenario", settings.scenario());
+        report.put("profile", settings.profile());
+        report.put("seed", settings.seed());
+        report.put("nodes", admin.urls().size());
+        report.put("plugs", settings.plugs());
+        report.put("homes", settings.homes());
+        report.put("window_s", settings.windowSeconds());
+        report.put("protocol", settings.protocol());
+        report.put("rows", settings.rows());
+        report.put("faults", settings.faults());
+        progress.accept(report.toString());
+    }
+
+    /** Returns the last window_end that was timed. */
+    private long timeLive(Session session) throws IOException, InterruptedException {
+        session.feed(Long.MAX_VALUE);
+        session.goLive();
+        session.subscribeAsSet();
+        long from = aligned(session, Session.nowSecond() + SETTLE_SECONDS);
+        progress.accept("live; timing starts in " + (from - Session.nowSecond()) + " s");
+        session.awaitResults(from - latenessSeconds - 1);
+        sleepUntil(from);
+        Faults faults = new Faults();
+        try (Stopwatch stopwatch = new Stopwatch(admin, session.tally())) {
+            if (settings.faults() > 0) {
+                LocalCluster cluster = site.localCluster().orElseThrow();
+                faults.inflict(cluster, settings.faults(), settings.seed(), progress);
+            }
+            long until = aligned(session, Math.max(from + settings.seconds(), Session.nowSecond() + 1));
+            long lastEnd = until - latenessSeconds;
+            // The load goes on until the last timed result is in.
+            session.awaitResults(lastEnd);
+            stopwatch.addRates(report);
+            session.finish(lastEnd);
+            stopwatch.addAcknowledgements(report);
+            ResultFigures figures = new ResultFigures(session, from - latenessSeconds + 1, lastEnd);
+            figures.addDelays(latenessSeconds * 1000L, faults, report);
+            figures.addLabels(report);
+            return lastEnd;
+        }
+    }
+
+    private long timeFlatOut(Session session, long from) throws IOException, InterruptedException {
+        session.feed(from);
+        session.awaitResults(from - latenessSeconds);
+        session.subscribeAsSet();
+        long lastEnd = from + settings.seconds();
+        progress.accept("timing starts");
+        try (Stopwatch stopwatch = new Stopwatch(admin, session.tally())) {
+            session.finish(lastEnd);
+            stopwatch.addRates(report);
+            stopwatch.addAcknowledgements(report);
+        }
+        new ResultFigures(session, from + 1, lastEnd).addLabels(report);
+        return lastEnd;
+    }
+
+    /** With outages, only whole cycles are timed. */
+    private long aligned(Session session, long second) {
+        int cycle = settings.delivery() == Delivery.OUTAGE ? Delivery.OUTAGE_CYCLE_SECONDS : 1;
+        return second + Math.floorMod(session.startSecond() - second, cycle);
+    }
+
+    private static void sleepUntil(long second) throws InterruptedException {
+        Thread.sleep(Math.max(0, second * 1000 - System.currentTimeMillis()));
+    }
+}

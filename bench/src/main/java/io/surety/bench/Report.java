@@ -1,0 +1,33 @@
+package io.surety.bench;
+
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** A run's figures, which print as one line of key=value. */
+public final class Report {
+    private final Map<String, String> figures = new LinkedHashMap<>();
+
+    void put(String key, Object value) {
+        figures.put(key, value.toString().toLowerCase(Locale.ROOT));
+    }
+
+    void put(String key, double value, int decimals) {
+        figures.put(key, String.format(Locale.ROOT, "%." + decimals + "f", value));
+    }
+
+    public Map<String, String> figures() {
+        return new LinkedHashMap<>(figures);
+    }
+
+    /** Whether the answers were checked, and none was wrong. */
+    public boolean right() {
+        return "0".equals(figures.get("wrong"));
+    }
+
+    @Override
+    public String toString() {
+        return figures.entrySet().stream().map(Object::toString).collect(Collectors.joining(" "));
+    }
+}

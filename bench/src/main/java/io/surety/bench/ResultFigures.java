@@ -1,0 +1,57 @@
+package io.surety.bench;
+
+import io.surety.bench.check.Answer;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.HdrHistogram.Histogram;
+
+/** The delays and labels of the results that were timed. Figures named now_ are of the task that may answer early. */
+record ResultFigures(Session session, long fromEnd, long lastEnd) {
+    void addDelays(long latenessMs, Faults faults, Report report) {
+        Histogram exactMicros = new Histogram(3);
+        Histogram earlyMicros = new Histogram(3);
+        Map<Faults.Phase, Long> worstMicros = new EnumMap<>(Faults.Phase.class);
+        for (Subscriber subscriber : session.subscribers()) {
+            for (long end = fromEnd; end <= lastEnd; end++) {
+                long closeMs = end * 1000 + latenessMs;
+                if (subscriber.task().exact()) {
+                    long micros = micros(subscriber.delay(end, closeMs));
+                    exactMicros.recordValue(micros);
+                    faults.phaseAt(closeMs).ifPresent(phase -> worstMicros.merge(phase, micros, Math::max));
+                } else {
+                    earlyMicros.recordValue(micros(subscriber.delay(end, end * 1000)));
+                }
+            }
+        }
+        report.put("result_p50_ms", exactMicros.getValueAtPercentile(50) / 1e3, 1);
+        report.put("result_p99_ms", exactMicros.getValueAtPercentile(99) / 1e3, 1);
+        report.put("result_max_ms", exactMicros.getMaxValue() / 1e3, 1);
+        worstMicros.forEach(
+                (phase, micros) -> report.put(phase.name().toLowerCase(Locale.ROOT) + "_max_ms", micros / 1e3, 1));
+        report.put("now_p99_ms", earlyMicros.getValueAtPercentile(99) / 1e3, 1);
+    }
+
+    void addLabels(Report report) {
+        report.put("not_exact", count(true, label -> !label.exact()));
+        report.put("delayed", count(true, Answer.Label::delayed));
+        report.put("now_degraded", count(false, Answer.Label::degraded));
+        report.put("now_delayed", count(false, Answer.Label::delayed));
+    }
+
+    private long count(boolean ofExactTasks, Predicate<Answer.Label> test) {
+        return session.records().stream()
+                .filter(record -> record.task().exact() == ofExactTasks)
+                .flatMap(record -> LongStream.rangeClosed(fromEnd, lastEnd).mapToObj(record::answer))
+                .map(Answer::label)
+                .filter(test)
+                .count();
+    }
+
+    private static long micros(Duration delay) {
+        return delay.toNanos() / 1000;
+    }
+}

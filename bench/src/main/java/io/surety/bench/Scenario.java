@@ -1,0 +1,42 @@
+package io.surety.bench;
+
+import java.util.Locale;
+
+/** What a benchmark does. All but REPLAY fill the hour's window before they are timed. */
+public enum Scenario {
+    /** Live, at one reading a plug a second. */
+    STEADY(300, 0),
+    /** Under a manual clock, as fast as the cluster goes, until the last result. */
+    FLAT_OUT(1800, 0),
+    /** Live, while one node after another is paused, or killed and restarted. */
+    FAULTS(0, 24),
+    /** Live with a lateness of 60 s, through outages of the fleet and their backlogs. */
+    BURST(240, 0),
+    /** As FLAT_OUT, but timed from an empty stream until the day's window has been expiring for an hour. */
+    REPLAY(90_000, 0);
+
+    private final int defaultSeconds;
+    private final int defaultFaults;
+
+    Scenario(int defaultSeconds, int defaultFaults) {
+        this.defaultSeconds = defaultSeconds;
+        this.defaultFaults = defaultFaults;
+    }
+
+    public int defaultSeconds() {
+        return defaultSeconds;
+    }
+
+    public int defaultFaults() {
+        return defaultFaults;
+    }
+
+    boolean live() {
+        return this != FLAT_OUT && this != REPLAY;
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

@@ -1,0 +1,192 @@
+package io.surety.bench;
+
+import io.surety.bench.check.AnswerCheck;
+import io.surety.bench.check.Findings;
+import io.surety.bench.check.Task;
+import io.surety.bench.check.TaskRecord;
+import io.surety.bench.cluster.Admin;
+import io.surety.bench.feed.Feeder;
+import io.surety.bench.feed.HttpSink;
+import io.surety.bench.feed.Ledger;
+import io.surety.bench.feed.NativeSink;
+import io.surety.bench.feed.Sink;
+import io.surety.bench.feed.Tally;
+import io.surety.client.Results;
+import io.surety.workload.PlugStream;
+import io.surety.workload.Schedule;
+import io.surety.workload.Trace;
+import io.surety.workload.TraceSpec;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Voltline's job on a cluster: a trace going in, under a manual clock at first, and every result being recorded. */
+public final class Session implements AutoCloseable {
+    /** How far something is from done, in seconds of event time. */
+    private interface Distance {
+        long seconds() throws IOException;
+    }
+
+    private static final Duration POLL = Duration.ofMillis(10);
+    private static final long PROGRESS_EVERY_MS = 10_000;
+    private static final long STALL_MS = 120_000;
+    private static final long CAUGHT_UP_SECONDS = 3;
+
+    private final Admin admin;
+    private final Settings settings;
+    private final Voltline voltline;
+    private final Consumer<String> progress;
+    private final long startSecond;
+    private final long firstEnd;
+    private final Findings findings = new Findings();
+    private final List<TaskRecord> records = new ArrayList<>();
+    private final List<Subscriber> subscribers = new ArrayList<>();
+    private final Ledger ledger;
+    private final Tally tally;
+    private final Sink sink;
+    private final Feeder feeder;
+
+    /** Applies the manifest and subscribes. Nothing is sent until {@link #feed}. */
+    public Session(Admin admin, Settings settings, long startSecond, Consumer<String> progress)
+            throws IOException, InterruptedException {
+        this.admin = admin;
+        this.settings = settings;
+        this.progress = progress;
+        this.startSecond = startSecond;
+        voltline = settings.voltline();
+        firstEnd = startSecond - voltline.latenessSeconds() + 1;
+        Trace trace = Trace.of(
+                new TraceSpec(settings.seed(), settings.profile(), settings.homes(), settings.plugs(), startSecond));
+        admin.apply(voltline.manifest("manual"));
+        ledger = new Ledger(trace);
+        tally = new Tally(voltline.latenessSeconds() * 1000L);
+        sink = settings.protocol() == Settings.Protocol.HTTP ? new HttpSink(admin) : new NativeSink(admin);
+        Schedule schedule =
+                new Schedule(trace, settings.delivery(), settings.batchPlugs(), startSecond, Long.MAX_VALUE);
+        feeder = new Feeder(trace, schedule, sink, List.of(ledger, tally));
+        for (Task task : voltline.tasks()) {
+            records.add(new TaskRecord(task, trace, firstEnd, findings));
+            // Asking from too early also checks where the task starts.
+            subscribe(task, firstEnd - 10, firstEnd, Results.RowMode.CHANGES, records.getLast()::add);
+        }
+    }
+
+    /** Starts the clock and sends in the background, up to a second, or the present if that comes first. */
+    public void feed(long untilSecond) throws IOException, InterruptedException {
+        feeder.holdAt(untilSecond == Long.MAX_VALUE ? Long.MAX_VALUE : untilSecond * 1000);
+        feeder.start(nowMs -> admin.advanceClock(PlugStream.NAME, nowMs));
+    }
+
+    /** Waits until the feed and the results have reached the present, then moves the stream to the wall clock. */
+    public void goLive() throws IOException, InterruptedException {
+        await("the present", () -> nowSecond() - voltline.latenessSeconds() - newest() - CAUGHT_UP_SECONDS);
+        feeder.releaseClock();
+        admin.apply(voltline.manifest("wall"));
+    }
+
+    /** Adds the further subscribers, and has all ask for rows as the settings say. */
+    void subscribeAsSet() throws IOException {
+        long from = newest() + 1;
+        subscribers.forEach(subscriber -> subscriber.askFor(settings.rows()));
+        for (int copy = 1; copy < settings.subscribers(); copy++) {
+            voltline.tasks().forEach(task -> subscribe(task, from, from, settings.rows(), _ -> {}));
+        }
+    }
+
+    /** Waits until every subscriber has the result for a window_end. */
+    public void awaitResults(long windowEnd) throws IOException, InterruptedException {
+        await("the result for " + windowEnd, () -> windowEnd - newest());
+    }
+
+    /** Sends no second from {@code lastEnd} on that it has not begun, and waits for all verdicts and that result. */
+    public void finish(long lastEnd) throws IOException, InterruptedException {
+        feeder.endAt(lastEnd);
+        feeder.holdAt(Long.MAX_VALUE);
+        awaitResults(lastEnd);
+        await("the last verdicts", () -> feeder.finished() ? 0 : 1);
+        close();
+    }
+
+    /** Checks every result up to the one that it finished with. The cluster is no longer needed. */
+    public Findings check(long lastEnd) {
+        AnswerCheck check = new AnswerCheck(ledger, records, firstEnd, lastEnd, findings);
+        progress.accept("checking the global medians and counts");
+        check.checkGlobals();
+        progress.accept("checking the rows of " + (settings.homeStep() == 1 ? "every home" : "a sample of the homes"));
+        check.checkRows(settings.windowSeconds(), settings.homeStep());
+        return findings;
+    }
+
+    public Tally tally() {
+        return tally;
+    }
+
+    /** The newest window_end that every subscriber has. Throws if sending or a subscription has failed. */
+    public long newest() throws IOException {
+        var _ = feeder.finished();
+        long newest = Long.MAX_VALUE;
+        for (Subscriber subscriber : subscribers) {
+            newest = Math.min(newest, subscriber.newest());
+        }
+        return newest;
+    }
+
+    long startSecond() {
+        return startSecond;
+    }
+
+    long firstEnd() {
+        return firstEnd;
+    }
+
+    List<TaskRecord> records() {
+        return records;
+    }
+
+    List<Subscriber> subscribers() {
+        return subscribers;
+    }
+
+    @Override
+    public void close() {
+        feeder.close();
+        sink.close();
+        subscribers.forEach(Subscriber::close);
+    }
+
+    static long nowSecond() {
+        return System.currentTimeMillis() / 1000;
+    }
+
+    private void subscribe(Task task, long from, long first, Results.RowMode rows, Consumer<Results.Line> consumer) {
+        Results.Builder request =
+                Results.of(admin.urls(), task.name()).from(from).connections(settings.connections());
+        subscribers.add(new Subscriber(task, request, first, rows, consumer).start());
+    }
+
+    private void await(String goal, Distance distance) throws IOException, InterruptedException {
+        long nearest = Long.MAX_VALUE;
+        long nearerAtMs = System.currentTimeMillis();
+        long shownAtMs = nearerAtMs;
+        long savedThen = tally.saved();
+        for (long left = distance.seconds(); left > 0; left = distance.seconds()) {
+            long nowMs = System.currentTimeMillis();
+            if (left < nearest) {
+                nearest = left;
+                nearerAtMs = nowMs;
+            } else if (nowMs - nearerAtMs > STALL_MS) {
+                throw new IOException("came no nearer to " + goal + " in " + STALL_MS / 1000 + " s; the status is "
+                        + admin.get(admin.urls().getFirst(), "/v1/status").body());
+            }
+            if (nowMs - shownAtMs >= PROGRESS_EVERY_MS) {
+                progress.accept(left + " s of results to go until " + goal + "; saving "
+                        + (tally.saved() - savedThen) * 1000 / (nowMs - shownAtMs) + " readings/s");
+                shownAtMs = nowMs;
+                savedThen = tally.saved();
+            }
+            Thread.sleep(POLL);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package io.surety.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.surety.bench.check.Task;
+import io.surety.bench.check.Task.Shape;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Voltline's manifest, sized for a run.
+ *
+ * @param windowSeconds in place of the hour; the day is 24 times as long
+ */
+public record Voltline(int plugs, int windowSeconds, int latenessSeconds, int aheadSeconds) {
+    private static final int HOUR_SECONDS = 3600;
+
+    public List<Task> tasks() {
+        long daySeconds = 24L * windowSeconds;
+        return List.of(
+                new Task("outliers_1h", Shape.OUTLIERS, windowSeconds, 0, 0, 1),
+                new Task("outliers_24h", Shape.OUTLIERS, daySeconds, 0, 0.001, 0.75),
+                new Task("fleet_24h", Shape.MEDIAN_AND_COUNT, daySeconds, 0, 0, 1),
+                new Task("fleet_now", Shape.MEDIAN, windowSeconds, 0.001, 0.01, 1));
+    }
+
+    /** The manifest with a clock that is "manual" or "wall". */
+    public String manifest(String clock) {
+        String text = example();
+        text = replace(text, "clock: wall", "clock: " + clock + "\n    ahead: " + aheadSeconds + "s");
+        text = replace(text, "max_rate: 600000", "max_rate: " + Math.ceilDiv(3L * plugs, 2));
+        text = replace(text, "lateness: 5s", "lateness: " + latenessSeconds + "s");
+        text = replace(text, "ceiling: 6s", "ceiling: " + (latenessSeconds + 1) + "s");
+        if (windowSeconds != HOUR_SECONDS) {
+            text = replace(text, "'1' HOUR", "'" + windowSeconds + "' SECOND(9)");
+            text = replace(text, "'24' HOUR", "'" + 24L * windowSeconds + "' SECOND(9)");
+        }
+        return text;
+    }
+
+    /** The text of examples/voltline.yaml. */
+    public static String example() {
+        try (InputStream text = Voltline.class.getResourceAsStream("voltline.yaml")) {
+            return new String(Objects.requireNonNull(text, "voltline.yaml").readAllBytes(), UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static String replace(String text, String old, String replacement) {
+        if (!text.contains(old)) {
+            throw new IllegalStateException("Voltline's manifest no longer has " + old);
+        }
+        return text.replace(old, replacement);
+    }
+}

@@ -1,0 +1,104 @@
+package io.surety.bench.check;
+
+import io.surety.reference.FleetOutliers;
+import io.surety.reference.FleetWindow;
+import io.surety.reference.SavedLoads;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Compares the recorded results from {@code firstEnd}, each task's first, to {@code lastEnd} with the reference. */
+public record AnswerCheck(SavedLoads saved, List<TaskRecord> records, long firstEnd, long lastEnd, Findings findings) {
+    /** Checks every label, global median and count. */
+    public void checkGlobals() {
+        records.stream()
+                .collect(Collectors.groupingBy(record -> record.task().windowSeconds()))
+                .forEach(this::checkWindow);
+    }
+
+    /** Checks the row of every {@code homeStep}th home in every result, against the median that the result gave. */
+    public void checkRows(long plugWindowSeconds, int homeStep) {
+        List<TaskRecord> outliers = records.stream()
+                .filter(record -> record.task().shape() == Task.Shape.OUTLIERS)
+                .toList();
+        List<long[]> thresholds = outliers.stream()
+                .map(record -> LongStream.rangeClosed(firstEnd, lastEnd)
+                        .map(end -> record.answer(end).median().orElse(0))
+                        .toArray())
+                .toList();
+        new FleetOutliers(saved, plugWindowSeconds, firstEnd, thresholds)
+                .forEachHome(home -> home % homeStep == 0, (home, above, plugs) -> {
+                    for (int index = 0; index < above.length; index++) {
+                        checkHome(outliers.get(index), home, above[index], plugs);
+                    }
+                });
+    }
+
+    private void checkHome(TaskRecord record, int home, int[] above, int[] plugs) {
+        record.rows().compare(home, above, plugs, (result, givenAbove, givenPlugs) -> {
+            boolean withheld =
+                    givenPlugs == 0 && !record.answer(firstEnd + result).label().complete();
+            if (!withheld) {
+                findings.add(
+                        record.task(),
+                        firstEnd + result,
+                        "home number " + home + " has " + above[result] + " of " + plugs[result] + " plugs above, not "
+                                + givenAbove + " of " + givenPlugs);
+            }
+        });
+    }
+
+    private void checkWindow(long seconds, List<TaskRecord> sharing) {
+        FleetWindow window = new FleetWindow(saved, seconds);
+        for (long end = firstEnd; end <= lastEnd; end++) {
+            window.moveTo(end);
+            OptionalLong median = window.median();
+            for (TaskRecord record : sharing) {
+                Answer answer = record.answer(end);
+                String problem = labelProblem(record.task(), answer.label());
+                problem = problem != null ? problem : medianProblem(answer, window, median);
+                problem = problem != null ? problem : countProblem(record.task(), answer, window);
+                if (problem != null) {
+                    findings.add(record.task(), end, problem);
+                }
+            }
+        }
+    }
+
+    private static @Nullable String labelProblem(Task task, Answer.Label label) {
+        boolean allowed = label.degraded()
+                ? label.rankError() <= task.fallbackRankError() && label.coverage() >= task.minCoverage()
+                : label.rankError() <= task.rankError() && label.complete();
+        boolean consistent = !label.exact() || (label.rankError() == 0 && label.complete());
+        return allowed && consistent ? null : "its contract does not allow " + label;
+    }
+
+    private static @Nullable String medianProblem(Answer answer, FleetWindow window, OptionalLong median) {
+        if (answer.median().equals(median)) {
+            return null;
+        }
+        if (answer.label().exact() || answer.median().isEmpty() || median.isEmpty()) {
+            return "the global median is " + median + ", not " + answer.median();
+        }
+        double error = window.medianRankError(answer.median().getAsLong());
+        return error <= answer.label().rankError()
+                ? null
+                : "its rank error is " + error + ", over the label's "
+                        + answer.label().rankError();
+    }
+
+    private static @Nullable String countProblem(Task task, Answer answer, FleetWindow window) {
+        if (task.shape() == Task.Shape.MEDIAN_AND_COUNT && answer.count().orElse(0) != window.count()) {
+            return "the window has " + window.count() + " readings, not " + answer.count();
+        }
+        // A result that was made early or degraded may have seen only part of its newest slide.
+        boolean sawAll =
+                task.exact() && answer.label().exact() && !answer.label().degraded();
+        long unseen = window.newestCount() - answer.slideReadings();
+        return unseen == 0 || (unseen > 0 && !sawAll)
+                ? null
+                : "the slide has " + window.newestCount() + " readings, not " + answer.slideReadings();
+    }
+}

@@ -1,0 +1,82 @@
+package io.surety.bench.check;
+
+import io.surety.client.Results;
+import io.surety.workload.Trace;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.MissingNode;
+
+/** All that a subscriber was told by one task. One thread adds to it; others may read it once that has stopped. */
+public final class TaskRecord {
+    private final Task task;
+    private final long firstEnd;
+    private final Findings findings;
+    private final List<Answer> answers = new ArrayList<>();
+    private final RowHistory rows;
+    private JsonNode onlyRow = MissingNode.getInstance();
+
+    /** The task's first result must be for the window_end {@code firstEnd}. */
+    public TaskRecord(Task task, Trace trace, long firstEnd, Findings findings) {
+        this.task = task;
+        this.firstEnd = firstEnd;
+        this.findings = findings;
+        rows = new RowHistory(trace);
+    }
+
+    /** Takes the next result, and throws if it is out of order. */
+    public void add(Results.Line line) {
+        long windowEnd = firstEnd + answers.size();
+        if (line.windowEnd() != windowEnd) {
+            throw new IllegalStateException(
+                    task.name() + " gave the result for " + line.windowEnd() + " in place of " + windowEnd);
+        }
+        JsonNode json = JsonMapper.shared().readTree(line.json());
+        Consumer<String> problems = problem -> findings.add(task, windowEnd, problem);
+        JsonNode median;
+        if (task.shape() == Task.Shape.OUTLIERS) {
+            rows.add(answers.size(), json, line.whole(), problems);
+            median = json.required("globals").path("fleet_median");
+        } else {
+            JsonNode given = json.required("rows");
+            if (given.size() > 1) {
+                problems.accept("it has more than one row");
+            }
+            if (line.whole() || !given.isEmpty() || !json.path("removed").isEmpty()) {
+                onlyRow = given.path(0);
+            }
+            median = onlyRow.path(0);
+        }
+        answers.add(new Answer(
+                windowEnd,
+                label(json.required("quality")),
+                json.required("slide_readings").asLong(),
+                median.isNumber() ? OptionalLong.of(Math.round(median.asDouble() * 1000)) : OptionalLong.empty(),
+                onlyRow.path(1).longValueOpt()));
+    }
+
+    public Task task() {
+        return task;
+    }
+
+    public Answer answer(long windowEnd) {
+        return answers.get(Math.toIntExact(windowEnd - firstEnd));
+    }
+
+    RowHistory rows() {
+        return rows;
+    }
+
+    private static Answer.Label label(JsonNode quality) {
+        return new Answer.Label(
+                quality.required("level").asString().equals("exact"),
+                quality.required("rank_error").asDouble(),
+                quality.required("complete").asBoolean(),
+                quality.required("coverage").asDouble(),
+                quality.required("degraded").asBoolean(),
+                quality.required("delayed").asBoolean());
+    }
+}

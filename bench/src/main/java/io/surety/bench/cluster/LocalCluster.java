@@ -1,0 +1,217 @@
+package io.surety.bench.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Node processes on this machine, formed by {@code surety cluster up}, and the faults that they can be given. Nodes are
+ * numbered from 0. Closing it, or the end of this JVM, kills them and leaves their files.
+ */
+public final class LocalCluster implements AutoCloseable {
+    private static final Duration START_PATIENCE = Duration.ofMinutes(3);
+    private static final Duration POLL = Duration.ofMillis(50);
+
+    /** A node as cluster.json describes it. */
+    private record Node(String id, String url, long pid, String dir, List<String> command) {}
+
+    private record Description(List<Node> nodes) {}
+
+    private final Path dir;
+    private final List<String> upCommand;
+    private final List<List<String>> pinning;
+    private final Thread exitHook = new Thread(this::killForGood, "local-cluster-exit");
+    private final List<Process> children = new ArrayList<>();
+    private final List<ProcessHandle> running = new ArrayList<>();
+    private List<Node> nodes = List.of();
+    private boolean closed;
+
+    private LocalCluster(Path dir, List<String> upCommand, List<List<String>> pinning) {
+        this.dir = dir;
+        this.upCommand = upCommand;
+        this.pinning = pinning;
+    }
+
+    /**
+     * Forms a cluster in a directory, or resumes the one there, and waits until it serves.
+     *
+     * @param surety the command that runs the command line
+     * @param nodeCores how many cores each node has to itself; 0 leaves them unpinned
+     */
+    public static LocalCluster start(List<String> surety, Path dir, int nodeCount, int port, int nodeCores)
+            throws IOException, InterruptedException {
+        List<String> up = new ArrayList<>(surety);
+        up.addAll(List.of("cluster", "up", "--nodes", "" + nodeCount, "--dir", dir.toString(), "--port", "" + port));
+        LocalCluster cluster =
+                new LocalCluster(dir, up, nodeCores == 0 ? List.of() : Cores.pinningCommands(nodeCount, nodeCores));
+        Runtime.getRuntime().addShutdownHook(cluster.exitHook);
+        try {
+            cluster.resume();
+            return cluster;
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+    }
+
+    public List<String> urls() {
+        return nodes.stream().map(Node::url).toList();
+    }
+
+    /** Starts every node, none of which may be running, and waits until they serve. */
+    public void resume() throws IOException, InterruptedException {
+        Path description = Files.createDirectories(dir).resolve("cluster.json");
+        Path log = dir.resolve("cluster-up.log");
+        Files.deleteIfExists(description);
+        Process up = spawn(upCommand, log);
+        Instant deadline = Instant.now().plus(START_PATIENCE);
+        while (!Files.exists(description)) {
+            if (up.waitFor(POLL) || Instant.now().isAfter(deadline)) {
+                throw new IOException("the cluster did not start:\n" + Files.readString(log));
+            }
+        }
+        adopt(JsonMapper.shared()
+                .readerFor(Description.class)
+                .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+                .readValue(description));
+        if (!pinning.isEmpty()) {
+            // A JVM sizes its heap and its threads as it starts, so pinning one that runs is not enough.
+            killAll();
+            for (int node = 0; node < nodes.size(); node++) {
+                restart(node);
+            }
+            awaitServing();
+        }
+    }
+
+    public void awaitServing() throws IOException, InterruptedException {
+        try (Admin admin = new Admin(urls())) {
+            admin.awaitServing(START_PATIENCE);
+        }
+    }
+
+    /** Freezes a node for a time, as a long collection or a stalled machine would. */
+    public void pause(int node, Duration time) throws IOException, InterruptedException {
+        signal(node, "STOP");
+        try {
+            Thread.sleep(time);
+        } finally {
+            signal(node, "CONT");
+        }
+    }
+
+    public synchronized void kill(int node) {
+        end(List.of(running.get(node)));
+    }
+
+    /** Kills every node at once. */
+    public synchronized void killAll() {
+        end(Stream.concat(
+                        running.stream(),
+                        children.stream()
+                                .filter(Process::isAlive)
+                                .flatMap(child -> Stream.concat(child.descendants(), Stream.of(child.toHandle()))))
+                .toList());
+        children.clear();
+    }
+
+    /** Starts a node that was killed. It serves some time later. */
+    public synchronized void restart(int node) throws IOException {
+        requireDead(node);
+        List<String> command = new ArrayList<>(pinning.isEmpty() ? List.of() : pinning.get(node));
+        command.addAll(nodes.get(node).command());
+        running.set(
+                node, spawn(command, dir.resolve(nodes.get(node).id() + ".log")).toHandle());
+    }
+
+    /** Empties the disk of a node that was killed. */
+    public synchronized void wipe(int node) throws IOException {
+        requireDead(node);
+        Directories.delete(Path.of(nodes.get(node).dir()));
+    }
+
+    /** The ids of the nodes that are not running. */
+    public synchronized List<String> deadNodes() {
+        return IntStream.range(0, nodes.size())
+                .filter(node -> !running.get(node).isAlive())
+                .mapToObj(node -> nodes.get(node).id())
+                .toList();
+    }
+
+    /** The size of all nodes' files. */
+    public long diskBytes() {
+        try {
+            return Directories.bytes(dir);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        killForGood();
+        ExitHooks.remove(exitHook);
+    }
+
+    private synchronized void killForGood() {
+        closed = true;
+        killAll();
+    }
+
+    private synchronized void adopt(Description description) throws IOException {
+        nodes = description.nodes();
+        running.clear();
+        for (Node node : nodes) {
+            running.add(ProcessHandle.of(node.pid()).orElseThrow(() -> new IOException(node.id() + " has died")));
+        }
+    }
+
+    private synchronized Process spawn(List<String> command, Path log) throws IOException {
+        if (closed) {
+            throw new IOException("the cluster is closed");
+        }
+        children.add(new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(Redirect.appendTo(log.toFile()))
+                .start());
+        return children.getLast();
+    }
+
+    private synchronized void signal(int node, String signal) throws IOException, InterruptedException {
+        ProcessHandle process = running.get(node);
+        String command = "kill -" + signal + " " + process.pid();
+        if (!process.isAlive()
+                || new ProcessBuilder("sh", "-c", command).start().waitFor() != 0) {
+            throw new IOException(
+                    "cannot send " + signal + " to " + nodes.get(node).id());
+        }
+    }
+
+    private void requireDead(int node) {
+        if (running.get(node).isAlive()) {
+            throw new IllegalStateException(nodes.get(node).id() + " is still running");
+        }
+    }
+
+    /** Children come before their parents, which must live to reap them. */
+    private static void end(List<ProcessHandle> processes) {
+        ProcessHandle self = ProcessHandle.current();
+        for (boolean ownChildren : List.of(false, true)) {
+            List<ProcessHandle> generation = processes.stream()
+                    .filter(process -> process.parent().filter(self::equals).isPresent() == ownChildren)
+                    .toList();
+            generation.forEach(ProcessHandle::destroyForcibly);
+            generation.forEach(process -> process.onExit().join());
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package io.surety.bench.cluster;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The CPU and memory that nodes report from now on. A node that is killed takes under a second's CPU time with it. */
+public final class UsageMeter implements AutoCloseable {
+    private static final Duration INTERVAL = Duration.ofSeconds(1);
+
+    /** Summed over the nodes; for memory, each node's peak. */
+    public record Usage(double cpuSeconds, double residentBytes) {}
+
+    private final Admin admin;
+    private final List<NodeMeter> meters = new ArrayList<>();
+    private final List<Thread> samplers;
+
+    public UsageMeter(Admin admin) throws IOException, InterruptedException {
+        this.admin = admin;
+        for (String url : admin.urls()) {
+            meters.add(new NodeMeter(url));
+            meters.getLast().sample();
+        }
+        samplers = meters.stream()
+                .map(meter -> Thread.ofVirtual().start(meter::keepSampling))
+                .toList();
+    }
+
+    public Usage read() throws IOException, InterruptedException {
+        Usage total = new Usage(0, 0);
+        for (NodeMeter meter : meters) {
+            Usage usage = meter.sample();
+            total = new Usage(total.cpuSeconds + usage.cpuSeconds, total.residentBytes + usage.residentBytes);
+        }
+        return total;
+    }
+
+    @Override
+    public void close() {
+        samplers.forEach(Thread::interrupt);
+    }
+
+    private final class NodeMeter {
+        private final String url;
+        private double startedAt = -1;
+        private double lastCpuSeconds;
+        private Usage usage = new Usage(0, 0);
+
+        NodeMeter(String url) {
+            this.url = url;
+        }
+
+        void keepSampling() {
+            while (true) {
+                try {
+                    Thread.sleep(INTERVAL);
+                    sample();
+                } catch (IOException _) {
+                    // The node is down; its next answer accounts for the time since it started.
+                } catch (InterruptedException _) {
+                    return;
+                }
+            }
+        }
+
+        synchronized Usage sample() throws IOException, InterruptedException {
+            String metrics = admin.get(url, "/metrics").body();
+            double started = value(metrics, "process_start_time_seconds");
+            double cpuSeconds = value(metrics, "process_cpu_seconds_total");
+            double used = startedAt < 0 ? 0 : started == startedAt ? cpuSeconds - lastCpuSeconds : cpuSeconds;
+            usage = new Usage(
+                    usage.cpuSeconds + used,
+                    Math.max(usage.residentBytes, value(metrics, "process_resident_memory_bytes")));
+            startedAt = started;
+            lastCpuSeconds = cpuSeconds;
+            return usage;
+        }
+
+        private double value(String metrics, String name) throws IOException {
+            return metrics.lines()
+                    .filter(line -> line.startsWith(name + " "))
+                    .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+                    .findFirst()
+                    .orElseThrow(() -> new IOException(url + "/metrics has no " + name));
+        }
+    }
+}

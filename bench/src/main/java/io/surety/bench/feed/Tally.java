@@ -1,0 +1,60 @@
+package io.surety.bench.feed;
+
+import io.surety.protocol.Verdict;
+import io.surety.protocol.Verdicts;
+import io.surety.workload.Parcel;
+import java.util.EnumMap;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
+
+/** Counts of verdicts, and how long they took. Thread-safe. */
+public final class Tally implements Feeder.Listener {
+    private final long latenessMs;
+    private final Map<Verdict, Long> refused = new EnumMap<>(Verdict.class);
+    private final Histogram delaysMs = new Histogram(3);
+    private long saved;
+    private long refusedOnTime;
+
+    public Tally(long latenessMs) {
+        this.latenessMs = latenessMs;
+    }
+
+    @Override
+    public synchronized void answered(Parcel parcel, Verdicts verdicts, long delayMs) {
+        long refusedRows = 0;
+        for (Verdicts.Run run : verdicts.runs()) {
+            if (run.verdict().refused()) {
+                long rows = run.last() + 1L - run.first();
+                refused.merge(run.verdict(), rows, Long::sum);
+                refusedRows += rows;
+            }
+        }
+        if (!parcel.resend()) {
+            // A first send's duplicate was saved by an attempt whose reply was lost.
+            saved += verdicts.rows() - refusedRows;
+            boolean onTime = parcel.dueMs() <= parcel.second() * 1000 + latenessMs;
+            refusedOnTime += onTime ? refusedRows : 0;
+        }
+        delaysMs.recordValue(Math.max(0, delayMs));
+    }
+
+    public synchronized long saved() {
+        return saved;
+    }
+
+    public synchronized Map<Verdict, Long> refused() {
+        return new EnumMap<>(refused);
+    }
+
+    /** Readings that were refused though first due a second or more before their close. */
+    public synchronized long refusedOnTime() {
+        return refusedOnTime;
+    }
+
+    /** The delays, one for each parcel, since the last call. */
+    public synchronized Histogram takeDelaysMs() {
+        Histogram taken = delaysMs.copy();
+        delaysMs.reset();
+        return taken;
+    }
+}

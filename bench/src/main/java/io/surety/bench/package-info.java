@@ -1,0 +1,2 @@
+/** Benchmark scenarios: each feeds a cluster, measures it and checks every answer. */
+package io.surety.bench;
