@@ -1,43 +1,117 @@
 package io.surety.consensus;
 
+import io.surety.consensus.replica.Host;
+import io.surety.consensus.replica.Mail;
+import io.surety.consensus.replica.Replica;
+import io.surety.consensus.replica.Ticker;
+import io.surety.consensus.store.SnapshotFiles;
+import io.surety.consensus.store.StoredGroup;
+import io.surety.consensus.store.WriteAheadLog;
 import io.surety.platform.Loop;
 import io.surety.platform.Network;
 import io.surety.platform.Platform;
+import io.surety.protocol.bytes.MalformedBytesException;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's replicas of all its groups, with their shared write-ahead log. Called on the main loop. */
 public final class Consensus {
+    private static final Logger LOG = LoggerFactory.getLogger(Consensus.class);
+    private static final long SEGMENT_BYTES = 16 << 20;
+    private static final long SNAPSHOT_AFTER_BYTES = 8 << 20;
+
     /** Carries messages to another node's {@link #receive}, with the guarantees of {@link Network}. */
     public interface Transport {
         void send(String node, Network.Lane lane, byte[] message);
     }
 
+    private final Host host;
+    private final Map<String, StoredGroup> unopened;
+    private final Map<String, Replica<?>> replicas = new TreeMap<>();
+    private Set<String> lost = Set.of();
+    private boolean mayLead = true;
+
     /** Reads what the node stored, under the directory {@code raft}. */
     public Consensus(Platform platform, String self, Transport transport) {
-        throw new UnsupportedOperationException();
+        this(platform, self, transport, SEGMENT_BYTES, SNAPSHOT_AFTER_BYTES);
+    }
+
+    /** Small sizes let a short simulation pass through many log segments and snapshots. */
+    public Consensus(Platform platform, String self, Transport transport, long segmentBytes, long snapshotAfterBytes) {
+        SnapshotFiles snapshots = new SnapshotFiles(platform);
+        unopened = snapshots.readAll();
+        host = new Host(
+                platform,
+                self,
+                new Ticker(platform, this::tick),
+                new Mail(platform.mainLoop(), transport::send),
+                new WriteAheadLog(platform, segmentBytes, unopened),
+                snapshots,
+                snapshotAfterBytes,
+                node -> lost.contains(node),
+                () -> mayLead);
     }
 
     public void receive(String from, byte[] message) {
-        throw new UnsupportedOperationException();
+        List<Mail.Letter> letters;
+        try {
+            letters = Mail.open(message);
+        } catch (MalformedBytesException e) {
+            LOG.warn("Dropped a message from {}: {}", from, e.getMessage());
+            return;
+        }
+        for (Mail.Letter letter : letters) {
+            Replica<?> replica = replicas.get(letter.group());
+            if (replica != null && !replica.isDeleted()) {
+                replica.receive(from, letter.message());
+            }
+        }
     }
 
     /** Starts this node's replica of a group, from what it stored, if anything. */
     public <R> Group<R> open(GroupSpec spec, ReplicatedMachine<R> machine, Loop machineLoop) {
-        throw new UnsupportedOperationException();
+        Replica<?> earlier = replicas.get(spec.name());
+        if (earlier != null) {
+            if (!earlier.isDeleted()) {
+                throw new IllegalStateException("group " + spec.name() + " is already open");
+            }
+            earlier.close();
+        }
+        host.ticker().start();
+        Replica<R> replica = new Replica<>(host, spec, unopened.remove(spec.name()), machine, machineLoop);
+        replicas.put(spec.name(), replica);
+        return replica;
     }
 
     /** Deletes what is stored for groups that are not open. */
     public void deleteUnopened() {
-        throw new UnsupportedOperationException();
+        unopened.keySet().forEach(host::deleteStored);
+        unopened.clear();
     }
 
     /** Nodes that the operator has declared lost for good. A restarted replica no longer waits for their word. */
     public void setLost(Set<String> nodes) {
-        throw new UnsupportedOperationException();
+        lost = Set.copyOf(nodes);
     }
 
     /** While false, this node's replicas give up leadership and do not seek it. They still follow and vote. */
     public void setMayLead(boolean mayLead) {
-        throw new UnsupportedOperationException();
+        this.mayLead = mayLead;
+    }
+
+    private boolean tick(boolean beat) {
+        for (Replica<?> replica : List.copyOf(replicas.values())) {
+            if (replica.isDeleted()) {
+                replica.close();
+                replicas.values().remove(replica);
+            } else {
+                replica.tick(beat);
+            }
+        }
+        return !replicas.isEmpty();
     }
 }

@@ -1,0 +1,69 @@
+package io.surety.consensus.model;
+
+import java.util.List;
+
+/** What one replica of a group says to another. */
+public sealed interface Message {
+    /** The sender's term, except that a pre-vote names the term that it is about. */
+    int term();
+
+    /**
+     * Entries that follow {@code previous}. The leader sends a follower no more until it has answered.
+     *
+     * @param sequence repeated in the answer; 0 if this only announces a commit, and is answered only if it is rejected
+     */
+    record Append(int term, Position previous, long commitIndex, long sequence, List<Entry> entries)
+            implements Message {}
+
+    /** The follower's log matches the leader's up to {@code index}, on disk. */
+    record Accepted(int term, long index, long sequence) implements Message {}
+
+    /** The follower lacks the entry at {@code previousIndex}, and suggests going back to {@code retryIndex}. */
+    record Rejected(int term, long previousIndex, long sequence, long retryIndex) implements Message {}
+
+    /**
+     * A heartbeat.
+     *
+     * @param matched the last entry that the follower is known to hold
+     * @param awaitedSequence the append that the follower has yet to answer, or 0
+     */
+    record Beat(int term, Position matched, long commitIndex, long awaitedSequence) implements Message {}
+
+    /**
+     * Answers a beat at once, whatever the follower's disk is doing.
+     *
+     * @param busy whether it is still saving an append, or cannot take one
+     * @param current whether it has caught up since it started
+     * @param lagMs how long its disk or its machine keeps work waiting
+     */
+    record Pulse(int term, long awaitedSequence, boolean busy, boolean current, boolean mayLead, long lagMs)
+            implements Message {}
+
+    /** Why a vote is asked for. */
+    enum Ballot {
+        /** Asks whether a vote would be granted, without disturbing anyone. */
+        PRE_VOTE,
+        ELECTION,
+        /** The leader invited this election, so voters need not wait for it to fall silent. */
+        HANDOVER
+    }
+
+    record VoteRequest(int term, Ballot ballot, Position last) implements Message {}
+
+    record VoteReply(int term, boolean preVote, boolean granted) implements Message {}
+
+    /** The leader asks a follower to stand for election now. */
+    record Invitation(int term) implements Message {}
+
+    /** A starting replica asks what it may have forgotten. */
+    record Probe(int term, long nonce) implements Message {}
+
+    /** The members are the latest in the sender's log, and the latest that it knows to be committed. */
+    record ProbeAnswer(int term, long nonce, Position last, Members members, Members committedMembers)
+            implements Message {}
+
+    record SnapshotPart(int term, long index, int totalBytes, int offset, byte[] bytes) implements Message {}
+
+    /** Asks for the next part. The follower reports every byte received only once it has installed the snapshot. */
+    record SnapshotReceipt(int term, long index, int receivedBytes) implements Message {}
+}

@@ -1,0 +1,101 @@
+package io.surety.consensus.model;
+
+import io.surety.consensus.model.Message.Accepted;
+import io.surety.consensus.model.Message.Append;
+import io.surety.consensus.model.Message.Ballot;
+import io.surety.consensus.model.Message.Beat;
+import io.surety.consensus.model.Message.Invitation;
+import io.surety.consensus.model.Message.Probe;
+import io.surety.consensus.model.Message.ProbeAnswer;
+import io.surety.consensus.model.Message.Pulse;
+import io.surety.consensus.model.Message.Rejected;
+import io.surety.consensus.model.Message.SnapshotPart;
+import io.surety.consensus.model.Message.SnapshotReceipt;
+import io.surety.consensus.model.Message.VoteReply;
+import io.surety.consensus.model.Message.VoteRequest;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.MalformedBytesException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A message's bytes: its term, its kind, then its fields in order. */
+public final class MessageCodec {
+    private MessageCodec() {}
+
+    public static void write(Message message, ByteWriter out) {
+        out.putVarint(message.term());
+        switch (message) {
+            case Append m -> {
+                m.previous().write(out.putByte(0));
+                out.putVarint(m.commitIndex())
+                        .putVarint(m.sequence())
+                        .putVarint(m.entries().size());
+                m.entries().forEach(entry -> entry.write(out));
+            }
+            case Accepted m -> out.putByte(1).putVarint(m.index()).putVarint(m.sequence());
+            case Rejected m ->
+                out.putByte(2)
+                        .putVarint(m.previousIndex())
+                        .putVarint(m.sequence())
+                        .putVarint(m.retryIndex());
+            case Beat m -> {
+                m.matched().write(out.putByte(3));
+                out.putVarint(m.commitIndex()).putVarint(m.awaitedSequence());
+            }
+            case Pulse m -> {
+                out.putByte(4).putVarint(m.awaitedSequence()).putBoolean(m.busy());
+                out.putBoolean(m.current()).putBoolean(m.mayLead()).putVarint(m.lagMs());
+            }
+            case VoteRequest m ->
+                m.last().write(out.putByte(5).putVarint(m.ballot().ordinal()));
+            case VoteReply m -> out.putByte(6).putBoolean(m.preVote()).putBoolean(m.granted());
+            case Invitation _ -> out.putByte(7);
+            case Probe m -> out.putByte(8).putLong(m.nonce());
+            case ProbeAnswer m -> {
+                m.last().write(out.putByte(9).putLong(m.nonce()));
+                m.members().write(out);
+                m.committedMembers().write(out);
+            }
+            case SnapshotPart m -> {
+                out.putByte(10).putVarint(m.index()).putVarint(m.totalBytes());
+                out.putVarint(m.offset()).putBytes(m.bytes());
+            }
+            case SnapshotReceipt m -> out.putByte(11).putVarint(m.index()).putVarint(m.receivedBytes());
+        }
+    }
+
+    public static Message read(ByteReader in) {
+        int term = count(in);
+        int kind = in.getByte();
+        return switch (kind) {
+            case 0 -> new Append(term, Position.read(in), in.getVarint(), in.getVarint(), readEntries(in));
+            case 1 -> new Accepted(term, in.getVarint(), in.getVarint());
+            case 2 -> new Rejected(term, in.getVarint(), in.getVarint(), in.getVarint());
+            case 3 -> new Beat(term, Position.read(in), in.getVarint(), in.getVarint());
+            case 4 ->
+                new Pulse(term, in.getVarint(), in.getBoolean(), in.getBoolean(), in.getBoolean(), in.getVarint());
+            case 5 ->
+                new VoteRequest(term, Ballot.values()[in.getCount(Ballot.values().length - 1)], Position.read(in));
+            case 6 -> new VoteReply(term, in.getBoolean(), in.getBoolean());
+            case 7 -> new Invitation(term);
+            case 8 -> new Probe(term, in.getLong());
+            case 9 -> new ProbeAnswer(term, in.getLong(), Position.read(in), Members.read(in), Members.read(in));
+            case 10 -> new SnapshotPart(term, in.getVarint(), count(in), count(in), in.getBytes());
+            case 11 -> new SnapshotReceipt(term, in.getVarint(), count(in));
+            default -> throw new MalformedBytesException("unknown kind of Raft message: " + kind);
+        };
+    }
+
+    private static int count(ByteReader in) {
+        return in.getCount(Integer.MAX_VALUE);
+    }
+
+    private static List<Entry> readEntries(ByteReader in) {
+        List<Entry> entries = new ArrayList<>();
+        for (int left = in.getCount(in.remaining()); left > 0; left--) {
+            entries.add(Entry.read(in));
+        }
+        return entries;
+    }
+}

@@ -1,0 +1,2 @@
+/** The values that replicas store and exchange, and their bytes. */
+package io.surety.consensus.model;

@@ -1,0 +1,2 @@
+/** The only code that knows MicroRaft. */
+package io.surety.consensus.raft;

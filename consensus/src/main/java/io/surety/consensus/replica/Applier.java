@@ -1,0 +1,113 @@
+package io.surety.consensus.replica;
+
+import io.surety.consensus.ReplicatedMachine;
+import io.surety.consensus.model.Entry;
+import io.surety.platform.Loop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Hands work from the main loop to the machine's loop, in order, and measures how far behind that is. */
+final class Applier<R> {
+    private record Posted(long number, long atMs) {}
+
+    private final Host host;
+    private final ReplicatedMachine<R> machine;
+    private final Loop machineLoop;
+    private final Deque<Posted> posted = new ArrayDeque<>();
+    private long postedCount;
+
+    /** Owned by the machine's loop. */
+    private final List<Runnable> listeners = new ArrayList<>();
+
+    private volatile long doneCount;
+    private volatile int appliedTerm;
+    private volatile int leadingTerm;
+    private volatile boolean closed;
+
+    Applier(Host host, ReplicatedMachine<R> machine, Loop machineLoop) {
+        this.host = host;
+        this.machine = machine;
+        this.machineLoop = machineLoop;
+    }
+
+    /** Safe on any loop. */
+    boolean leads() {
+        int term = leadingTerm;
+        return term != 0 && term == appliedTerm;
+    }
+
+    /** Safe on any loop. */
+    void addListener(Runnable listener) {
+        machineLoop.execute(() -> listeners.add(listener));
+    }
+
+    /** The term is 0 unless this replica is the leader. */
+    void leaderChanged(int term) {
+        leadingTerm = term;
+        post(() -> listeners.forEach(Runnable::run));
+    }
+
+    void apply(Entry entry, @Nullable CompletableFuture<R> proposal) {
+        if (entry.content() instanceof Entry.Command(byte[] command)) {
+            post(() -> {
+                R result = machine.apply(entry.index(), command);
+                if (proposal != null) {
+                    proposal.complete(result);
+                }
+            });
+        } else if (entry.content() instanceof Entry.NewTerm) {
+            post(() -> {
+                appliedTerm = entry.position().term();
+                if (leads()) {
+                    listeners.forEach(Runnable::run);
+                }
+            });
+        }
+    }
+
+    void restore(byte[] state) {
+        post(() -> machine.restore(state));
+    }
+
+    /** Captures the state after everything handed over so far, and gives it back on the main loop. */
+    void snapshot(Consumer<byte[]> taker) {
+        post(() -> host.platform().mainLoop().when(machine.snapshot(), taker));
+    }
+
+    /** A number for {@link #hasDone} that stands for everything handed over so far. */
+    long mark() {
+        return postedCount;
+    }
+
+    boolean hasDone(long mark) {
+        return doneCount >= mark;
+    }
+
+    long lagMs() {
+        while (!posted.isEmpty() && hasDone(posted.getFirst().number())) {
+            posted.remove();
+        }
+        return posted.isEmpty() ? 0 : host.nowMs() - posted.getFirst().atMs();
+    }
+
+    void close() {
+        leadingTerm = 0;
+        closed = true;
+    }
+
+    private void post(Runnable task) {
+        long number = ++postedCount;
+        posted.add(new Posted(number, host.nowMs()));
+        machineLoop.execute(() -> {
+            if (!closed) {
+                task.run();
+            }
+            doneCount = number;
+        });
+    }
+}

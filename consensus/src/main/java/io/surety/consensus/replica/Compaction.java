@@ -1,0 +1,144 @@
+package io.surety.consensus.replica;
+
+import io.surety.consensus.model.Entry;
+import io.surety.consensus.model.Members;
+import io.surety.consensus.model.Position;
+import io.surety.consensus.model.Snapshot;
+import io.surety.consensus.raft.RaftCore;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/** Takes snapshots, and lets go of the log behind them: on disk at once, in memory when no follower is likely to want it. */
+final class Compaction {
+    private static final int SNAPSHOT_AFTER_ENTRIES = 4096;
+    private static final long MAX_SNAPSHOT_AFTER_BYTES = 32 << 20;
+    /** The most that may be committed beyond the snapshot. This bounds the machine's backlog too. */
+    private static final long FULL_BYTES = 96 << 20;
+
+    private static final int FULL_ENTRIES = RaftCore.MAX_LOG_ENTRIES / 2;
+    private static final int KEPT_SECONDS = 5;
+    private static final long MAX_KEPT_BYTES = 32 << 20;
+    private static final int MAX_KEPT_ENTRIES = 4096;
+
+    private final Seat seat;
+    private final Deque<Long> recentCommitIndexes = new ArrayDeque<>();
+    private long savedIndex;
+    private long savingIndex;
+    private long unsavedBytes;
+    private long dueAtBytes;
+    private long dueAtEntries;
+    private long nextSweepMs;
+    private boolean wanted;
+    private boolean taking;
+    private boolean closed;
+
+    Compaction(Seat seat, @Nullable Snapshot stored) {
+        this.seat = seat;
+        this.savedIndex = stored == null ? 0 : stored.position().index();
+        this.savingIndex = savedIndex;
+        planNext(stored == null ? 0 : stored.state().length);
+    }
+
+    void committed(Entry entry) {
+        unsavedBytes += entry.sizeBytes();
+    }
+
+    boolean logIsFull() {
+        return unsavedBytes >= FULL_BYTES || seat.core().commitIndex() - savedIndex >= FULL_ENTRIES;
+    }
+
+    void requestSnapshot() {
+        wanted = true;
+    }
+
+    /** Entries from {@code neededIndex} on stay in memory for a follower, within limits. */
+    void tick(long neededIndex) {
+        long commitIndex = seat.core().commitIndex();
+        if (seat.nowMs() >= nextSweepMs) {
+            nextSweepMs = seat.nowMs() + 1000;
+            recentCommitIndexes.add(commitIndex);
+            if (recentCommitIndexes.size() > KEPT_SECONDS + 1) {
+                recentCommitIndexes.remove();
+            }
+            trim(Math.min(neededIndex, recentCommitIndexes.getFirst()));
+            wanted |= commitIndex > savedIndex && !taking && seat.host().log().keepsOldSegment(seat.group());
+        }
+        boolean due = wanted
+                || unsavedBytes >= dueAtBytes
+                || commitIndex - savedIndex >= dueAtEntries
+                || !seat.core().canContinueFrom(savedIndex);
+        if (due && !taking && commitIndex >= Math.max(1, savingIndex)) {
+            take(commitIndex);
+        }
+    }
+
+    /** Saves a snapshot from the leader, then makes it this replica's state unless the log has got that far. */
+    void install(Snapshot snapshot, Runnable whenDone) {
+        save(snapshot, () -> {
+            if (seat.core().install(snapshot)) {
+                seat.durability().replacedBySnapshot(snapshot.position().index());
+                seat.applier().restore(snapshot.state());
+                unsavedBytes = 0;
+            }
+            whenDone.run();
+        });
+    }
+
+    void close() {
+        closed = true;
+    }
+
+    private void take(long commitIndex) {
+        taking = true;
+        wanted = false;
+        Position position = seat.core().positionOrStart(commitIndex);
+        Members members = seat.core().committedMembers();
+        long coveredBytes = unsavedBytes;
+        seat.applier()
+                .snapshot(state -> save(new Snapshot(position, members, state), () -> {
+                    taking = false;
+                    unsavedBytes = Math.max(0, unsavedBytes - coveredBytes);
+                }));
+    }
+
+    private void save(Snapshot snapshot, Runnable whenDone) {
+        long index = snapshot.position().index();
+        if (closed) {
+            return;
+        }
+        if (index < savingIndex) {
+            whenDone.run();
+            return;
+        }
+        savingIndex = index;
+        seat.host().snapshots().write(seat.group(), snapshot, () -> {
+            if (!closed) {
+                savedIndex = index;
+                seat.host().log().release(seat.group(), index);
+                planNext(snapshot.state().length);
+                whenDone.run();
+                trim(0);
+            }
+        });
+    }
+
+    /** Large states are saved less often, and the random factor keeps replicas from all saving at once. */
+    private void planNext(long stateBytes) {
+        double factor = seat.host().platform().random().nextDouble(0.75, 1.25);
+        long bytes = Math.max(seat.host().snapshotAfterBytes(), Math.min(2 * stateBytes, MAX_SNAPSHOT_AFTER_BYTES));
+        dueAtBytes = (long) (factor * bytes);
+        dueAtEntries = (long) (factor * SNAPSHOT_AFTER_ENTRIES);
+    }
+
+    private void trim(long neededIndex) {
+        RaftCore core = seat.core();
+        // The snapshot's own entry stays, since an append names the entry before its first.
+        long index = Math.min(savedIndex, core.commitIndex()) - 1;
+        long floor = Math.max(core.trimmedIndex(), index - MAX_KEPT_ENTRIES);
+        for (long keptBytes = 0; index > floor && index >= neededIndex && keptBytes < MAX_KEPT_BYTES; index--) {
+            keptBytes += core.entry(index).sizeBytes();
+        }
+        core.trim(index);
+    }
+}

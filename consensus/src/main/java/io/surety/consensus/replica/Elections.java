@@ -1,0 +1,165 @@
+package io.surety.consensus.replica;
+
+import io.surety.consensus.model.Message;
+import io.surety.consensus.model.Message.Ballot;
+import io.surety.consensus.model.Message.VoteReply;
+import io.surety.consensus.model.Message.VoteRequest;
+import io.surety.consensus.raft.RaftCore;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when a replica stands for election, and lets no vote leave before it is durable. */
+final class Elections {
+    /** How long a leader must be silent before the first follower in line stands. */
+    static final int TIMEOUT_MS = 180;
+    /** For this long after hearing from a leader, a follower helps nobody to replace it. */
+    private static final int LEASE_MS = 120;
+    /** Followers stand in turn, this far apart, which is longer than an election takes. So votes seldom split. */
+    private static final int TURN_MS = 40;
+
+    private static final int MAX_DOUBLINGS = 5;
+    private static final int MAX_LAG_PENALTY_MS = 2000;
+
+    private final Seat seat;
+    private final RaftCore core;
+    private final Guard guard;
+    private @Nullable String lastLeader;
+    private @Nullable String preferred;
+    private long heardLeaderMs;
+    private long waitUntilMs;
+    private int unsavedVotes;
+    private int failedElections;
+    private int lastVotedTerm;
+    private boolean campaigning;
+
+    Elections(Seat seat, Guard guard) {
+        this.seat = seat;
+        this.core = seat.core();
+        this.guard = guard;
+        this.waitUntilMs = seat.nowMs();
+    }
+
+    void prefer(String leader) {
+        preferred = leader;
+    }
+
+    boolean mayStand() {
+        return guard.isLifted() && core.isVoter() && seat.host().mayLead().getAsBoolean();
+    }
+
+    void heardLeader(String leader) {
+        lastLeader = leader;
+        heardLeaderMs = seat.nowMs();
+        waitUntilMs = heardLeaderMs + TIMEOUT_MS;
+        failedElections = 0;
+        campaigning = false;
+    }
+
+    void tick() {
+        long nowMs = seat.nowMs();
+        if (core.isLeader()) {
+            heardLeader(seat.self());
+        } else if (guard.isAsking()) {
+            waitUntilMs = nowMs;
+        } else if (nowMs >= waitUntilMs && nowMs >= waitUntilMs + turnMs()) {
+            campaign();
+        }
+    }
+
+    void receive(String from, VoteRequest request) {
+        boolean leaderless = core.leader() == null || seat.nowMs() - heardLeaderMs >= LEASE_MS;
+        boolean behindUs = request.last().isBefore(core.last());
+        boolean standing = core.isCandidate() && (unsavedVotes > 0 || seat.nowMs() < waitUntilMs);
+        boolean wouldSplitOurVote =
+                request.ballot() == Ballot.PRE_VOTE && standing && !core.last().isBefore(request.last());
+        if (!guard.mayVoteFor(request) || wouldSplitOurVote) {
+            return;
+        }
+        if (leaderless) {
+            core.expireLease();
+        }
+        core.receive(from, request);
+        // The asker cannot have our vote, so there is no point in waiting for our turn.
+        if (behindUs && (leaderless || core.leader() == null) && !campaigning && !core.isLeader() && !standing) {
+            campaign();
+        }
+    }
+
+    void receive(String from, VoteReply reply) {
+        if (campaigning && mayStand()) {
+            core.receive(from, reply);
+        }
+    }
+
+    void receive(String from, Message.Invitation invitation) {
+        boolean fromLeader = invitation.term() == core.term() && from.equals(core.leader());
+        if (fromLeader && mayStand() && !seat.host().ticker().justResumed()) {
+            campaigning = true;
+            core.standAtLeadersRequest();
+        }
+    }
+
+    void send(String to, VoteRequest request) {
+        if (request.ballot() != Ballot.PRE_VOTE) {
+            sendWhenDurable(to, request);
+        } else if (campaigning) {
+            seat.send(to, request);
+        }
+    }
+
+    void send(String to, VoteReply reply) {
+        if (reply.granted() && !reply.preVote()) {
+            campaigning = false;
+            sendWhenDurable(to, reply);
+        } else {
+            seat.send(to, reply);
+        }
+    }
+
+    private void campaign() {
+        boolean logIsDurable = seat.durability().durableIndex() >= core.last().index();
+        if (mayStand() && unsavedVotes == 0 && logIsDurable) {
+            campaigning = true;
+            waitUntilMs = seat.nowMs() + random(TURN_MS);
+            core.campaign();
+        } else if (core.leader() != null && seat.nowMs() >= waitUntilMs) {
+            core.follow(core.term());
+        }
+    }
+
+    private void sendWhenDurable(String to, Message vote) {
+        if (vote.term() > lastVotedTerm) {
+            lastVotedTerm = vote.term();
+            failedElections++;
+        }
+        unsavedVotes++;
+        seat.durability().whenDurable(() -> {
+            unsavedVotes--;
+            // Voters have a write of their own to make. Each failure doubles the wait, in case they are slower than we
+            // are.
+            long waitMs =
+                    (TURN_MS + 2 * seat.host().log().latencyMs()) << Math.clamp(failedElections - 1L, 0, MAX_DOUBLINGS);
+            waitUntilMs = Math.max(waitUntilMs, seat.nowMs() + random(Math.min(waitMs, 5000)));
+            seat.send(to, vote);
+        });
+    }
+
+    /** The preferred leader goes first, and a replica that is lagging lets the others go ahead. */
+    private long turnMs() {
+        List<String> line = new ArrayList<>(core.members().voters());
+        if (preferred != null && line.remove(preferred)) {
+            line.addFirst(preferred);
+        }
+        if (lastLeader != null && line.remove(lastLeader)) {
+            line.addLast(lastLeader);
+        }
+        long lagMs = seat.lagMs();
+        return (long) Math.max(0, line.indexOf(seat.self())) * TURN_MS
+                + (lagMs < LEASE_MS ? 0 : Math.min(lagMs, MAX_LAG_PENALTY_MS));
+    }
+
+    private long random(long atLeastMs) {
+        return atLeastMs + seat.host().platform().random().nextLong(atLeastMs);
+    }
+}

@@ -1,0 +1,208 @@
+package io.surety.consensus.replica;
+
+import io.surety.consensus.model.Message;
+import io.surety.consensus.model.Message.Accepted;
+import io.surety.consensus.model.Message.Append;
+import io.surety.consensus.model.Message.Pulse;
+import io.surety.consensus.model.Message.Rejected;
+import io.surety.consensus.model.Message.SnapshotReceipt;
+import io.surety.consensus.raft.RaftCore;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A leader's dealings with one follower. Nothing is resent on a timer, only when a pulse shows that it was lost. */
+final class FollowerLink {
+    private static final Logger LOG = LoggerFactory.getLogger(FollowerLink.class);
+    private static final int RESPONSIVE_MS = 120;
+    private static final int GIVE_UP_MS = 10_000;
+    private static final int MAX_BEHIND_MS = 250;
+
+    private final Seat seat;
+    private final RaftCore core;
+    private final Compaction compaction;
+    private final String node;
+    private long heardMs;
+    private long awaitedSequence;
+    private @Nullable Accepted held;
+    private @Nullable Pulse pulse;
+    private boolean needsSnapshot;
+    private boolean readingSnapshot;
+    private @Nullable SnapshotUpload upload;
+    private long goalIndex;
+    private long goalSetMs;
+    private long steadySinceMs;
+    private boolean closed;
+
+    FollowerLink(Seat seat, Compaction compaction, String node) {
+        this.seat = seat;
+        this.core = seat.core();
+        this.compaction = compaction;
+        this.node = node;
+        this.heardMs = seat.nowMs();
+        this.steadySinceMs = heardMs;
+        this.goalSetMs = heardMs;
+        this.goalIndex = core.last().index();
+    }
+
+    String node() {
+        return node;
+    }
+
+    long silentMs() {
+        return seat.nowMs() - heardMs;
+    }
+
+    boolean isResponsive() {
+        return pulse != null && silentMs() < RESPONSIVE_MS;
+    }
+
+    boolean couldLead() {
+        return pulse != null && pulse.mayLead() && pulse.current();
+    }
+
+    long lagMs() {
+        return pulse == null ? 0 : pulse.lagMs();
+    }
+
+    /** For how long it has answered promptly and kept up. */
+    long steadyMs() {
+        return seat.nowMs() - steadySinceMs;
+    }
+
+    long savedIndex() {
+        return Math.max(core.matchIndex(node), held == null ? 0 : held.index());
+    }
+
+    /** The first entry worth keeping in memory for it. */
+    long neededIndex() {
+        if (silentMs() > GIVE_UP_MS) {
+            return Long.MAX_VALUE;
+        }
+        return upload != null ? upload.index() : core.matchIndex(node);
+    }
+
+    void send(Append append) {
+        if (append.sequence() != 0) {
+            awaitedSequence = append.sequence();
+        }
+        seat.send(node, append);
+    }
+
+    void needsSnapshot() {
+        needsSnapshot = true;
+        awaitedSequence = 0;
+    }
+
+    void beat() {
+        long matchIndex = core.matchIndex(node);
+        seat.send(
+                node,
+                new Message.Beat(core.term(), core.positionOrStart(matchIndex), core.commitIndex(), awaitedSequence));
+        long nowMs = seat.nowMs();
+        if (matchIndex >= goalIndex) {
+            goalIndex = core.last().index();
+            goalSetMs = nowMs;
+        }
+        long ownLagMs = seat.lagMs();
+        boolean keepsUp =
+                nowMs - goalSetMs <= MAX_BEHIND_MS + 4 * ownLagMs && lagMs() <= MAX_BEHIND_MS / 2 + 2 * ownLagMs;
+        if (!keepsUp || !isResponsive() || pulse == null || !pulse.current()) {
+            steadySinceMs = nowMs;
+        }
+        if (silentMs() > GIVE_UP_MS) {
+            upload = null;
+        }
+    }
+
+    void receive(Message message) {
+        heardMs = seat.nowMs();
+        switch (message) {
+            case Accepted accepted -> {
+                if (held == null || accepted.sequence() > held.sequence()) {
+                    held = accepted;
+                }
+                countIfDurableHere();
+            }
+            case Rejected rejected -> rejected(rejected);
+            case Pulse received -> pulsed(received);
+            case SnapshotReceipt receipt -> {
+                if (upload != null && upload.receive(receipt)) {
+                    rewind(receipt.index());
+                }
+            }
+            default -> throw new IllegalArgumentException("not a follower's message: " + message);
+        }
+    }
+
+    /** An entry is committed only once the leader has it on disk too. The old-disk guard relies on that. */
+    void countIfDurableHere() {
+        Accepted accepted = held;
+        if (accepted != null && accepted.index() <= seat.durability().durableIndex()) {
+            held = null;
+            if (accepted.sequence() == awaitedSequence) {
+                awaitedSequence = 0;
+            }
+            core.receive(node, accepted);
+        }
+    }
+
+    void close() {
+        closed = true;
+    }
+
+    /** A follower that rejects what it had accepted has come back with an older disk. */
+    private void rejected(Rejected rejected) {
+        boolean current = rejected.sequence() == 0
+                ? rejected.previousIndex() == core.matchIndex(node)
+                : rejected.sequence() == awaitedSequence;
+        if (current) {
+            rewind(rejected.retryIndex());
+        }
+    }
+
+    private void pulsed(Pulse received) {
+        pulse = received;
+        if (received.busy() || held != null) {
+            return;
+        }
+        if (upload != null) {
+            upload.resendIfOverdue();
+        } else if (needsSnapshot) {
+            startUpload();
+        } else if (received.awaitedSequence() == awaitedSequence
+                && (awaitedSequence != 0 || core.matchIndex(node) < core.last().index())) {
+            // The beat followed the append on the same connection, so the append or its answer was lost.
+            awaitedSequence = 0;
+            core.resend(node);
+        }
+    }
+
+    private void rewind(long index) {
+        held = null;
+        awaitedSequence = 0;
+        needsSnapshot = false;
+        upload = null;
+        core.rewind(node, index);
+    }
+
+    private void startUpload() {
+        if (readingSnapshot) {
+            return;
+        }
+        readingSnapshot = true;
+        seat.host().snapshots().read(seat.group(), bytes -> {
+            readingSnapshot = false;
+            if (closed || !needsSnapshot) {
+                return;
+            }
+            if (bytes.isPresent()) {
+                upload = new SnapshotUpload(seat, node, bytes.get());
+                LOG.info("Group {} is sending {} its snapshot at entry {}", seat.group(), node, upload.index());
+            } else {
+                LOG.warn("The snapshot of group {} is damaged, and will be taken again", seat.group());
+                compaction.requestSnapshot();
+            }
+        });
+    }
+}

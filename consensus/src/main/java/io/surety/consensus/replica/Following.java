@@ -1,0 +1,144 @@
+package io.surety.consensus.replica;
+
+import io.surety.consensus.model.Message.Accepted;
+import io.surety.consensus.model.Message.Append;
+import io.surety.consensus.model.Message.Beat;
+import io.surety.consensus.model.Message.Pulse;
+import io.surety.consensus.model.Message.Rejected;
+import io.surety.consensus.model.Message.SnapshotPart;
+import io.surety.consensus.model.Message.SnapshotReceipt;
+import io.surety.consensus.model.Snapshot;
+import io.surety.consensus.raft.RaftCore;
+import io.surety.protocol.bytes.ByteWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A replica's dealings with its leader. It accepts entries only once they are durable, but answers beats at once. */
+final class Following {
+    /** A tail that conflicts with the leader's is short, so the search for a match goes back in small steps. */
+    private static final int REWIND_ENTRIES = 64;
+
+    private record HeldAnswer(String leader, Accepted accepted) {}
+
+    /** Snapshots of the same index can differ in their bytes, so parts belong together only within a term. */
+    private record Download(int term, long index, int totalBytes, ByteWriter bytes) {
+        boolean isOf(SnapshotPart part) {
+            return term == part.term() && index == part.index() && totalBytes == part.totalBytes();
+        }
+    }
+
+    private final Seat seat;
+    private final RaftCore core;
+    private final Elections elections;
+    private final Compaction compaction;
+    private @Nullable HeldAnswer held;
+    private @Nullable Download download;
+    private boolean installing;
+    /** What the leader had committed when this replica joined or fell behind; -1 until it hears from one. */
+    private long joinIndex = -1;
+    /** The applier's mark for the join index; -1 until that is committed here. */
+    private long joinMark = -1;
+
+    Following(Seat seat, Elections elections, Compaction compaction) {
+        this.seat = seat;
+        this.core = seat.core();
+        this.elections = elections;
+        this.compaction = compaction;
+    }
+
+    boolean hasCaughtUp() {
+        // A new leader learns what was committed before it only by committing an entry of its own.
+        boolean reached = core.isLeader() || (joinIndex >= 0 && core.commitIndex() >= joinIndex);
+        if (joinMark < 0 && reached && core.hasCommittedInTerm()) {
+            joinMark = seat.applier().mark();
+        }
+        return joinMark >= 0 && seat.applier().hasDone(joinMark);
+    }
+
+    void receive(String from, Append append) {
+        if (!append.entries().isEmpty() && (compaction.logIsFull() || installing)) {
+            return;
+        }
+        long index = match(from, append);
+        if (index >= 0 && append.sequence() != 0) {
+            download = null;
+            held = new HeldAnswer(from, new Accepted(append.term(), index, append.sequence()));
+            answerIfDurable();
+        }
+    }
+
+    void receive(String from, Beat beat) {
+        match(from, new Append(beat.term(), beat.matched(), beat.commitIndex(), 0, List.of()));
+        if (beat.term() == core.term()) {
+            answerIfDurable();
+            boolean busy = held != null || installing || compaction.logIsFull();
+            seat.send(
+                    from,
+                    new Pulse(
+                            beat.term(),
+                            beat.awaitedSequence(),
+                            busy,
+                            hasCaughtUp(),
+                            elections.mayStand(),
+                            seat.lagMs()));
+        }
+    }
+
+    void answerIfDurable() {
+        if (held == null) {
+            return;
+        }
+        // Only a later leader can replace entries, so within a term the index still names the same one.
+        if (held.accepted().term() != core.term()) {
+            held = null;
+        } else if (held.accepted().index() <= seat.durability().durableIndex()) {
+            seat.send(held.leader(), held.accepted());
+            held = null;
+        }
+    }
+
+    void receive(String from, SnapshotPart part) {
+        if (part.term() != core.term() || !from.equals(core.leader()) || installing) {
+            return;
+        }
+        Runnable confirm = () -> seat.send(from, new SnapshotReceipt(part.term(), part.index(), part.totalBytes()));
+        if (part.index() <= core.commitIndex()) {
+            confirm.run();
+            return;
+        }
+        if (download == null || !download.isOf(part)) {
+            download = new Download(part.term(), part.index(), part.totalBytes(), new ByteWriter());
+            joinIndex = -1;
+            joinMark = -1;
+        }
+        ByteWriter bytes = download.bytes();
+        if (part.offset() == bytes.size()) {
+            bytes.putRaw(part.bytes(), 0, part.bytes().length);
+        }
+        if (bytes.size() < part.totalBytes()) {
+            seat.send(from, new SnapshotReceipt(part.term(), part.index(), bytes.size()));
+            return;
+        }
+        download = null;
+        installing = true;
+        compaction.install(Snapshot.fromBytes(bytes.reserve(0)), () -> {
+            installing = false;
+            confirm.run();
+        });
+    }
+
+    private long match(String from, Append append) {
+        long index = core.receive(from, append);
+        if (append.term() == core.term()) {
+            elections.heardLeader(from);
+            joinIndex = joinIndex < 0 ? append.commitIndex() : joinIndex;
+        }
+        if (index < 0) {
+            long previous = append.previous().index();
+            long last = core.last().index();
+            long retryIndex = last < previous ? last : Math.max(core.commitIndex(), previous - REWIND_ENTRIES);
+            seat.send(from, new Rejected(core.term(), previous, append.sequence(), retryIndex));
+        }
+        return index;
+    }
+}

@@ -1,0 +1,164 @@
+package io.surety.consensus.replica;
+
+import io.surety.consensus.model.Members;
+import io.surety.consensus.model.Message;
+import io.surety.consensus.model.Message.ProbeAnswer;
+import io.surety.consensus.model.Position;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The old-disk guard. A starting replica cannot tell whether its disk has forgotten votes and entries, so it takes no
+ * part until the other voters have said how far they have got, and is then bound by the furthest of them.
+ */
+final class Guard {
+    private static final int PROBE_INTERVAL_MS = 60;
+
+    private enum Stage {
+        ASKING,
+        /** Follows, but its log is behind one that was reported. */
+        BOUND,
+        LIFTED
+    }
+
+    private final Seat seat;
+    private final long nonce;
+    private final Map<String, ProbeAnswer> answers = new TreeMap<>();
+    /** The members may have changed entirely since this disk last saw them, so whoever writes is asked too. */
+    private final Set<String> correspondents = new TreeSet<>();
+
+    private Stage stage;
+    private int highestTerm;
+    private long nextProbeMs;
+
+    Guard(Seat seat, boolean forgotNothing) {
+        this.seat = seat;
+        this.nonce = seat.host().platform().random().nextLong();
+        this.stage = forgotNothing ? Stage.LIFTED : Stage.ASKING;
+    }
+
+    boolean isAsking() {
+        return stage == Stage.ASKING;
+    }
+
+    boolean isLifted() {
+        return stage == Stage.LIFTED;
+    }
+
+    boolean mayVoteFor(Message.VoteRequest request) {
+        return request.term() > highestTerm && (isLifted() || !request.last().isBefore(bound()));
+    }
+
+    ProbeAnswer answer(long askersNonce) {
+        var core = seat.core();
+        return new ProbeAnswer(core.term(), askersNonce, core.last(), core.members(), core.committedMembers());
+    }
+
+    void heardFrom(String node) {
+        if (isAsking() && correspondents.add(node)) {
+            probe(node);
+        }
+    }
+
+    /** A later answer replaces an earlier one, since a peer may have lost an uncommitted tail that nobody else has. */
+    void receive(String from, ProbeAnswer answer) {
+        if (!isLifted() && answer.nonce() == nonce) {
+            answers.put(from, answer);
+            advance();
+        }
+    }
+
+    void tick() {
+        advance();
+        if (!isLifted() && seat.nowMs() >= nextProbeMs) {
+            nextProbeMs = seat.nowMs() + PROBE_INTERVAL_MS;
+            Set<String> asked = new TreeSet<>(correspondents);
+            asked.addAll(witnesses());
+            asked.addAll(answers.keySet());
+            asked.forEach(this::probe);
+        }
+    }
+
+    @Nullable
+    String waitingFor() {
+        return switch (stage) {
+            case ASKING ->
+                "word from " + String.join(", ", unheard()) + ", in case this node's disk is an old copy;"
+                        + " `surety remove NODE` declares a node lost for good";
+            case BOUND -> "log entries that another replica holds";
+            case LIFTED -> null;
+        };
+    }
+
+    private void probe(String node) {
+        seat.send(node, new Message.Probe(seat.core().term(), nonce));
+    }
+
+    private void advance() {
+        if (isLifted()) {
+            return;
+        }
+        if (isAsking() && (unheard().isEmpty() || majoritySaysNeverVoted())) {
+            stage = Stage.BOUND;
+            highestTerm =
+                    answers.values().stream().mapToInt(ProbeAnswer::term).max().orElse(0);
+            if (highestTerm > seat.core().term()) {
+                seat.core().follow(highestTerm);
+            }
+        }
+        if (stage == Stage.BOUND && !seat.core().last().isBefore(bound())) {
+            stage = Stage.LIFTED;
+        }
+    }
+
+    private List<String> unheard() {
+        return witnesses().stream().filter(node -> !answers.containsKey(node)).toList();
+    }
+
+    /** The nodes that could hold what this one has forgotten. */
+    private List<String> witnesses() {
+        ProbeAnswer freshest = freshest(false);
+        Members members = freshest.members();
+        Set<String> nodes = new TreeSet<>(members.voters());
+        // A voter that is being removed can still be elected, until the others all hold the change.
+        if (members.voters().stream()
+                .map(answers::get)
+                .anyMatch(it -> it != null && it.members().index() != members.index())) {
+            nodes.addAll(freshest.committedMembers().voters());
+        }
+        nodes.remove(seat.self());
+        nodes.removeIf(seat.host().isLost());
+        return new ArrayList<>(nodes);
+    }
+
+    /** No decision rests on a replica that a majority has never counted, so a newcomer need not wait for the rest. */
+    private boolean majoritySaysNeverVoted() {
+        Members members = freshest(false).members();
+        return members.voters().stream().filter(answers::containsKey).count() >= members.majority()
+                && !members.voters().contains(seat.self())
+                && answers.values().stream()
+                        .noneMatch(it -> it.members().voters().contains(seat.self()));
+    }
+
+    /** A learner's log binds nobody: it cannot stand, and whatever is committed is on a voter too. */
+    private Position bound() {
+        return freshest(true).last();
+    }
+
+    private ProbeAnswer freshest(boolean amongVoters) {
+        ProbeAnswer freshest = answer(nonce);
+        for (Map.Entry<String, ProbeAnswer> answer : answers.entrySet()) {
+            boolean counts = !seat.host().isLost().test(answer.getKey())
+                    && (!amongVoters || answer.getValue().members().voters().contains(answer.getKey()));
+            if (counts && freshest.last().isBefore(answer.getValue().last())) {
+                freshest = answer.getValue();
+            }
+        }
+        return freshest;
+    }
+}

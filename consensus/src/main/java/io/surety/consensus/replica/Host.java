@@ -1,0 +1,33 @@
+package io.surety.consensus.replica;
+
+import io.surety.consensus.store.SnapshotFiles;
+import io.surety.consensus.store.WriteAheadLog;
+import io.surety.platform.Platform;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+
+/**
+ * What a node's replicas share.
+ *
+ * @param snapshotAfterBytes the least log, on average, that is worth a snapshot
+ * @param isLost whether the operator has declared a node lost for good
+ */
+public record Host(
+        Platform platform,
+        String self,
+        Ticker ticker,
+        Mail mail,
+        WriteAheadLog log,
+        SnapshotFiles snapshots,
+        long snapshotAfterBytes,
+        Predicate<String> isLost,
+        BooleanSupplier mayLead) {
+    public void deleteStored(String group) {
+        log.delete(group);
+        snapshots.delete(group);
+    }
+
+    long nowMs() {
+        return ticker.nowMs();
+    }
+}

@@ -1,0 +1,89 @@
+package io.surety.consensus.replica;
+
+import io.surety.consensus.model.Entry;
+import io.surety.consensus.model.Position;
+import io.surety.consensus.raft.RaftCore;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Commands proposed to this replica, from their admission until they are applied or fail. */
+final class Proposals<R> {
+    static final int MAX_COMMAND_BYTES = 32 << 20;
+    private static final long MAX_PENDING_BYTES = 32 << 20;
+    /** Leaves the log room for entries of the leader's own. */
+    private static final int MAX_PENDING_ENTRIES = RaftCore.MAX_UNCOMMITTED_ENTRIES - 16;
+    /** How long a former leader's machine has to apply what is already committed. */
+    private static final int APPLY_GRACE_MS = 100;
+
+    private record Held<R>(byte[] command, CompletableFuture<R> result) {}
+
+    private record Logged<R>(Position position, int bytes, CompletableFuture<R> result) {}
+
+    private final Seat seat;
+    private final Deque<Held<R>> held = new ArrayDeque<>();
+    private final Deque<Logged<R>> uncommitted = new ArrayDeque<>();
+    private final Deque<Logged<R>> unapplied = new ArrayDeque<>();
+    private long pendingBytes;
+
+    Proposals(Seat seat) {
+        this.seat = seat;
+    }
+
+    /** Queues a command for {@link #appendHeld}, or refuses it. */
+    void admit(byte[] command, CompletableFuture<R> result, boolean logIsFull) {
+        while (!unapplied.isEmpty() && unapplied.getFirst().result().isDone()) {
+            pendingBytes -= unapplied.remove().bytes();
+        }
+        long pendingEntries = seat.core().last().index() - seat.core().commitIndex() + held.size() + unapplied.size();
+        if (logIsFull || pendingBytes >= MAX_PENDING_BYTES || pendingEntries >= MAX_PENDING_ENTRIES) {
+            result.completeExceptionally(new SuretyException(
+                    ErrorCode.OVERLOADED, "group " + seat.group() + " has too much waiting to be saved or applied"));
+        } else {
+            pendingBytes += command.length;
+            held.add(new Held<>(command, result));
+        }
+    }
+
+    void appendHeld() {
+        RaftCore core = seat.core();
+        while (!held.isEmpty()) {
+            Held<R> next = held.remove();
+            Position position = new Position(core.term(), core.last().index() + 1);
+            uncommitted.add(new Logged<>(position, next.command().length, next.result()));
+            core.propose(new Entry.Command(next.command()));
+        }
+    }
+
+    /** The proposal that became this entry, if it was made here. */
+    @Nullable
+    CompletableFuture<R> committed(Entry entry) {
+        if (uncommitted.isEmpty() || !uncommitted.getFirst().position().equals(entry.position())) {
+            return null;
+        }
+        unapplied.add(uncommitted.remove());
+        return unapplied.getLast().result();
+    }
+
+    void leadershipLost() {
+        SuretyException failure = SuretyException.unavailable(seat.self() + " stopped leading group " + seat.group()
+                + ", and cannot tell what became of the command");
+        uncommitted.forEach(proposal -> proposal.result().completeExceptionally(failure));
+        held.forEach(proposal -> proposal.result().completeExceptionally(failure));
+        List<Logged<R>> committed = List.copyOf(unapplied);
+        seat.host()
+                .platform()
+                .mainLoop()
+                .schedule(
+                        APPLY_GRACE_MS,
+                        () -> committed.forEach(proposal -> proposal.result().completeExceptionally(failure)));
+        held.clear();
+        uncommitted.clear();
+        unapplied.clear();
+        pendingBytes = 0;
+    }
+}

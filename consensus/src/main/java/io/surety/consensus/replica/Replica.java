@@ -1,0 +1,300 @@
+package io.surety.consensus.replica;
+
+import io.surety.consensus.Group;
+import io.surety.consensus.GroupSpec;
+import io.surety.consensus.GroupStatus;
+import io.surety.consensus.ReplicatedMachine;
+import io.surety.consensus.model.Entry;
+import io.surety.consensus.model.Members;
+import io.surety.consensus.model.Message;
+import io.surety.consensus.model.Snapshot;
+import io.surety.consensus.model.Vote;
+import io.surety.consensus.raft.RaftCore;
+import io.surety.consensus.raft.RaftEvents;
+import io.surety.consensus.store.StoredGroup;
+import io.surety.platform.Loop;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Joins the parts of a replica: routes messages, ticks and the core's events to them. All run on the main loop. */
+public final class Replica<R> implements Group<R> {
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+    private final Seat seat;
+    private final RaftCore core;
+    private final Applier<R> applier;
+    private final Proposals<R> proposals;
+    private final Compaction compaction;
+    private final Guard guard;
+    private final Elections elections;
+    private final Following following;
+    private @Nullable Leadership leadership;
+    private @Nullable Steering steering;
+    private volatile GroupStatus status;
+    private volatile boolean deleted;
+
+    /** A replica that has nothing stored and whose spec is brand new skips the old-disk guard. */
+    public Replica(
+            Host host, GroupSpec spec, @Nullable StoredGroup found, ReplicatedMachine<R> machine, Loop machineLoop) {
+        StoredGroup stored = found == null ? StoredGroup.empty() : found;
+        Snapshot snapshot = stored.snapshot();
+        Members founders = Members.founders(List.copyOf(spec.founders()));
+        core = new RaftCore(
+                spec.name(), host.self(), founders, stored.vote(), snapshot, stored.entries(), new Events());
+        applier = new Applier<>(host, machine, machineLoop);
+        seat = new Seat(
+                spec.name(), host, core, new Durability(spec.name(), host.log(), this::durableAdvanced), applier);
+        proposals = new Proposals<>(seat);
+        compaction = new Compaction(seat, snapshot);
+        guard = new Guard(seat, spec.brandNew() && found == null);
+        elections = new Elections(seat, guard);
+        following = new Following(seat, elections, compaction);
+        status = new GroupStatus(null, core.term(), core.committedMembers().voters(), "its start");
+        if (snapshot != null) {
+            applier.restore(snapshot.state());
+        }
+        // What was read back counts as durable only once a write after it has been forced.
+        seat.durability().saveVote(core.vote(), core.last().index());
+        core.start();
+        if (stored.damaged()) {
+            reportDamage();
+        }
+        guard.tick();
+        settle();
+    }
+
+    private void reportDamage() {
+        if (core.members().voters().equals(List.of(seat.self()))) {
+            throw new IllegalStateException(
+                    "the only copy of group " + seat.group() + " is damaged; restore it from a backup");
+        }
+        LOG.warn("Part of group {} is damaged here, and will be fetched from its other replicas", seat.group());
+    }
+
+    @Override
+    public CompletableFuture<R> propose(byte[] command) {
+        if (command.length > Proposals.MAX_COMMAND_BYTES) {
+            return CompletableFuture.failedFuture(new SuretyException(
+                    ErrorCode.TOO_LARGE,
+                    "a command of " + command.length + " bytes is over " + Proposals.MAX_COMMAND_BYTES));
+        }
+        CompletableFuture<R> result = new CompletableFuture<>();
+        onMainLoop(() -> {
+            if (deleted || leadership == null) {
+                result.completeExceptionally(
+                        SuretyException.unavailable(seat.self() + " does not lead group " + seat.group()));
+            } else {
+                proposals.admit(command, result, compaction.logIsFull());
+                appendProposals();
+            }
+        });
+        return result;
+    }
+
+    @Override
+    public boolean leads() {
+        return applier.leads();
+    }
+
+    @Override
+    public GroupStatus status() {
+        return status;
+    }
+
+    @Override
+    public void onLeaderChange(Runnable listener) {
+        applier.addListener(listener);
+    }
+
+    @Override
+    public void steer(List<String> members, String preferredLeader) {
+        if (members.isEmpty() || members.stream().distinct().count() != members.size()) {
+            throw new IllegalArgumentException("a group's members must be one or more distinct nodes: " + members);
+        }
+        Steering wanted = new Steering(seat, List.copyOf(members), preferredLeader);
+        onMainLoop(() -> {
+            steering = wanted;
+            elections.prefer(preferredLeader);
+        });
+    }
+
+    @Override
+    public void delete() {
+        deleted = true;
+        applier.close();
+        onMainLoop(this::close);
+    }
+
+    public boolean isDeleted() {
+        return deleted;
+    }
+
+    /** Finishes a deletion, unless that is done. */
+    public void close() {
+        if (!seat.durability().isClosed()) {
+            seat.durability().close();
+            compaction.close();
+            endLeadership();
+            seat.host().deleteStored(seat.group());
+            status = new GroupStatus(null, core.term(), status.members(), "nothing: it was deleted");
+        }
+    }
+
+    public void receive(String from, Message message) {
+        switch (message) {
+            case Message.Probe probe -> seat.send(from, guard.answer(probe.nonce()));
+            case Message.ProbeAnswer answer -> guard.receive(from, answer);
+            default -> {
+                if (!guard.isAsking()) {
+                    route(from, message);
+                }
+            }
+        }
+        guard.heardFrom(from);
+        settle();
+    }
+
+    private void route(String from, Message message) {
+        switch (message) {
+            case Message.Append append -> following.receive(from, append);
+            case Message.Beat beat -> following.receive(from, beat);
+            case Message.SnapshotPart part -> following.receive(from, part);
+            case Message.VoteRequest request -> elections.receive(from, request);
+            case Message.VoteReply reply -> elections.receive(from, reply);
+            case Message.Invitation invitation -> elections.receive(from, invitation);
+            default -> {
+                if (leadership != null && message.term() > core.term()) {
+                    core.follow(message.term());
+                } else if (leadership != null && message.term() == core.term()) {
+                    leadership.receive(from, message);
+                }
+            }
+        }
+    }
+
+    public void tick(boolean beat) {
+        guard.tick();
+        elections.tick();
+        followRole();
+        if (leadership != null) {
+            leadership.tick(beat);
+            followRole();
+        }
+        if (leadership != null && beat && steering != null) {
+            steering.step(leadership);
+        }
+        appendProposals();
+        compaction.tick(leadership == null ? Long.MAX_VALUE : leadership.neededIndex());
+        publishStatus();
+    }
+
+    private void durableAdvanced() {
+        following.answerIfDurable();
+        if (leadership != null) {
+            leadership.durableAdvanced();
+        }
+    }
+
+    private void appendProposals() {
+        if (leadership != null && !leadership.isHandingOver()) {
+            proposals.appendHeld();
+        }
+    }
+
+    /** Catches up with any change of role or leader that the core has made. */
+    private void settle() {
+        followRole();
+        if (status.term() != core.term() || !Objects.equals(status.leader(), core.leader())) {
+            publishStatus();
+        }
+    }
+
+    private void followRole() {
+        if (leadership != null && (!core.isLeader() || leadership.term() != core.term())) {
+            endLeadership();
+        }
+        if (leadership == null && core.isLeader()) {
+            leadership = new Leadership(seat, compaction);
+            elections.heardLeader(seat.self());
+            LOG.info("{} leads group {} in term {}", seat.self(), seat.group(), core.term());
+        }
+    }
+
+    private void endLeadership() {
+        if (leadership != null) {
+            leadership.close();
+            leadership = null;
+            proposals.leadershipLost();
+        }
+    }
+
+    private void publishStatus() {
+        GroupStatus before = status;
+        status = new GroupStatus(
+                core.leader(), core.term(), core.committedMembers().voters(), waitingFor());
+        if (!Objects.equals(before.leader(), core.leader()) || (core.isLeader() && before.term() != core.term())) {
+            applier.leaderChanged(core.isLeader() ? core.term() : 0);
+        }
+    }
+
+    private @Nullable String waitingFor() {
+        if (!guard.isLifted()) {
+            return guard.waitingFor();
+        }
+        if (core.leader() == null) {
+            return "a leader to be elected";
+        }
+        if (!following.hasCaughtUp()) {
+            return "its log to catch up with the leader's";
+        }
+        return core.isVoter() ? null : "the leader to make it a voting member";
+    }
+
+    private void onMainLoop(Runnable task) {
+        seat.host().platform().mainLoop().execute(task);
+    }
+
+    private final class Events implements RaftEvents {
+        @Override
+        public void send(String to, Message message) {
+            switch (message) {
+                case Message.Append append -> link(to).send(append);
+                case Message.VoteRequest request -> elections.send(to, request);
+                case Message.VoteReply reply -> elections.send(to, reply);
+                default -> throw new IllegalStateException("the Raft core does not send " + message);
+            }
+        }
+
+        @Override
+        public void voted(Vote vote) {
+            seat.durability().saveVote(vote, core.last().index());
+        }
+
+        @Override
+        public void appended(int previousTerm, Entry entry) {
+            seat.durability().saveEntry(previousTerm, entry);
+        }
+
+        @Override
+        public void committed(Entry entry) {
+            compaction.committed(entry);
+            applier.apply(entry, proposals.committed(entry));
+        }
+
+        @Override
+        public void needsSnapshot(String follower) {
+            link(follower).needsSnapshot();
+        }
+
+        private FollowerLink link(String follower) {
+            followRole();
+            return Objects.requireNonNull(Objects.requireNonNull(leadership).link(follower));
+        }
+    }
+}

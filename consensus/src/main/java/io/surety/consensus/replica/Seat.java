@@ -1,0 +1,34 @@
+package io.surety.consensus.replica;
+
+import io.surety.consensus.model.Message;
+import io.surety.consensus.raft.RaftCore;
+
+/** One group's place on a node: what every part of its replica works with. */
+record Seat(String group, Host host, RaftCore core, Durability durability, Applier<?> applier) {
+    String self() {
+        return host.self();
+    }
+
+    long nowMs() {
+        return host.nowMs();
+    }
+
+    void send(String to, Message message) {
+        host.mail().send(to, group, message);
+    }
+
+    /** How long this replica can be expected to keep work waiting. */
+    long lagMs() {
+        return Math.max(host.log().latencyMs(), machineLagMs());
+    }
+
+    /** How long it has kept the work in hand waiting. */
+    long stalledMs() {
+        return Math.max(host.log().stalledMs(), machineLagMs());
+    }
+
+    /** Counts half, since a machine shares its loop with other work and is often briefly behind. */
+    private long machineLagMs() {
+        return applier.lagMs() / 2;
+    }
+}

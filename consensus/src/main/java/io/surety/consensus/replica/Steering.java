@@ -1,0 +1,86 @@
+package io.surety.consensus.replica;
+
+import io.surety.consensus.model.Members;
+import io.surety.consensus.raft.RaftCore;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Moves a group towards the wanted members, one change at a time, and then towards the preferred leader. */
+record Steering(Seat seat, List<String> wanted, String preferredLeader) {
+    private static final int STEADY_TO_VOTE_MS = 200;
+    private static final int STEADY_TO_LEAD_MS = 3000;
+
+    void step(Leadership leadership) {
+        RaftCore core = seat.core();
+        boolean logHasRoom = core.last().index() - core.commitIndex() < RaftCore.MAX_UNCOMMITTED_ENTRIES;
+        boolean settled = core.membersIndex() <= core.commitIndex() && core.hasCommittedInTerm();
+        if (!logHasRoom || !settled || leadership.isHandingOver()) {
+            return;
+        }
+        Members members = core.members();
+        Optional<Members> next = removal(members, leadership).or(() -> addition(members, leadership));
+        if (next.isPresent()) {
+            leadership.changeMembers(next.get());
+            return;
+        }
+        // A leader never removes itself. It hands over, and its successor removes it.
+        boolean leaving = !wanted.contains(seat.self()) && members.voters().size() > wanted.size();
+        Stream.concat(Stream.of(preferredLeader), leaving ? wanted.stream() : Stream.empty())
+                .filter(node -> members.voters().contains(node) && isSteady(leadership, node, STEADY_TO_LEAD_MS))
+                .flatMap(node -> Stream.ofNullable(leadership.link(node)))
+                .filter(FollowerLink::couldLead)
+                .findFirst()
+                .ifPresent(leadership::handOverTo);
+    }
+
+    /** A voter goes only once another has taken its place, and only if those left can form a majority now. */
+    private Optional<Members> removal(Members members, Leadership leadership) {
+        return members.all().stream()
+                .filter(node -> !wanted.contains(node) && !node.equals(seat.self()))
+                .filter(node ->
+                        !members.voters().contains(node) || members.voters().size() > wanted.size())
+                .sorted(Comparator.comparing(node -> isSteady(leadership, node, 1)))
+                .map(node -> next(without(members.all(), node), without(members.voters(), node)))
+                .filter(next -> hasSteadyMajority(next, leadership))
+                .findFirst();
+    }
+
+    /** A newcomer first learns without a vote, so that the group's majority never waits for it to catch up. */
+    private Optional<Members> addition(Members members, Leadership leadership) {
+        for (String node : wanted) {
+            if (!members.all().contains(node)) {
+                return Optional.of(next(with(members.all(), node), members.voters()));
+            }
+            if (!members.voters().contains(node) && isSteady(leadership, node, STEADY_TO_VOTE_MS)) {
+                return Optional.of(next(members.all(), with(members.voters(), node)));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private boolean hasSteadyMajority(Members members, Leadership leadership) {
+        return members.voters().stream()
+                        .filter(node -> node.equals(seat.self()) || isSteady(leadership, node, STEADY_TO_VOTE_MS))
+                        .count()
+                >= members.majority();
+    }
+
+    private static boolean isSteady(Leadership leadership, String node, long forMs) {
+        FollowerLink link = leadership.link(node);
+        return link != null && link.isResponsive() && link.steadyMs() >= forMs;
+    }
+
+    private Members next(List<String> all, List<String> voters) {
+        return new Members(seat.core().last().index() + 1, all, voters);
+    }
+
+    private static List<String> with(List<String> nodes, String node) {
+        return Stream.concat(nodes.stream(), Stream.of(node)).toList();
+    }
+
+    private static List<String> without(List<String> nodes, String node) {
+        return nodes.stream().filter(other -> !other.equals(node)).toList();
+    }
+}

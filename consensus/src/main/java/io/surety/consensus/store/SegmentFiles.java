@@ -1,0 +1,134 @@
+package io.surety.consensus.store;
+
+import io.surety.platform.Disk;
+import io.surety.platform.DiskFile;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The write-ahead log's files. Each is a run of frames, and each frame is one forced write: a checksum, a length, the
+ * format version, then records. Used on the log loop, once start-up has replayed them.
+ */
+final class SegmentFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentFiles.class);
+    private static final String DIRECTORY = "raft/log";
+    private static final int FORMAT_VERSION = 1;
+    private static final int HEADER_BYTES = 8;
+    private static final int MAX_KEPT_BUFFER_BYTES = 8 << 20;
+
+    private final Disk disk;
+    private ByteWriter buffer = new ByteWriter();
+    private @Nullable DiskFile file;
+    private long openSegment;
+    private long position;
+
+    SegmentFiles(Disk disk) {
+        this.disk = disk;
+    }
+
+    List<Long> list() {
+        return disk.list(DIRECTORY).stream()
+                .filter(name -> name.matches("[0-9]{12}"))
+                .map(Long::valueOf)
+                .toList();
+    }
+
+    /** Reads a segment up to its first bad frame. Completes once that much is durable, which a killed process left open. */
+    CompletableFuture<Void> replay(long segment, Consumer<LogRecord> reader) {
+        try (DiskFile stored = disk.open(path(segment))) {
+            long offset = 0;
+            for (byte[] frame = readFrame(stored, 0); frame != null; frame = readFrame(stored, offset)) {
+                ByteReader in = new ByteReader(frame);
+                int version = in.getByte();
+                if (version != FORMAT_VERSION) {
+                    throw new IllegalStateException(
+                            path(segment) + " has format " + version + ", but this build reads " + FORMAT_VERSION);
+                }
+                while (in.remaining() > 0) {
+                    reader.accept(LogRecord.read(in));
+                }
+                offset += HEADER_BYTES + frame.length;
+            }
+            if (offset < stored.size()) {
+                LOG.warn(
+                        "{} is torn or damaged from byte {} of {}; the rest is ignored",
+                        path(segment),
+                        offset,
+                        stored.size());
+            }
+            return stored.force();
+        }
+    }
+
+    private static byte @Nullable [] readFrame(DiskFile stored, long offset) {
+        long available = stored.size() - offset - HEADER_BYTES;
+        if (available <= 0) {
+            return null;
+        }
+        byte[] header = new byte[HEADER_BYTES];
+        stored.read(offset, header, 0, HEADER_BYTES);
+        ByteReader in = new ByteReader(header);
+        int checksum = in.getInt();
+        int length = in.getInt();
+        if (length <= 0 || length > available) {
+            return null;
+        }
+        byte[] frame = new byte[length];
+        stored.read(offset + HEADER_BYTES, frame, 0, length);
+        return checksum(frame, 0, length) == checksum ? frame : null;
+    }
+
+    /** Appends one frame and forces it. A segment other than the last one written to must be new. */
+    CompletableFuture<Void> write(long segment, List<LogRecord> records) {
+        if (file == null || segment != openSegment) {
+            if (file != null) {
+                file.close();
+            }
+            file = disk.open(path(segment));
+            openSegment = segment;
+            position = 0;
+        }
+        buffer.resize(0);
+        buffer.putLong(0).putByte(FORMAT_VERSION);
+        for (LogRecord record : records) {
+            record.write(buffer);
+        }
+        byte[] bytes = buffer.reserve(0);
+        int length = buffer.size() - HEADER_BYTES;
+        ByteBuffer.wrap(bytes)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putInt(checksum(bytes, HEADER_BYTES, length))
+                .putInt(length);
+        file.write(position, bytes, 0, buffer.size());
+        position += buffer.size();
+        if (bytes.length > MAX_KEPT_BUFFER_BYTES) {
+            buffer = new ByteWriter();
+        }
+        return file.force();
+    }
+
+    /** Safe on any loop. */
+    void delete(long segment) {
+        disk.delete(path(segment));
+    }
+
+    private static int checksum(byte[] bytes, int offset, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, offset, length);
+        return (int) crc.getValue();
+    }
+
+    private static String path(long segment) {
+        return String.format(Locale.ROOT, "%s/%012d", DIRECTORY, segment);
+    }
+}

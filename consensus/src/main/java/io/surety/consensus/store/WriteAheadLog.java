@@ -1,0 +1,178 @@
+package io.surety.consensus.store;
+
+import io.surety.consensus.model.Entry;
+import io.surety.consensus.model.Vote;
+import io.surety.platform.Platform;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The votes and entries of all a node's groups. One forced write is under way at a time, and the next takes everything
+ * that was added meanwhile. Called on the main loop, and never blocks it.
+ */
+public final class WriteAheadLog {
+    /** A group is asked for a snapshot when it alone keeps a segment this many behind the newest. */
+    private static final int MAX_SEGMENT_AGE = 16;
+
+    private static final int SLOW_WRITE_MEMORY_MS = 1000;
+
+    private final Platform platform;
+    private final SegmentFiles files;
+    private final long segmentBytes;
+    /** For each segment, the last index of each group that has entries there that no snapshot covers. */
+    private final NavigableMap<Long, Map<String, Long>> needed = new TreeMap<>();
+    /** Repeated at the start of every segment, so that no vote keeps an old one. */
+    private final Map<String, Vote> votes = new TreeMap<>();
+
+    private List<LogRecord> queued = new ArrayList<>();
+    private List<Runnable> waiting = new ArrayList<>();
+    private long segment;
+    private long bytesInSegment;
+    private boolean writing = true;
+    private long writeStartedMs;
+    private long lastWriteEndedMs;
+    private long lastWriteMs;
+
+    /** Replays the log into {@code groups}, which holds their snapshots. */
+    public WriteAheadLog(Platform platform, long segmentBytes, Map<String, StoredGroup> groups) {
+        this.platform = platform;
+        this.files = new SegmentFiles(platform.disk());
+        this.segmentBytes = segmentBytes;
+        List<CompletableFuture<Void>> forced = new ArrayList<>();
+        for (long stored : files.list()) {
+            segment = stored;
+            needed.put(segment, new HashMap<>());
+            forced.add(files.replay(segment, record -> replay(record, groups)));
+        }
+        groups.forEach((name, group) -> release(name, group.snapshotIndex()));
+        // Each run starts a new segment, so that it never writes after a torn tail.
+        bytesInSegment = segmentBytes;
+        writeStartedMs = platform.clock().monotonicMs();
+        platform.mainLoop()
+                .when(CompletableFuture.allOf(forced.toArray(CompletableFuture<?>[]::new)), _ -> writeNext());
+    }
+
+    private void replay(LogRecord record, Map<String, StoredGroup> groups) {
+        StoredGroup group = groups.computeIfAbsent(record.group(), _ -> StoredGroup.empty());
+        switch (record) {
+            case LogRecord.Appended appended -> group.replayEntry(appended.previousTerm(), appended.entry());
+            case LogRecord.Voted voted -> group.replayVote(voted.vote());
+            case LogRecord.Deleted _ -> {
+                // A snapshot may be from after the group was opened again. If it is older, it is only an old copy.
+                if (group.snapshot() == null) {
+                    groups.remove(record.group());
+                } else {
+                    group.entries().clear();
+                }
+            }
+        }
+        track(record);
+    }
+
+    public void append(String group, int previousTerm, Entry entry) {
+        add(new LogRecord.Appended(group, previousTerm, entry));
+    }
+
+    public void saveVote(String group, Vote vote) {
+        add(new LogRecord.Voted(group, vote));
+    }
+
+    public void delete(String group) {
+        add(new LogRecord.Deleted(group));
+    }
+
+    /** Runs the task once the record that was just added, and every earlier one, is durable. */
+    public void afterLastRecord(Runnable task) {
+        if (queued.isEmpty()) {
+            throw new IllegalStateException("no record was just added");
+        }
+        waiting.add(task);
+    }
+
+    /** Says that a durable snapshot covers the group's entries up to {@code index}. */
+    public void release(String group, long index) {
+        for (Map<String, Long> lastIndexes : needed.values()) {
+            lastIndexes.computeIfPresent(group, (_, last) -> last <= index ? null : last);
+        }
+    }
+
+    public boolean keepsOldSegment(String group) {
+        return needed.headMap(segment - MAX_SEGMENT_AGE).values().stream()
+                .anyMatch(groups -> groups.containsKey(group));
+    }
+
+    /** How long the write that is under way has taken. */
+    public long stalledMs() {
+        return writing ? platform.clock().monotonicMs() - writeStartedMs : 0;
+    }
+
+    /** How long a write can be expected to take, going by the current one and a recent one. */
+    public long latencyMs() {
+        boolean recent = platform.clock().monotonicMs() - lastWriteEndedMs < SLOW_WRITE_MEMORY_MS;
+        return Math.max(stalledMs(), recent ? lastWriteMs : 0);
+    }
+
+    private void add(LogRecord record) {
+        queued.add(record);
+        if (!writing) {
+            writing = true;
+            writeStartedMs = platform.clock().monotonicMs();
+            platform.mainLoop().execute(this::writeNext);
+        }
+    }
+
+    private void track(LogRecord record) {
+        switch (record) {
+            case LogRecord.Appended(String group, int _, Entry entry) -> {
+                needed.lastEntry().getValue().put(group, entry.index());
+                bytesInSegment += entry.sizeBytes();
+            }
+            case LogRecord.Voted(String group, Vote vote) -> votes.put(group, vote);
+            case LogRecord.Deleted(String group) -> {
+                votes.remove(group);
+                release(group, Long.MAX_VALUE);
+            }
+        }
+    }
+
+    private void writeNext() {
+        writing = !queued.isEmpty();
+        if (!writing) {
+            return;
+        }
+        List<LogRecord> records = queued;
+        List<Runnable> tasks = waiting;
+        queued = new ArrayList<>();
+        waiting = new ArrayList<>();
+        if (bytesInSegment >= segmentBytes) {
+            needed.put(++segment, new HashMap<>());
+            bytesInSegment = 0;
+            votes.forEach((group, vote) -> records.addFirst(new LogRecord.Voted(group, vote)));
+        }
+        records.forEach(this::track);
+        writeStartedMs = platform.clock().monotonicMs();
+        long target = segment;
+        platform.logLoop().execute(() -> platform.mainLoop().when(files.write(target, records), _ -> written(tasks)));
+    }
+
+    private void written(List<Runnable> tasks) {
+        lastWriteEndedMs = platform.clock().monotonicMs();
+        lastWriteMs = lastWriteEndedMs - writeStartedMs;
+        needed.headMap(segment).entrySet().removeIf(old -> {
+            if (!old.getValue().isEmpty()) {
+                return false;
+            }
+            long unneeded = old.getKey();
+            // Deleting a large file can take a while, and the log loop must not wait for it.
+            platform.workerLoop(0).execute(() -> files.delete(unneeded));
+            return true;
+        });
+        writeNext();
+        tasks.forEach(Runnable::run);
+    }
+}

@@ -1,0 +1,133 @@
+package io.surety.consensus;
+
+import io.surety.platform.sim.NetworkConditions;
+import io.surety.platform.sim.SimulatedDisk;
+import io.surety.platform.sim.SimulatedMachine;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Overlapping faults of every kind, drawn from a seed. Run more with -DfirstSeed and -Dseeds. */
+class RandomFaultsTest {
+    private static final List<String> NODES = List.of("a", "b", "c", "d", "e");
+
+    private final Map<String, SimulatedDisk.Copy> backups = new HashMap<>();
+    private TestCluster cluster;
+    private RandomGenerator random;
+    private List<String> members = TestCluster.FOUNDERS;
+    /** At most one disk at a time has forgotten something. */
+    private String forgetful;
+
+    static LongStream seeds() {
+        long first = Long.getLong("firstSeed", 0);
+        return LongStream.range(first, first + Long.getLong("seeds", 60));
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void nothingAppliedIsEverLostOrChanged(long seed) {
+        cluster = new TestCluster(seed).found();
+        random = cluster.sim.random();
+        cluster.start("d", false);
+        cluster.start("e", false);
+        for (int step = 0; step < 40; step++) {
+            String id = random.nextBoolean()
+                    ? pick(members)
+                    : cluster.findLeader().map(TestCluster.Node::id).orElse(pick(NODES));
+            strike(cluster.machine(id));
+            cluster.run(random.nextInt(1 << random.nextInt(3, 12)));
+            if (forgetful != null
+                    && cluster.machine(forgetful).isUp()
+                    && cluster.node(forgetful).group().status().waitingFor() == null) {
+                forgetful = null;
+            }
+        }
+        heal();
+        cluster.await(
+                "the wanted members",
+                () -> cluster.findLeader()
+                        .map(leader -> leader.group().status().members())
+                        .filter(now -> now.size() == members.size() && now.containsAll(members))
+                        .isPresent());
+        cluster.assertConverges(members);
+    }
+
+    private void strike(SimulatedMachine machine) {
+        String id = machine.address();
+        switch (random.nextInt(20)) {
+            case 0 -> machine.kill();
+            case 1 -> machine.powerLoss();
+            case 2 -> {
+                cluster.sim.machines().forEach(SimulatedMachine::powerLoss);
+                startStopped();
+            }
+            case 3 -> ifUp(machine, () -> machine.pause(random.nextInt(100, 3000)));
+            case 4 -> cluster.sim.network().isolate(id);
+            case 5 -> cluster.sim.network().cut(id, pick(members));
+            case 6 -> cluster.sim.network().cut(pick(members), id);
+            case 7 -> cluster.sim.network().setConditions(NetworkConditions.FLAKY);
+            case 8 -> machine.disk().slowForces(20, random.nextInt(21, 500));
+            case 9 -> machine.disk().hangForces(random.nextInt(3000));
+            case 10 -> ifUp(machine, () -> machine.stallWorker(0, random.nextInt(3000)));
+            case 11 -> backups.put(id, machine.disk().copy());
+            case 12, 13 -> forget(machine);
+            case 14 -> changeMembers();
+            case 15 -> startStopped();
+            default -> heal();
+        }
+    }
+
+    private void forget(SimulatedMachine machine) {
+        if (forgetful != null && !forgetful.equals(machine.address())) {
+            return;
+        }
+        forgetful = machine.address();
+        machine.powerLoss();
+        SimulatedDisk disk = machine.disk();
+        if (random.nextBoolean() && !disk.paths().isEmpty()) {
+            disk.flipByte(pick(disk.paths()));
+        } else if (backups.containsKey(forgetful)) {
+            disk.restore(backups.get(forgetful));
+        } else {
+            disk.wipe();
+        }
+        cluster.start(forgetful, false);
+        cluster.steer(members, members.getFirst());
+    }
+
+    private void changeMembers() {
+        List<String> next = new ArrayList<>(members);
+        next.set(
+                random.nextInt(next.size()),
+                pick(NODES.stream().filter(id -> !members.contains(id)).toList()));
+        members = next;
+        cluster.steer(members, members.getFirst());
+    }
+
+    private void heal() {
+        cluster.sim.network().healAll();
+        cluster.sim.network().setConditions(NetworkConditions.HEALTHY);
+        cluster.sim.machines().forEach(machine -> machine.disk().heal());
+        startStopped();
+    }
+
+    private void startStopped() {
+        NODES.stream().filter(id -> !cluster.machine(id).isUp()).forEach(id -> cluster.start(id, false));
+        cluster.steer(members, members.getFirst());
+    }
+
+    private static void ifUp(SimulatedMachine machine, Runnable fault) {
+        if (machine.isUp()) {
+            fault.run();
+        }
+    }
+
+    private String pick(List<String> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}
