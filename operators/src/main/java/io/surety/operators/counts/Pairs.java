@@ -10,6 +10,8 @@ final class Pairs {
     /** Below this many pairs, varints are smaller and quicker than packed columns. */
     static final int LEAST_PACKED = 8;
 
+    private static final int TOO_WIDE_TO_PACK = Long.SIZE;
+
     long[] offsets;
     long[] counts;
     int size;
@@ -59,41 +61,65 @@ final class Pairs {
         return sorted[base] <= value ? base + 1 : base;
     }
 
-    /** Writes sorted pairs, without their number, and leaves the buffer empty. */
+    /**
+     * Writes sorted pairs, without their number, and leaves the buffer empty. A pair's gap from the one before and its
+     * count share one packed number, since packing costs by the number and not by the bit.
+     */
     void drainTo(ByteWriter out) {
-        for (int i = size - 1; i > 0; i--) {
-            offsets[i] -= offsets[i - 1];
-        }
         if (size < LEAST_PACKED) {
-            for (int i = 0; i < size; i++) {
-                out.putVarint(offsets[i]).putVarint(counts[i]);
-            }
+            writeVarints(out);
         } else {
-            out.putVarint(offsets[0]);
-            PackedLongs.write(out, offsets, 1, size - 1);
-            PackedLongs.write(out, counts, 0, size);
+            long countMask = 0;
+            for (int i = 0; i < size; i++) {
+                countMask |= counts[i] - 1;
+            }
+            int countBits = Long.SIZE - Long.numberOfLeadingZeros(countMask);
+            if (countBits > Long.numberOfLeadingZeros(offsets[size - 1] - offsets[0])) {
+                writeVarints(out.putByte(TOO_WIDE_TO_PACK));
+            } else {
+                writePacked(out.putByte(countBits), countBits);
+            }
         }
         size = 0;
+    }
+
+    private void writeVarints(ByteWriter out) {
+        for (int i = 0; i < size; i++) {
+            out.putVarint(offsets[i] - (i == 0 ? 0 : offsets[i - 1])).putVarint(counts[i]);
+        }
+    }
+
+    private void writePacked(ByteWriter out, int countBits) {
+        out.putVarint(offsets[0]);
+        counts[0]--;
+        for (int i = 1; i < size; i++) {
+            counts[i] = ((offsets[i] - offsets[i - 1] - 1) << countBits) | (counts[i] - 1);
+        }
+        PackedLongs.write(out, counts, 0, size);
     }
 
     /** Appends the {@code count} pairs that one call of {@link #drainTo} wrote. */
     void appendFrom(ByteReader in, int count) {
         reserve(count);
         int end = size + count;
-        if (count < LEAST_PACKED) {
+        int countBits = count < LEAST_PACKED ? TOO_WIDE_TO_PACK : in.getByte();
+        if (countBits == TOO_WIDE_TO_PACK) {
+            long offset = 0;
             for (int i = size; i < end; i++) {
-                offsets[i] = in.getVarint();
+                offset += in.getVarint();
+                offsets[i] = offset;
                 counts[i] = in.getVarint();
             }
         } else {
-            offsets[size] = in.getVarint();
-            PackedLongs.read(in, offsets, size + 1, count - 1);
+            long offset = in.getVarint() - 1;
+            long countMask = (1L << countBits) - 1;
             PackedLongs.read(in, counts, size, count);
-        }
-        long offset = 0;
-        for (int i = size; i < end; i++) {
-            offset += offsets[i];
-            offsets[i] = offset;
+            for (int i = size; i < end; i++) {
+                long packed = counts[i];
+                offset += (packed >>> countBits) + 1;
+                offsets[i] = offset;
+                counts[i] = (packed & countMask) + 1;
+            }
         }
         size = end;
     }
