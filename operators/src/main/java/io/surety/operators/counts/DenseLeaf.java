@@ -2,44 +2,90 @@ package io.surety.operators.counts;
 
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/** A counter for every value. Nearly all of a large fleet's updates land here, at one addition each. */
+/**
+ * A counter for every value. Nearly all of a large fleet's updates land here, and their cost is cache misses, so the
+ * counters have 16 bits until one of them needs more.
+ */
 final class DenseLeaf extends CountNode {
-    private final long[] counts;
+    private char[] narrow;
+    private long @Nullable [] wide;
 
     DenseLeaf(long base, int bits) {
         super(base, bits);
-        counts = new long[1 << bits];
+        narrow = new char[1 << bits];
     }
 
     @Override
     void apply(Pairs pairs, int from, int to, int sign) {
-        long[] offsets = pairs.offsets;
-        long[] changes = pairs.counts;
+        int next = wide == null ? applyWhileNarrow(pairs, from, to, sign) : from;
+        if (next < to) {
+            applyWide(widen(), pairs, next, to, sign);
+        }
+    }
+
+    /** Returns the index of the first pair whose result does not fit, or {@code to}. */
+    private int applyWhileNarrow(Pairs pairs, int from, int to, int sign) {
+        char[] counts = narrow;
         long changed = 0;
         long appeared = 0;
-        long signBits = 0;
-        for (int i = from; i < to; i++) {
-            int slot = (int) (offsets[i] - base);
-            long change = changes[i] * sign;
+        int i = from;
+        for (; i < to; i++) {
+            int slot = (int) (pairs.offsets[i] - base);
+            long change = pairs.counts[i] * sign;
             long before = counts[slot];
             long after = before + change;
-            counts[slot] = after;
+            if (after >>> Character.SIZE != 0) {
+                break;
+            }
+            counts[slot] = (char) after;
             changed += change;
-            appeared += ((before - 1) >>> 63) - ((after - 1) >>> 63);
-            signBits |= after;
-        }
-        if (signBits < 0) {
-            throw negativeCount();
+            appeared += isZero(before) - isZero(after);
         }
         total += changed;
         distinct += appeared;
+        return i;
+    }
+
+    private void applyWide(long[] counts, Pairs pairs, int from, int to, int sign) {
+        for (int i = from; i < to; i++) {
+            int slot = (int) (pairs.offsets[i] - base);
+            long change = pairs.counts[i] * sign;
+            long after = counts[slot] + change;
+            if (after < 0) {
+                throw negativeCount();
+            }
+            total += change;
+            distinct += isZero(counts[slot]) - isZero(after);
+            counts[slot] = after;
+        }
+    }
+
+    /** 1 or 0, with no branch to mispredict. */
+    private static long isZero(long count) {
+        return (count - 1) >>> 63;
+    }
+
+    private long[] widen() {
+        if (wide == null) {
+            long[] counts = new long[narrow.length];
+            Arrays.setAll(counts, slot -> narrow[slot]);
+            narrow = new char[0];
+            wide = counts;
+        }
+        return wide;
+    }
+
+    private long count(int slot) {
+        return wide == null ? narrow[slot] : wide[slot];
     }
 
     @Override
     long offsetAtRank(long rank) {
         int slot = 0;
-        for (long seen = counts[0]; seen < rank; seen += counts[slot]) {
+        for (long seen = count(0); seen < rank; seen += count(slot)) {
             slot++;
         }
         return base + slot;
@@ -50,23 +96,29 @@ final class DenseLeaf extends CountNode {
         int end = (int) (offset - base) + 1;
         long count = 0;
         for (int slot = 0; slot < end; slot++) {
-            count += counts[slot];
+            count += count(slot);
         }
         return count;
     }
 
     @Override
     void appendTo(Pairs pairs) {
-        for (int slot = 0; slot < counts.length; slot++) {
-            if (counts[slot] != 0) {
-                pairs.append(base + slot, counts[slot]);
+        for (int slot = 0; slot < 1 << bits; slot++) {
+            if (count(slot) != 0) {
+                pairs.append(base + slot, count(slot));
             }
         }
     }
 
     @Override
     void write(ByteWriter out, Pairs scratch) {
-        out.putByte(CountTree.DENSE_LEAF).putVarint(counts.length).putVarint(base);
-        PackedLongs.write(out, counts, 0, counts.length);
+        int width = 1 << bits;
+        scratch.size = 0;
+        scratch.reserve(width);
+        for (int slot = 0; slot < width; slot++) {
+            scratch.counts[slot] = count(slot);
+        }
+        out.putByte(CountTree.DENSE_LEAF).putVarint(width).putVarint(base);
+        PackedLongs.write(out, scratch.counts, 0, width);
     }
 }

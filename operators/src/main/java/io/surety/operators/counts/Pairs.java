@@ -48,7 +48,18 @@ final class Pairs {
         return firstAbove(offsets, offset, from, to);
     }
 
-    static int firstAbove(long[] sorted, long value, int from, int to) {
+    /** As {@link #firstAbove}, where the answer is likely to be near {@code from} and the rest is not in the cache. */
+    static int firstAboveNearby(long[] sorted, long value, int from, int to) {
+        int start = from;
+        long stride = 16;
+        while (stride < to - start && sorted[start + (int) stride] <= value) {
+            start += (int) stride;
+            stride *= 2;
+        }
+        return firstAbove(sorted, value, start, (int) Math.min(to, start + stride));
+    }
+
+    private static int firstAbove(long[] sorted, long value, int from, int to) {
         if (from == to) {
             return to;
         }

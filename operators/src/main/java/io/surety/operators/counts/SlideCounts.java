@@ -41,7 +41,7 @@ public final class SlideCounts {
         int from = 0;
         while (from < size) {
             int bucket = Buckets.of(values[from]);
-            int to = Pairs.firstAbove(values, Buckets.highest(bucket), from + 1, size);
+            int to = Pairs.firstAboveNearby(values, Buckets.highest(bucket), from + 1, size);
             countRuns(values, from, to, Buckets.lowest(bucket), pairs);
             writer.drain(bucket, pairs);
             from = to;

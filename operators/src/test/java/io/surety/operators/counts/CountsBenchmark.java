@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 
 /**
  * Times every step from sorted blocks to two windows' medians, on one thread and a simulated disk, and prints the
- * median time of each over the last 200 slides. Arguments: profile, partitions, ranges, window seconds.
+ * median and least time of each over the last 200 slides. Arguments: profile, partitions, ranges, window seconds.
  */
 public final class CountsBenchmark {
     private static final int TIMED_SLIDES = 200;
@@ -41,7 +41,7 @@ public final class CountsBenchmark {
                 List.of(new RangeWindow(ring, 0, seconds, true), new RangeWindow(ring, 0, seconds - 1, true));
         List<byte[]> parts = List.of();
         byte[] merged = {};
-        int last = seconds + 2 * TIMED_SLIDES;
+        int last = seconds + Math.min(seconds, 2 * TIMED_SLIDES);
         for (int slide = 1; slide <= last; slide++) {
             if (slide > seconds) {
                 parts = countAndMerge(samples.partitions(slide, partitions), ranges);
@@ -66,8 +66,9 @@ public final class CountsBenchmark {
         timeRestart(windows.getFirst(), seconds);
         nanosByStep.forEach((step, all) -> {
             List<Long> recent = all.subList(Math.max(0, all.size() - TIMED_SLIDES), all.size());
-            double nanos = recent.stream().sorted().toList().get(recent.size() / 2);
-            System.out.printf("%-14s %9.3f ms %8.2f ns a reading%n", step, nanos / 1e6, nanos / SampleSlides.PLUGS);
+            List<Long> sorted = recent.stream().sorted().toList();
+            double median = sorted.get(sorted.size() / 2);
+            System.out.printf("%-14s %9.3f ms (least %.3f)%n", step, median / 1e6, sorted.getFirst() / 1e6);
         });
     }
 
@@ -118,7 +119,7 @@ public final class CountsBenchmark {
     private void timeRestart(RangeWindow window, int seconds) {
         byte[] checkpoint = {};
         RangeWindow restored = new RangeWindow(ring, 0, seconds, true);
-        for (int i = 0; i < 9; i++) {
+        for (int i = 0; i < 21; i++) {
             byte[] taken = time("checkpoint", window::checkpoint);
             time("restore", () -> restored.restore(taken));
             checkpoint = taken;

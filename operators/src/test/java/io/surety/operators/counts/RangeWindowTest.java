@@ -103,6 +103,25 @@ class RangeWindowTest {
     }
 
     @Test
+    void countsStayExactAsTheyPassSixteenBitsAndFallBack() {
+        for (long slide = 1; slide <= 12; slide++) {
+            long[] values = random.longs(40_000, 200_000, 204_000).toArray();
+            Arrays.fill(values, 0, slide <= 6 ? 30_000 : 0, 202_000);
+            Arrays.sort(values);
+            ring.slides.put(slide, values);
+        }
+        ring.fill(0, 12);
+        RangeWindow window = new RangeWindow(ring.log, 0, 4, true);
+        for (long slide = 1; slide <= 12; slide++) {
+            seekFully(window, slide);
+            long[] sorted = ring.sorted(slide - 4, slide);
+            for (int index = 0; index < sorted.length; index += 997) {
+                assertThat(window.valueAtRank(index + 1L)).isEqualTo(sorted[index]);
+            }
+        }
+    }
+
+    @Test
     void ranksGoPastThirtyTwoBits() {
         long[] values = random.longs(3000, 50_000, 52_000).sorted().toArray();
         byte[] counts = SlideCounts.ofSorted(values, values.length, 0);

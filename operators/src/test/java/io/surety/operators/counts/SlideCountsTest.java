@@ -92,6 +92,17 @@ class SlideCountsTest {
     }
 
     @Test
+    void keepsPairsWhoseGapAndCountTogetherNeedMoreThanSixtyFourBits() {
+        for (int repeats : new int[] {64, 128, 129, 1000}) {
+            long[] values = LongStream.concat(
+                            LongStream.range(0, 9).map(i -> Long.MIN_VALUE + i),
+                            LongStream.range(0, repeats).map(_ -> Buckets.highest(0)))
+                    .toArray();
+            assertThat(decode(encode(0, values))).isEqualTo(values);
+        }
+    }
+
+    @Test
     void countsEachKindOfMeasure() {
         Expression positive = Expression.Call.of(Operator.GREATER, ColumnType.BOOLEAN, SECOND, literal(0));
         Expression ratio = Expression.Call.of(Operator.DIVIDE, NUMBER, FIRST, SECOND);
