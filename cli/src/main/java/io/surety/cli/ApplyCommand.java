@@ -1,0 +1,49 @@
+package io.surety.cli;
+
+import io.surety.cluster.api.Applied;
+import io.surety.query.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+@Command(name = "apply", description = "Create or update a manifest's streams and tasks, all or nothing.")
+final class ApplyCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "FILE", description = "The manifest, in YAML or JSON; - for standard input.")
+    String file = "";
+
+    @Option(names = "--dry-run", description = "Check it and show the plans and what would change, but change nothing.")
+    boolean dryRun;
+
+    @Mixin
+    NodeUrls cluster = new NodeUrls();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        byte[] manifest = file.equals("-") ? System.in.readAllBytes() : Files.readAllBytes(Path.of(file));
+        JsonNode reply = cluster.api().apply(manifest, dryRun);
+        Applied applied = Json.MAPPER.treeToValue(reply, Applied.class);
+        Table table = new Table("kind", "name", dryRun ? "would be" : "outcome", "from window_end");
+        add(table, "stream", applied.streams());
+        add(table, "task", applied.tasks());
+        System.out.print(table);
+        for (JsonNode task : reply.path("tasks")) {
+            JsonNode plan = task.path("plan");
+            if (!plan.isMissingNode()) {
+                String text = plan.isString() ? plan.asString() : plan.toPrettyString();
+                System.out.print("\nPlan of " + task.path("name").asString() + ":\n" + text.indent(2));
+            }
+        }
+        return 0;
+    }
+
+    private static void add(Table table, String kind, List<Applied.Change> changes) {
+        changes.forEach(change -> table.add(kind, change.name(), change.action(), change.fromSlide()));
+    }
+}

@@ -1,0 +1,38 @@
+package io.surety.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.surety.cli.local.Layout;
+import io.surety.cli.local.ProcessCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "up", description = "Run node processes on loopback until stopped. An existing DIR is resumed.")
+final class ClusterUpCommand implements Callable<Integer> {
+    @Option(names = "--nodes", paramLabel = "N", description = "How many: 3, or as DIR was formed.")
+    @Nullable
+    Integer nodes;
+
+    @Option(names = "--dir", required = true, paramLabel = "DIR", description = "For data, logs and cluster.json.")
+    Path directory = Path.of("");
+
+    @Option(names = "--port", paramLabel = "P", description = "Ports run from P to P+10N: 7400, or as DIR was formed.")
+    @Nullable
+    Integer port;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Layout usual = ProcessCluster.formedLayout(directory).orElse(Layout.DEFAULT);
+        Layout layout = new Layout(requireNonNullElse(nodes, usual.nodes()), requireNonNullElse(port, usual.port()));
+        ProcessCluster cluster = new ProcessCluster(directory, layout, System.err::println);
+        Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
+        cluster.start();
+        System.out.println("Serving at " + String.join(" ", cluster.urls()) + ". Ctrl-C stops the cluster.");
+        Thread.currentThread().join();
+        return 0;
+    }
+}

@@ -1,0 +1,61 @@
+package io.surety.cli;
+
+import io.surety.protocol.SuretyException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point. Exits with 1 when a command fails, and with 2 when its arguments are wrong. */
+@Command(
+        name = "surety",
+        description = "A stream runtime whose queries carry quality contracts.",
+        synopsisSubcommandLabel = "COMMAND",
+        sortOptions = false,
+        scope = ScopeType.INHERIT,
+        subcommands = {
+            ClusterCommand.class,
+            InitCommand.class,
+            RemoveCommand.class,
+            ApplyCommand.class,
+            ResultsCommand.class,
+            StatusCommand.class,
+        })
+public final class Main {
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Show this help.")
+    boolean help;
+
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(commandLine().execute(arguments));
+    }
+
+    static CommandLine commandLine() {
+        return new CommandLine(new Main())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionExceptionHandler((failure, command, parsed) -> {
+                    command.getErr().println("surety: " + explain(failure));
+                    return 1;
+                });
+    }
+
+    /** Failures that a user can put right get one line. Others are bugs, and keep their stack trace. */
+    private static String explain(Exception failure) throws Exception {
+        return switch (failure) {
+            case NoSuchFileException missing -> "there is no file " + missing.getFile();
+            case IOException other ->
+                other.getClass() == IOException.class ? String.valueOf(other.getMessage()) : other.toString();
+            case SuretyException _, UncheckedIOException _, IllegalArgumentException _, IllegalStateException _ ->
+                String.valueOf(failure.getMessage());
+            default -> throw failure;
+        };
+    }
+}

@@ -1,0 +1,110 @@
+package io.surety.cli;
+
+import io.surety.query.Json;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.dataformat.csv.CsvMapper;
+
+/** Turns one task's JSON lines into text. No format shows a row without the quality of its result. */
+final class ResultPrinter {
+    enum Format {
+        TABLE,
+        CSV,
+        JSON
+    }
+
+    private static final ObjectReader EXACT =
+            Json.MAPPER.reader().with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+    private static final List<String> QUALITY_FIELDS = List.of("level", "rank_error", "coverage");
+
+    private final Format format;
+    private final int rowsShown;
+    private boolean csvHeaderWritten;
+
+    ResultPrinter(Format format, int rowsShown) {
+        if (rowsShown < 0) {
+            throw new IllegalArgumentException("--show cannot be negative");
+        }
+        this.format = format;
+        this.rowsShown = rowsShown;
+    }
+
+    String render(String json) {
+        return switch (format) {
+            case JSON -> json + "\n";
+            case CSV -> csv(EXACT.readTree(json));
+            case TABLE -> table(EXACT.readTree(json));
+        };
+    }
+
+    private String csv(JsonNode result) {
+        List<List<String>> lines = new ArrayList<>();
+        if (!csvHeaderWritten) {
+            lines.add(join(List.of("window_end"), texts(result.path("columns")), QUALITY_FIELDS));
+            csvHeaderWritten = true;
+        }
+        List<String> windowEnd = List.of(text(result.path("window_end")));
+        List<String> quality = QUALITY_FIELDS.stream()
+                .map(field -> text(result.path("quality").path(field)))
+                .toList();
+        result.path("rows").forEach(row -> lines.add(join(windowEnd, texts(row), quality)));
+        return CsvMapper.shared().writeValueAsString(lines);
+    }
+
+    private String table(JsonNode result) {
+        StringBuilder text = new StringBuilder(heading(result)).append('\n');
+        JsonNode rows = result.path("rows");
+        if (!rows.isEmpty() && rowsShown > 0) {
+            Table table = new Table(texts(result.path("columns")).toArray(String[]::new));
+            rows.valueStream()
+                    .limit(rowsShown)
+                    .forEach(row -> table.add(texts(row).toArray()));
+            text.append(table.toString().indent(2));
+            if (rows.size() > rowsShown) {
+                text.append("  and ").append(rows.size() - rowsShown).append(" more rows\n");
+            }
+        }
+        if (!result.path("removed").isEmpty()) {
+            text.append("  ").append(result.path("removed").size()).append(" rows removed\n");
+        }
+        return text.toString();
+    }
+
+    private static String heading(JsonNode result) {
+        long windowEnd = result.path("window_end").asLong();
+        List<String> parts = new ArrayList<>(List.of(windowEnd + " (" + Instant.ofEpochSecond(windowEnd) + ")"));
+        JsonNode quality = result.path("quality");
+        parts.add(text(quality.path("level")));
+        if (!parts.getLast().equals("exact")) {
+            parts.add("rank_error=" + text(quality.path("rank_error")));
+            parts.add("coverage=" + text(quality.path("coverage")));
+        }
+        Stream.of("degraded", "delayed")
+                .filter(flag -> quality.path(flag).asBoolean(false))
+                .forEach(parts::add);
+        if (quality.hasNonNull("cause")) {
+            parts.add("(" + text(quality.path("cause")) + ")");
+        }
+        parts.add("slide_readings=" + text(result.path("slide_readings")));
+        result.path("globals")
+                .forEachEntry((name, value) -> parts.add(name + "=" + (value.isNull() ? "null" : text(value))));
+        return String.join("  ", parts);
+    }
+
+    private static List<String> join(List<String> first, List<String> second, List<String> third) {
+        return Stream.of(first, second, third).flatMap(List::stream).toList();
+    }
+
+    private static List<String> texts(JsonNode array) {
+        return array.valueStream().map(ResultPrinter::text).toList();
+    }
+
+    private static String text(JsonNode value) {
+        return value.isBigDecimal() ? value.decimalValue().toPlainString() : value.isNull() ? "" : value.asString("");
+    }
+}

@@ -1,0 +1,80 @@
+package io.surety.cli;
+
+import io.surety.client.Results;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "results", description = "Follow a task's results, in order, from whichever node has them.")
+final class ResultsCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "TASK", description = "The task's name.")
+    String task = "";
+
+    @Option(names = "--format", paramLabel = "NAME", description = "table (the default), csv or json.")
+    ResultPrinter.Format format = ResultPrinter.Format.TABLE;
+
+    @Option(names = "--from", paramLabel = "WINDOW_END", description = "The first result. Default: the newest.")
+    @Nullable
+    Long from;
+
+    @Option(names = "--until", paramLabel = "WINDOW_END", description = "The last result. Default: go on.")
+    long until = Long.MAX_VALUE;
+
+    @Option(names = "--limit", paramLabel = "N", description = "Stop after this many results.")
+    long limit = Long.MAX_VALUE;
+
+    @Option(names = "--step", paramLabel = "N", description = "Every Nth second only.")
+    long step = 1;
+
+    @Option(names = "--rows", paramLabel = "MODE", description = "all (the default), changes or none.")
+    Results.RowMode rows = Results.RowMode.ALL;
+
+    @Option(names = "--key", paramLabel = "VALUE", description = "One row only. Repeat it for each key column.")
+    List<String> key = List.of();
+
+    @Option(names = "--skip-empty", description = "Leave out results with no rows.")
+    boolean skipEmpty;
+
+    @Option(names = "--show", paramLabel = "N", description = "Rows that a table shows of each result. Default: 20.")
+    int rowsShown = 20;
+
+    @Mixin
+    NodeUrls cluster = new NodeUrls();
+
+    @Override
+    public Integer call() throws InterruptedException {
+        if (format == ResultPrinter.Format.CSV && rows != Results.RowMode.ALL) {
+            throw new IllegalArgumentException("CSV holds whole rows only. Use --format json with that --rows.");
+        }
+        ResultPrinter printer = new ResultPrinter(format, rowsShown);
+        try (Results results = subscription().open()) {
+            // An error means that the reader has gone, as `head` does.
+            while (!System.out.checkError()) {
+                Optional<Results.Line> line = results.next();
+                if (line.isEmpty()) {
+                    break;
+                }
+                System.out.print(printer.render(line.get().json()));
+            }
+        }
+        return 0;
+    }
+
+    private Results.Builder subscription() throws InterruptedException {
+        Results.Builder builder = Results.of(cluster.wholeCluster(), task)
+                .until(until)
+                .limit(limit)
+                .step(step)
+                .rows(rows)
+                .key(key.toArray(String[]::new));
+        if (from != null) {
+            builder.from(from);
+        }
+        return skipEmpty ? builder.skipEmpty() : builder;
+    }
+}

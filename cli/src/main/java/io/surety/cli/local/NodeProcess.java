@@ -1,0 +1,119 @@
+package io.surety.cli.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.surety.cli.Main;
+import io.surety.cluster.api.NodeAddress;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** One node of a local cluster, as a child process. */
+final class NodeProcess {
+    private static final int MAX_SEEDS = 5;
+    private static final int LOG_LINES_SHOWN = 20;
+
+    /** A node's entry in cluster.json. */
+    record Description(String id, String url, long pid, String dir, List<String> command) {}
+
+    private final NodeAddress address;
+    private final Path directory;
+    private final Path log;
+    private final List<String> command = new ArrayList<>();
+    private final Process process;
+
+    NodeProcess(Path clusterDirectory, Layout layout, int node) throws IOException {
+        NodePorts ports = layout.ports(node);
+        requireFree(ports);
+        address = layout.addresses().get(node);
+        directory = clusterDirectory.resolve(address.id());
+        log = clusterDirectory.resolve(address.id() + ".log");
+        String seeds = layout.addresses().stream()
+                .filter(other -> !other.equals(address))
+                .limit(MAX_SEEDS)
+                .map(NodeAddress::peer)
+                .collect(Collectors.joining(","));
+        command.addAll(javaCommand());
+        command.addAll(List.of("node", "--id", address.id(), "--dir", directory.toString()));
+        command.addAll(List.of("--port", Integer.toString(ports.http()), "--seeds", seeds));
+        process = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
+                .start();
+    }
+
+    /** Otherwise another cluster's nodes could be taken for these. */
+    private static void requireFree(NodePorts ports) {
+        for (int port : new int[] {ports.http(), ports.ingest(), ports.peer()}) {
+            try {
+                new ServerSocket(port, 1, InetAddress.ofLiteral(NodePorts.LOOPBACK)).close();
+            } catch (IOException e) {
+                throw new IllegalStateException("cannot use port " + port + ": " + e.getMessage(), e);
+            }
+        }
+    }
+
+    private static List<String> javaCommand() throws IOException {
+        List<String> java = new ArrayList<>();
+        java.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        try (InputStream options = Objects.requireNonNull(NodeProcess.class.getResourceAsStream("node-jvm.options"))) {
+            new String(options.readAllBytes(), UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith("-"))
+                    .forEach(java::add);
+        }
+        Stream.of(System.getenv().getOrDefault("SURETY_JAVA_OPTS", "").split("\\s+", -1))
+                .filter(option -> !option.isEmpty())
+                .forEach(java::add);
+        String classPath = Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
+                .map(entry -> Path.of(entry).toAbsolutePath().toString())
+                .collect(Collectors.joining(File.pathSeparator));
+        java.addAll(List.of("-cp", classPath, Main.class.getName()));
+        return java;
+    }
+
+    NodeAddress address() {
+        return address;
+    }
+
+    Process process() {
+        return process;
+    }
+
+    Description describe() {
+        return new Description(address.id(), address.url(), process.pid(), directory.toString(), List.copyOf(command));
+    }
+
+    /** This child, or else whichever process has since been started with its very command. */
+    Stream<ProcessHandle> running() {
+        if (process.isAlive()) {
+            return Stream.of(process.toHandle());
+        }
+        List<String> arguments = command.subList(1, command.size());
+        return ProcessHandle.allProcesses()
+                .filter(other ->
+                        other.info().arguments().map(List::of).orElse(List.of()).equals(arguments));
+    }
+
+    String exitNotice() {
+        return address.id() + " exited with status " + process.exitValue() + ". Its log is " + log;
+    }
+
+    void requireAlive() throws IOException {
+        if (!process.isAlive()) {
+            List<String> lines =
+                    new String(Files.readAllBytes(log), UTF_8).lines().toList();
+            List<String> last = lines.subList(Math.max(0, lines.size() - LOG_LINES_SHOWN), lines.size());
+            throw new IllegalStateException(exitNotice() + ", which ends:\n" + String.join("\n", last));
+        }
+    }
+}

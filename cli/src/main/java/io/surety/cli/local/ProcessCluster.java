@@ -1,0 +1,157 @@
+package io.surety.cli.local;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+
+import io.surety.cli.http.ClusterApi;
+import io.surety.cluster.api.ClusterStatus;
+import io.surety.platform.host.DirectoryLock;
+import io.surety.protocol.SuretyException;
+import io.surety.query.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Node processes on loopback, with their data and logs in one directory. */
+public final class ProcessCluster implements AutoCloseable {
+    private static final String DESCRIPTION_FILE = "cluster.json";
+    /** Written once the cluster is formed. A directory that has it is never formed again. */
+    private static final String LAYOUT_FILE = "layout.json";
+
+    private static final Duration POLL = Duration.ofMillis(100);
+    private static final Duration NOTICE_INTERVAL = Duration.ofSeconds(10);
+    private static final long STOP_PATIENCE_SECONDS = 3;
+
+    private final Path directory;
+    private final Layout layout;
+    private final Consumer<String> notices;
+    private final DirectoryLock lock;
+    private final List<NodeProcess> nodes = new ArrayList<>();
+    private volatile boolean closed;
+
+    public ProcessCluster(Path directory, Layout layout, Consumer<String> notices) throws IOException {
+        this.directory = directory.toAbsolutePath().normalize();
+        this.layout = layout;
+        this.notices = notices;
+        Layout formed = formedLayout(directory).orElse(layout);
+        if (!formed.equals(layout)) {
+            throw new IllegalArgumentException(directory + " holds a cluster made with --nodes " + formed.nodes()
+                    + " --port " + formed.port() + ". Give those, or another --dir.");
+        }
+        this.lock = new DirectoryLock(this.directory);
+        Files.deleteIfExists(directory.resolve(DESCRIPTION_FILE));
+    }
+
+    public static Optional<Layout> formedLayout(Path directory) {
+        Path file = directory.resolve(LAYOUT_FILE);
+        return Files.exists(file) ? Optional.of(Json.MAPPER.readValue(file, Layout.class)) : Optional.empty();
+    }
+
+    /** Starts the nodes, forms them if the directory is new, and returns once all serve. */
+    public void start() throws IOException, InterruptedException {
+        launch();
+        if (formedLayout(directory).isEmpty()) {
+            // An earlier start may have been stopped between forming the cluster and recording it.
+            if (awaitAll(status -> true).stream().allMatch(status -> status.cluster() == null)) {
+                new ClusterApi(urls().subList(0, 1)).form(layout.addresses(), true);
+            }
+            publish(LAYOUT_FILE, layout);
+        }
+        awaitAll(ClusterStatus::serving);
+        publish(
+                DESCRIPTION_FILE,
+                Map.of("nodes", nodes.stream().map(NodeProcess::describe).toList()));
+        for (NodeProcess node : nodes) {
+            var _ = node.process().onExit().thenRun(() -> {
+                if (!closed) {
+                    notices.accept(node.exitNotice());
+                }
+            });
+        }
+    }
+
+    public List<String> urls() {
+        return layout.addresses().stream().map(address -> address.url()).toList();
+    }
+
+    private synchronized void launch() throws IOException {
+        for (int node = 0; node < layout.nodes() && !closed; node++) {
+            nodes.add(new NodeProcess(directory, layout, node));
+        }
+    }
+
+    private List<ClusterStatus> awaitAll(Predicate<ClusterStatus> condition) throws IOException, InterruptedException {
+        List<ClusterStatus> statuses = new ArrayList<>();
+        long noticeNs = System.nanoTime() + NOTICE_INTERVAL.toNanos();
+        while (statuses.size() < nodes.size()) {
+            for (NodeProcess node : nodes) {
+                node.requireAlive();
+            }
+            NodeProcess next = nodes.get(statuses.size());
+            String reason;
+            try {
+                ClusterStatus status = new ClusterApi(List.of(next.address().url())).status();
+                if (condition.test(status)) {
+                    statuses.add(status);
+                    continue;
+                }
+                reason = String.join("; ", status.reasons());
+            } catch (SuretyException e) {
+                reason = e.detail();
+            }
+            if (System.nanoTime() - noticeNs > 0) {
+                notices.accept("Waiting for " + next.address().id() + ": " + reason);
+                noticeNs = System.nanoTime() + NOTICE_INTERVAL.toNanos();
+            }
+            Thread.sleep(POLL);
+        }
+        return statuses;
+    }
+
+    private synchronized void publish(String name, Object content) throws IOException {
+        if (!closed) {
+            Path draft = directory.resolve(name + ".new");
+            byte[] json = Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(content);
+            Files.write(draft, json, CREATE, TRUNCATE_EXISTING, SYNC);
+            Files.move(draft, directory.resolve(name), ATOMIC_MOVE);
+        }
+    }
+
+    /** Stops every node, even a paused one, and waits until they are gone. Any thread may call it. */
+    @Override
+    public synchronized void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        List<ProcessHandle> running =
+                nodes.stream().flatMap(NodeProcess::running).toList();
+        running.forEach(ProcessHandle::destroy);
+        awaitExit(running);
+        running.forEach(ProcessHandle::destroyForcibly);
+        awaitExit(running);
+        try (lock) {
+            Files.deleteIfExists(directory.resolve(DESCRIPTION_FILE));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void awaitExit(List<ProcessHandle> processes) {
+        CompletableFuture.allOf(processes.stream().map(ProcessHandle::onExit).toArray(CompletableFuture<?>[]::new))
+                .completeOnTimeout(null, STOP_PATIENCE_SECONDS, TimeUnit.SECONDS)
+                .join();
+    }
+}

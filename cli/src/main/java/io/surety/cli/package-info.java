@@ -1,0 +1,2 @@
+/** The surety command, with one class for each subcommand. */
+package io.surety.cli;

@@ -1,0 +1,15 @@
+<configuration>
+  <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
+    <target>System.err</target>
+    <encoder>
+      <pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSXXX"} %-5level [%thread] %logger{0}: %msg%n</pattern>
+    </encoder>
+  </appender>
+
+  <!-- MicroRaft reports every election and every slow follower of every group. -->
+  <logger name="io.microraft" level="${surety.log.raft:-ERROR}"/>
+  <logger name="io.surety" level="${surety.log:-INFO}"/>
+  <root level="WARN">
+    <appender-ref ref="stderr"/>
+  </root>
+</configuration>

@@ -1,0 +1,51 @@
+package io.surety.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MainTest {
+    private final StringWriter output = new StringWriter();
+
+    private int run(String... arguments) {
+        PrintWriter writer = new PrintWriter(output, true);
+        return Main.commandLine().setOut(writer).setErr(writer).execute(arguments);
+    }
+
+    private void assertRefused(String message, String... arguments) {
+        output.getBuffer().setLength(0);
+        assertThat(run(arguments)).isEqualTo(1);
+        assertThat(output.toString()).startsWith("surety: ").contains(message).hasLineCount(1);
+    }
+
+    @Test
+    void everyCommandHasHelp() {
+        for (String command : Main.commandLine().getSubcommands().keySet()) {
+            assertThat(run(command, "--help")).isZero();
+            assertThat(output.toString()).contains("Usage: surety " + command);
+        }
+        assertThat(run()).isEqualTo(2);
+    }
+
+    @Test
+    void badInputGetsOneLine(@TempDir Path directory) {
+        assertRefused(
+                "there is no file", "apply", directory.resolve("none.yaml").toString());
+        assertRefused("a node's URL looks like", "status", "--url", "localhost:1");
+        assertRefused("CSV holds whole rows", "results", "task", "--format", "csv", "--rows", "changes");
+    }
+
+    @Test
+    void aNodeIsNotStartedWithUnusableSettings(@TempDir Path directory) throws IOException {
+        String dir = directory.toString();
+        assertRefused("at least 3 nodes", "cluster", "up", "--dir", dir, "--nodes", "2");
+        Files.writeString(directory.resolve("layout.json"), "{\"nodes\": 3, \"port\": 8100}");
+        assertRefused("made with --nodes 3 --port 8100", "cluster", "up", "--dir", dir, "--nodes", "5");
+    }
+}
