@@ -25,9 +25,8 @@ final class ResultReader implements Runnable {
     private static final int CONNECT_MS = 1000;
     private static final long MOST_PAUSE_MS = 250;
     private static final long MOST_DOUBLINGS = 6;
-    // The client depends on no JSON library. Both kinds of line start with these fields.
-    private static final Pattern RESULT =
-            Pattern.compile("\\{\\s*\"task\":\\s*\"[^\"]*\",\\s*\"window_end\":\\s*(-?\\d+)");
+    // The client depends on no JSON library. Neither pattern can match inside a string, where quotes are escaped.
+    private static final Pattern WINDOW_END = Pattern.compile("\"window_end\":\\s*(-?\\d+)");
     private static final Pattern ERROR =
             Pattern.compile("\\{\"error\":\"(\\w+)\",\"detail\":\"((?:[^\"\\\\]++|\\\\.)*+)\"");
 
@@ -104,8 +103,8 @@ final class ResultReader implements Runnable {
             if (json == null) {
                 sequence.end(null);
             } else if (!json.isEmpty()) {
-                Matcher result = RESULT.matcher(json);
-                if (!result.lookingAt()) {
+                Matcher result = WINDOW_END.matcher(json);
+                if (!result.find()) {
                     throw error(json);
                 }
                 boolean whole =

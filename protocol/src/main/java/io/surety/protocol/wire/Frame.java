@@ -76,11 +76,7 @@ public record Frame(long requestId, Message message) {
     /** Reads the bytes that follow a frame's length. */
     public static Frame decode(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
-        int version = in.getByte();
-        if (version != VERSION) {
-            throw new MalformedBytesException("protocol version " + version + " is not the supported " + VERSION);
-        }
-        long requestId = in.getVarint();
+        long requestId = readRequestId(in);
         int kind = in.getByte();
         Message message = switch (kind) {
             case PING -> new Message.Ping();
@@ -93,5 +89,14 @@ public record Frame(long requestId, Message message) {
             default -> throw new MalformedBytesException("unknown kind of message " + kind);
         };
         return new Frame(requestId, message);
+    }
+
+    /** Reads a frame only as far as its id, which is enough to refuse it. */
+    public static long readRequestId(ByteReader in) {
+        int version = in.getByte();
+        if (version != VERSION) {
+            throw new MalformedBytesException("protocol version " + version + " is not the supported " + VERSION);
+        }
+        return in.getVarint();
     }
 }

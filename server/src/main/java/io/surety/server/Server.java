@@ -1,0 +1,123 @@
+package io.surety.server;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.surety.cluster.api.Gateway;
+import io.surety.server.binary.BinaryConnection;
+import io.surety.server.http.BrowserGuard;
+import io.surety.server.http.Endpoints;
+import io.surety.server.http.HttpConnection;
+import io.surety.server.request.MemoryBudget;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** A node's two client ports: HTTP and the binary protocol. */
+public final class Server implements AutoCloseable {
+    private static final long HTTP_BUDGET_BYTES = 192 << 20;
+    private static final long BINARY_BUDGET_BYTES = 64 << 20;
+    private static final int IDLE_SECONDS = 60;
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+    // The binary port has threads of its own, so that pongs never wait for HTTP's large bodies and results.
+    private final EventLoopGroup binaryLoops = loops("binary-io");
+    private final EventLoopGroup httpLoops = loops("http-io");
+    private final ExecutorService parsers =
+            Executors.newFixedThreadPool(Math.min(CORES, 4), new DefaultThreadFactory("http-parse", true));
+    private final ExecutorService compiler =
+            Executors.newSingleThreadExecutor(new DefaultThreadFactory("http-compile", true));
+    private int httpPort;
+    private int ingestPort;
+
+    private Server() {}
+
+    /**
+     * Starts listening. A port of 0 means any free one.
+     *
+     * @throws UncheckedIOException if a port cannot be bound
+     */
+    public static Server start(Gateway gateway, String bindHost, int httpPort, int ingestPort) {
+        return start(gateway, bindHost, httpPort, ingestPort, HTTP_BUDGET_BYTES, BINARY_BUDGET_BYTES);
+    }
+
+    static Server start(
+            Gateway gateway, String bindHost, int httpPort, int ingestPort, long httpBytes, long binaryBytes) {
+        InetSocketAddress httpAddress = new InetSocketAddress(bindHost, httpPort);
+        Server server = new Server();
+        Endpoints endpoints = new Endpoints(gateway, server.parsers, server.compiler);
+        BrowserGuard guard = new BrowserGuard(httpAddress);
+        MemoryBudget httpBudget = new MemoryBudget(httpBytes);
+        MemoryBudget binaryBudget = new MemoryBudget(binaryBytes);
+        server.httpPort = server.listen(
+                server.httpLoops,
+                httpAddress,
+                pipeline -> pipeline.addLast(
+                        new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(1 << 16)),
+                        new HttpConnection(endpoints, guard, httpBudget)));
+        server.ingestPort = server.listen(
+                server.binaryLoops,
+                new InetSocketAddress(bindHost, ingestPort),
+                pipeline -> pipeline.addLast(new BinaryConnection(gateway, binaryBudget)));
+        return server;
+    }
+
+    public int httpPort() {
+        return httpPort;
+    }
+
+    public int ingestPort() {
+        return ingestPort;
+    }
+
+    /** Closes both ports and every connection. */
+    @Override
+    public void close() {
+        httpLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        binaryLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        parsers.shutdownNow();
+        compiler.shutdownNow();
+    }
+
+    private int listen(EventLoopGroup loops, InetSocketAddress address, Consumer<ChannelPipeline> protocol) {
+        ChannelFuture bound = new ServerBootstrap()
+                .group(loops)
+                .channel(NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        protocol.accept(channel.pipeline().addLast(new IdleStateHandler(0, 0, IDLE_SECONDS)));
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            close();
+            throw new UncheckedIOException(
+                    "cannot listen on " + address.getHostString() + ":" + address.getPort() + ": " + bound.cause(),
+                    new IOException(bound.cause()));
+        }
+        return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+    }
+
+    private static EventLoopGroup loops(String name) {
+        return new MultiThreadIoEventLoopGroup(
+                Math.clamp(CORES / 4, 1, 2), new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+    }
+}

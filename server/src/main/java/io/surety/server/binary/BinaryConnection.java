@@ -1,0 +1,161 @@
+package io.surety.server.binary;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.surety.cluster.api.Gateway;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.MalformedBytesException;
+import io.surety.protocol.wire.Frame;
+import io.surety.protocol.wire.Message;
+import io.surety.server.request.Failures;
+import io.surety.server.request.MemoryBudget;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves one sender. Under overload it goes on reading and refuses what does not fit: if it stopped, pings would wait
+ * behind batches, and senders would take a busy node for a dead one.
+ */
+public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf> {
+    /** Enough for a ping, or for the id of any frame. */
+    private static final int HEAD_BYTES = 16;
+
+    private static final int REQUEST_OVERHEAD_BYTES = 1024;
+    private static final long UNASKED_PONG_NS = Duration.ofMillis(40).toNanos();
+
+    private final Gateway gateway;
+    private final MemoryBudget budget;
+    private int lengthBytesRead;
+    private int length;
+    private int bytesRead;
+    private byte[] frame = new byte[0];
+    private MemoryBudget.@Nullable Lease lease;
+    private long repliedNs = System.nanoTime();
+    private boolean broken;
+
+    public BinaryConnection(Gateway gateway, MemoryBudget budget) {
+        this.gateway = gateway;
+        this.budget = budget;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
+        try {
+            while (!broken && in.isReadable()) {
+                read(context, in);
+            }
+        } catch (MalformedBytesException e) {
+            broken = true;
+            Frame failure = new Frame(
+                    Frame.NO_REQUEST, new Message.Failure(ErrorCode.BAD_REQUEST, String.valueOf(e.getMessage())));
+            context.writeAndFlush(Unpooled.wrappedBuffer(failure.encode())).addListener(ChannelFutureListener.CLOSE);
+        }
+        // On a slow link, the sender's ping is stuck behind the frame that is arriving.
+        if (!broken && lengthBytesRead > 0 && System.nanoTime() - repliedNs > UNASKED_PONG_NS) {
+            reply(context, Frame.NO_REQUEST, new Message.Pong());
+        }
+    }
+
+    private void read(ChannelHandlerContext context, ByteBuf in) {
+        if (lengthBytesRead < Frame.LENGTH_BYTES) {
+            length = length << 8 | in.readUnsignedByte();
+            if (++lengthBytesRead < Frame.LENGTH_BYTES) {
+                return;
+            }
+            lease = budget.lease();
+            if (!lease.tryTake((long) Frame.checkLength(length) + REQUEST_OVERHEAD_BYTES)) {
+                lease = null;
+            }
+            frame = new byte[lease == null ? Math.min(length, HEAD_BYTES) : length];
+        }
+        int count = Math.min(in.readableBytes(), length - bytesRead);
+        if (bytesRead < frame.length) {
+            in.getBytes(in.readerIndex(), frame, bytesRead, Math.min(count, frame.length - bytesRead));
+        }
+        in.skipBytes(count);
+        bytesRead += count;
+        if (bytesRead == length) {
+            serve(context);
+            frame = new byte[0];
+            lease = null;
+            lengthBytesRead = 0;
+            length = 0;
+            bytesRead = 0;
+        }
+    }
+
+    private void serve(ChannelHandlerContext context) {
+        MemoryBudget.Lease held = lease;
+        if (held == null) {
+            long requestId = Frame.readRequestId(new ByteReader(frame));
+            reply(
+                    context,
+                    requestId,
+                    requestId == Frame.NO_REQUEST ? new Message.Pong() : failure(MemoryBudget.exhausted()));
+            return;
+        }
+        Frame request = Frame.decode(frame);
+        long requestId = request.requestId();
+        var _ = Failures.attempt(() -> answer(request.message()))
+                .whenCompleteAsync(
+                        (answer, thrown) -> {
+                            held.release();
+                            reply(context, requestId, thrown == null ? answer : failure(Failures.explain(thrown)));
+                        },
+                        context.executor());
+    }
+
+    private CompletableFuture<Message> answer(Message request) {
+        return switch (request) {
+            case Message.Ping _ -> CompletableFuture.completedFuture(new Message.Pong());
+            case Message.FindRoute find -> gateway.route(find.stream()).thenApply(Message.Route::new);
+            case Message.Ingest ingest ->
+                gateway.ingest(ingest.streamId(), ingest.partition(), ingest.batch())
+                        .thenApply(Message.Judged::new);
+            default -> throw new SuretyException(ErrorCode.BAD_REQUEST, "that message is a reply, not a request");
+        };
+    }
+
+    private void reply(ChannelHandlerContext context, long requestId, Message message) {
+        repliedNs = System.nanoTime();
+        context.writeAndFlush(Unpooled.wrappedBuffer(new Frame(requestId, message).encode()))
+                .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    }
+
+    private static Message failure(SuretyException failure) {
+        return new Message.Failure(failure.code(), failure.detail());
+    }
+
+    /** A sender that does not read its replies may not add to them. */
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        context.channel().config().setAutoRead(context.channel().isWritable());
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (lease != null) {
+            lease.release();
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent) {
+            var _ = context.close();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        Failures.logClosing(cause);
+        var _ = context.close();
+    }
+}

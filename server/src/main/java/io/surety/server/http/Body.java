@@ -1,0 +1,101 @@
+package io.surety.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import io.surety.server.request.MemoryBudget;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.zip.GZIPInputStream;
+
+/** A request's body, held within its size limit and the memory budget. It is inflated by its reader, off the I/O thread. */
+final class Body {
+    private static final int PIECE_OVERHEAD_BYTES = 64;
+
+    private final List<InputStream> pieces = new ArrayList<>();
+    private final MemoryBudget.Lease lease;
+    private final long maxBytes;
+    private final boolean gzip;
+    private long bytes;
+
+    /** Refuses at once what the headers show cannot be taken. */
+    Body(HttpRequest head, long maxBytes, MemoryBudget budget) {
+        this.maxBytes = maxBytes;
+        this.lease = budget.lease();
+        String encoding =
+                head.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity").toLowerCase(Locale.ROOT);
+        gzip = encoding.equals("gzip") || encoding.equals("x-gzip");
+        if (!gzip && !encoding.equals("identity")) {
+            throw new SuretyException(
+                    ErrorCode.UNSUPPORTED_MEDIA_TYPE, "Content-Encoding must be gzip or absent, not " + encoding);
+        }
+        long declared = HttpUtil.getContentLength(head, 0L);
+        checkSize(declared);
+        if (!budget.hasRoom(declared)) {
+            throw MemoryBudget.exhausted();
+        }
+    }
+
+    void add(ByteBuf piece) {
+        if (piece.isReadable()) {
+            bytes += piece.readableBytes();
+            checkSize(bytes);
+            lease.take((long) piece.readableBytes() + PIECE_OVERHEAD_BYTES);
+            pieces.add(new ByteArrayInputStream(ByteBufUtil.getBytes(piece)));
+        }
+    }
+
+    /** For whatever else the request holds until it is answered. */
+    MemoryBudget.Lease lease() {
+        return lease;
+    }
+
+    InputStream open() throws IOException {
+        InputStream raw = new SequenceInputStream(Collections.enumeration(pieces));
+        return !gzip
+                ? raw
+                : new GZIPInputStream(raw, 1 << 14) {
+                    private long inflated;
+
+                    @Override
+                    public int read(byte[] into, int offset, int length) throws IOException {
+                        int count = super.read(into, offset, length);
+                        inflated += Math.max(count, 0);
+                        checkSize(inflated);
+                        return count;
+                    }
+                };
+    }
+
+    String text() {
+        try (InputStream in = open()) {
+            return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+        } catch (IOException e) {
+            throw unreadable(e);
+        }
+    }
+
+    static SuretyException unreadable(IOException cause) {
+        return Parameters.bad("the body is not valid gzip: " + cause);
+    }
+
+    private void checkSize(long size) {
+        if (size > maxBytes) {
+            throw new SuretyException(
+                    ErrorCode.TOO_LARGE,
+                    "this call's body may hold " + (maxBytes >> 20)
+                            + " MiB at most, after inflating; send it in parts");
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package io.surety.server.http;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import java.net.InetSocketAddress;
+import java.util.regex.Pattern;
+
+/** Keeps web pages from other origins away from a node that their browser can reach. */
+public final class BrowserGuard {
+    private final boolean loopback;
+    private final Pattern ownHosts;
+
+    public BrowserGuard(InetSocketAddress bound) {
+        loopback = !bound.isUnresolved() && bound.getAddress().isLoopbackAddress();
+        ownHosts = Pattern.compile(
+                "(localhost|127(\\.\\d+){3}|\\[::1]|" + Pattern.quote(bound.getHostString()) + ")(:\\d+)?",
+                Pattern.CASE_INSENSITIVE);
+    }
+
+    void check(HttpHeaders headers) {
+        String host = headers.get(HttpHeaderNames.HOST);
+        String origin = headers.get(HttpHeaderNames.ORIGIN);
+        // A page can point its own name at 127.0.0.1, and would then be the same origin.
+        if (loopback && host != null && !ownHosts.matcher(host).matches()) {
+            throw new SuretyException(
+                    ErrorCode.FORBIDDEN, "this node listens on loopback, and does not answer to the Host " + host);
+        }
+        if (origin != null
+                && !origin.equalsIgnoreCase("http://" + host)
+                && !origin.equalsIgnoreCase("https://" + host)) {
+            throw new SuretyException(
+                    ErrorCode.FORBIDDEN, "pages from the Origin " + origin + " may not call this node");
+        }
+    }
+}

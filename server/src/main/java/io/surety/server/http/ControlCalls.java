@@ -1,0 +1,101 @@
+package io.surety.server.http;
+
+import io.surety.cluster.api.Gateway;
+import io.surety.cluster.api.NodeAddress;
+import io.surety.protocol.SuretyException;
+import io.surety.query.Json;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The small calls that steer and inspect a cluster. */
+record ControlCalls(Gateway gateway) {
+    private static final BigDecimal MAX_CLOCK_SECONDS = new BigDecimal("253402300800");
+    private static final int MAX_CLOCK_DECIMALS = 100;
+
+    CompletableFuture<Reply> status() {
+        return gateway.status().thenApply(status -> {
+            if (status.serving()) {
+                return Reply.ok(status);
+            }
+            SuretyException reason = SuretyException.unavailable(String.join("; ", status.reasons()));
+            ObjectNode view = Json.MAPPER.valueToTree(status);
+            return new Reply.Whole(
+                    reason.code().httpStatus(),
+                    Reply.line(Reply.errorObject(reason).setAll(view)));
+        });
+    }
+
+    CompletableFuture<Reply> advanceClock(Request request) {
+        JsonNode now = json(request).path("now");
+        if (!now.isNumber()) {
+            throw Parameters.bad("the body must be {\"now\": EPOCH_SECONDS}");
+        }
+        BigDecimal seconds = now.decimalValue();
+        // A manual clock cannot be put back, so milliseconds sent by mistake must not pass for seconds.
+        if (seconds.abs().compareTo(MAX_CLOCK_SECONDS) >= 0 || Math.abs(seconds.scale()) > MAX_CLOCK_DECIMALS) {
+            throw Parameters.bad("now must be in epoch seconds, before the year 10000, not " + seconds);
+        }
+        long nowMs = seconds.setScale(3, RoundingMode.FLOOR).unscaledValue().longValueExact();
+        return answer(gateway.advanceClock(request.name(), nowMs), Map.of("now", seconds));
+    }
+
+    CompletableFuture<Reply> form(Request request) {
+        JsonNode body = json(request);
+        JsonNode singleMachine = body.path("single_machine");
+        if (!body.path("nodes").isArray()
+                || body.path("nodes").isEmpty()
+                || !(singleMachine.isBoolean() || singleMachine.isMissingNode())) {
+            throw Parameters.bad("the body must be {\"nodes\": [NODE, ...], \"single_machine\": true or false}");
+        }
+        List<NodeAddress> nodes = body.path("nodes")
+                .valueStream()
+                .map(node -> new NodeAddress(
+                        field(node, "id"), field(node, "url"), field(node, "ingest"), field(node, "peer")))
+                .toList();
+        return answer(
+                gateway.form(nodes, singleMachine.booleanValue(false)),
+                Map.of("formed", nodes.stream().map(NodeAddress::id).toList()));
+    }
+
+    CompletableFuture<Reply> removeNode(Request request) {
+        return answer(gateway.removeNode(request.name()), Map.of("removed", request.name()));
+    }
+
+    CompletableFuture<Reply> deleteTask(Request request) {
+        return answer(gateway.deleteTask(request.name()), Map.of("deleted", request.name()));
+    }
+
+    CompletableFuture<Reply> deleteStream(Request request) {
+        return answer(gateway.deleteStream(request.name()), Map.of("deleted", request.name()));
+    }
+
+    private static CompletableFuture<Reply> answer(CompletableFuture<Void> done, Object reply) {
+        return done.thenApply(_ -> Reply.ok(reply));
+    }
+
+    private static String field(JsonNode node, String name) {
+        if (!node.path(name).isString() || node.path(name).asString().isBlank()) {
+            throw Parameters.bad("each node needs a string '" + name + "'");
+        }
+        return node.path(name).asString();
+    }
+
+    private static JsonNode json(Request request) {
+        try {
+            return Json.MAPPER
+                    .reader()
+                    .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+                    .readTree(request.body().text());
+        } catch (JacksonException | NumberFormatException e) {
+            throw Parameters.bad("the body is not valid JSON: "
+                    + String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
+        }
+    }
+}

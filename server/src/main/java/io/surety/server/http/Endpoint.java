@@ -1,0 +1,19 @@
+package io.surety.server.http;
+
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+
+/**
+ * One call of the HTTP interface. Its handler starts on an I/O thread, so it must hand any real work to another.
+ *
+ * @param path whose one group, if any, is the request's name
+ */
+record Endpoint(
+        HttpMethod method,
+        Pattern path,
+        List<String> parameters,
+        long maxBodyBytes,
+        Function<Request, CompletableFuture<Reply>> handler) {}

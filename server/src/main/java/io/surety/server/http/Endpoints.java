@@ -1,0 +1,95 @@
+package io.surety.server.http;
+
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.surety.cluster.api.Gateway;
+import io.surety.cluster.api.ResultQuery;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+
+/** The table of HTTP calls. */
+public final class Endpoints {
+    private static final long MAX_DOCUMENT_BYTES = 4 << 20;
+    private static final long MAX_READINGS_BYTES = 64 << 20;
+    /** Further than any clock goes, and small enough to be added up and turned into milliseconds. */
+    private static final long MAX_SECONDS = 1_000_000_000_000_000L;
+
+    private final Gateway gateway;
+    private final List<Endpoint> table;
+
+    public Endpoints(Gateway gateway, Executor parsers, Executor compiler) {
+        this.gateway = gateway;
+        ReadingsCall readings = new ReadingsCall(gateway, parsers);
+        ManifestCalls manifests = new ManifestCalls(gateway, compiler);
+        ControlCalls control = new ControlCalls(gateway);
+        table = List.of(
+                new Endpoint(
+                        POST,
+                        path("/v1/streams/NAME/readings"),
+                        ReadingsCall.PARAMETERS,
+                        MAX_READINGS_BYTES,
+                        readings::post),
+                endpoint(
+                        GET,
+                        "/v1/tasks/NAME/results",
+                        this::results,
+                        "from",
+                        "until",
+                        "rows",
+                        "limit",
+                        "step",
+                        "key",
+                        "empty"),
+                endpoint(POST, "/v1/streams/NAME/clock", control::advanceClock),
+                endpoint(GET, "/v1/status", _ -> control.status()),
+                endpoint(POST, "/v1/apply", manifests::apply, "dry_run"),
+                endpoint(GET, "/v1/manifest", _ -> manifests.show()),
+                endpoint(DELETE, "/v1/tasks/NAME", control::deleteTask),
+                endpoint(DELETE, "/v1/streams/NAME", control::deleteStream),
+                endpoint(POST, "/v1/cluster", control::form),
+                endpoint(DELETE, "/v1/nodes/NAME", control::removeNode));
+    }
+
+    /** The endpoints at a path, one for each method. */
+    List<Endpoint> at(String rawPath) {
+        return table.stream()
+                .filter(endpoint -> endpoint.path().matcher(rawPath).matches())
+                .toList();
+    }
+
+    private CompletableFuture<Reply> results(Request request) {
+        Parameters parameters = request.parameters();
+        Long from = parameters.number("from", -MAX_SECONDS, MAX_SECONDS);
+        Long until = parameters.number("until", -MAX_SECONDS, MAX_SECONDS);
+        if (from != null && until != null && until < from) {
+            throw Parameters.bad("until (" + until + ") is before from (" + from + ")");
+        }
+        ResultQuery query = new ResultQuery(
+                from,
+                until,
+                ResultQuery.Rows.valueOf(
+                        parameters.choice("rows", "all", "changes", "none").toUpperCase(Locale.ROOT)),
+                Objects.requireNonNullElse(parameters.number("limit", 1, Long.MAX_VALUE), Long.MAX_VALUE),
+                Objects.requireNonNullElse(parameters.number("step", 1, MAX_SECONDS), 1L),
+                parameters.list("key"),
+                parameters.choice("empty", "keep", "skip").equals("skip"));
+        return gateway.subscribe(request.name(), query).thenApply(Reply.Lines::new);
+    }
+
+    private static Endpoint endpoint(
+            HttpMethod method, String path, Function<Request, CompletableFuture<Reply>> handler, String... parameters) {
+        return new Endpoint(method, path(path), List.of(parameters), MAX_DOCUMENT_BYTES, handler);
+    }
+
+    private static Pattern path(String template) {
+        return Pattern.compile(template.replace("NAME", "([^/]+)"));
+    }
+}

@@ -1,0 +1,243 @@
+package io.surety.server.http;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.util.ReferenceCountUtil;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import io.surety.server.request.Failures;
+import io.surety.server.request.MemoryBudget;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Serves one connection's requests, one at a time. */
+public final class HttpConnection extends ChannelInboundHandlerAdapter {
+    private static final int DRAIN_SECONDS = 10;
+
+    /** A request whose body is still arriving. */
+    private record Arriving(Endpoint endpoint, Request request) {}
+
+    private final Endpoints endpoints;
+    private final BrowserGuard guard;
+    private final MemoryBudget budget;
+    /** Pipelined requests. Reading stops while there are any. */
+    private final ArrayDeque<HttpObject> backlog = new ArrayDeque<>();
+
+    private @Nullable Arriving arriving;
+    private @Nullable ResultStream stream;
+    private boolean answering;
+    private boolean closing;
+
+    public HttpConnection(Endpoints endpoints, BrowserGuard guard, MemoryBudget budget) {
+        this.endpoints = endpoints;
+        this.guard = guard;
+        this.budget = budget;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        backlog.add((HttpObject) message);
+        work(context.channel());
+    }
+
+    private void work(Channel channel) {
+        while ((closing || !answering) && !backlog.isEmpty()) {
+            HttpObject message = backlog.remove();
+            try {
+                if (!closing) {
+                    read(channel, message);
+                }
+            } catch (SuretyException e) {
+                refuse(channel, response(Reply.error(e)));
+            } finally {
+                ReferenceCountUtil.release(message);
+            }
+        }
+        channel.config().setAutoRead(backlog.isEmpty());
+    }
+
+    private void read(Channel channel, HttpObject message) {
+        if (message.decoderResult().isFailure()) {
+            throw Parameters.bad("the request is not valid HTTP: "
+                    + message.decoderResult().cause().getMessage());
+        }
+        if (message instanceof HttpRequest head) {
+            begin(channel, head);
+        }
+        Arriving call = arriving;
+        if (call != null && message instanceof HttpContent content) {
+            call.request().body().add(content.content());
+            if (content instanceof LastHttpContent) {
+                arriving = null;
+                answering = true;
+                var _ = Failures.attempt(() -> call.endpoint().handler().apply(call.request()))
+                        .exceptionally(thrown -> Reply.error(Failures.explain(thrown)))
+                        .thenAcceptAsync(reply -> answer(channel, call.request(), reply), channel.eventLoop());
+            }
+        }
+    }
+
+    private void begin(Channel channel, HttpRequest head) {
+        guard.check(head.headers());
+        QueryStringDecoder uri = new QueryStringDecoder(head.uri());
+        List<Endpoint> atPath = endpoints.at(uri.rawPath());
+        if (atPath.isEmpty()) {
+            throw new SuretyException(ErrorCode.NOT_FOUND, "there is nothing at " + uri.rawPath());
+        }
+        Endpoint endpoint = atPath.stream()
+                .filter(each -> each.method().equals(head.method()))
+                .findFirst()
+                .orElse(null);
+        if (endpoint == null) {
+            String allowed = atPath.stream().map(each -> each.method().name()).collect(Collectors.joining(", "));
+            FullHttpResponse response = response(Reply.error(new SuretyException(
+                    ErrorCode.METHOD_NOT_ALLOWED, uri.rawPath() + " takes " + allowed + ", not " + head.method())));
+            response.headers().set(HttpHeaderNames.ALLOW, allowed);
+            refuse(channel, response);
+            return;
+        }
+        Matcher path = endpoint.path().matcher(uri.rawPath());
+        String name = path.matches() && path.groupCount() > 0
+                ? Parameters.decode(path.group(1).replace("+", "%2B"))
+                : "";
+        Parameters parameters = new Parameters(uri.rawQuery(), endpoint.parameters());
+        arriving = new Arriving(
+                endpoint, new Request(head, name, parameters, new Body(head, endpoint.maxBodyBytes(), budget)));
+        if (HttpUtil.is100ContinueExpected(head)) {
+            var _ = channel.writeAndFlush(
+                    new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        }
+    }
+
+    private void answer(Channel channel, Request request, Reply reply) {
+        request.body().lease().release();
+        HttpVersion version = request.head().protocolVersion();
+        boolean keepAlive = HttpUtil.isKeepAlive(request.head());
+        switch (reply) {
+            case Reply.Whole whole -> {
+                FullHttpResponse response = response(whole);
+                HttpUtil.setKeepAlive(response.setProtocolVersion(version), keepAlive);
+                finish(channel.writeAndFlush(response), keepAlive);
+            }
+            case Reply.Lines lines
+            when !channel.isActive() -> lines.subscription().close();
+            case Reply.Lines lines -> {
+                // HTTP/1.0 has no chunks: the lines end when the connection does.
+                boolean chunked = !version.equals(HttpVersion.HTTP_1_0);
+                HttpResponse response = new DefaultHttpResponse(version, HttpResponseStatus.OK);
+                response.headers()
+                        .set(HttpHeaderNames.CONTENT_TYPE, "application/x-ndjson")
+                        .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
+                HttpUtil.setTransferEncodingChunked(response, chunked);
+                HttpUtil.setKeepAlive(response, keepAlive && chunked);
+                var _ = channel.writeAndFlush(response);
+                stream = new ResultStream(
+                        channel,
+                        lines.subscription(),
+                        () -> finish(channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT), keepAlive && chunked));
+                stream.start();
+            }
+        }
+    }
+
+    /** The next request waits until this reply has left, so a client that never reads holds only one. */
+    private void finish(ChannelFuture written, boolean keepAlive) {
+        stream = null;
+        written.addListener(_ -> {
+            if (keepAlive && written.isSuccess()) {
+                answering = false;
+                work(written.channel());
+            } else {
+                var _ = written.channel().close();
+            }
+        });
+    }
+
+    /** Answers before the body has arrived. The rest is discarded, as many clients read nothing until they have sent it all. */
+    private void refuse(Channel channel, FullHttpResponse response) {
+        stop();
+        HttpUtil.setKeepAlive(response, false);
+        channel.writeAndFlush(response).addListener(_ -> {
+            var _ = ((DuplexChannel) channel).shutdownOutput();
+        });
+        var _ = channel.eventLoop()
+                .schedule(
+                        () -> {
+                            var _ = channel.close();
+                        },
+                        DRAIN_SECONDS,
+                        TimeUnit.SECONDS);
+    }
+
+    private void stop() {
+        closing = true;
+        if (arriving != null) {
+            arriving.request().body().lease().release();
+            arriving = null;
+        }
+        if (stream != null) {
+            stream.close();
+        }
+    }
+
+    private static FullHttpResponse response(Reply.Whole reply) {
+        FullHttpResponse response = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(reply.status()), Unpooled.wrappedBuffer(reply.json()));
+        response.headers().set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
+        HttpUtil.setContentLength(response, reply.json().length);
+        if (reply.status() == ErrorCode.OVERLOADED.httpStatus()
+                || reply.status() == ErrorCode.UNAVAILABLE.httpStatus()) {
+            response.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);
+        }
+        return response;
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (stream != null) {
+            stream.resume();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        stop();
+        work(context.channel());
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent && !answering) {
+            var _ = context.close();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        Failures.logClosing(cause);
+        var _ = context.close();
+    }
+}

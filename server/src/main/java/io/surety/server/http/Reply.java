@@ -1,0 +1,40 @@
+package io.surety.server.http;
+
+import io.surety.cluster.api.ResultsGoneException;
+import io.surety.cluster.api.Subscription;
+import io.surety.protocol.SuretyException;
+import io.surety.query.Json;
+import java.util.Arrays;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What an endpoint answers. */
+sealed interface Reply {
+    /** One JSON document. */
+    record Whole(int status, byte[] json) implements Reply {}
+
+    /** JSON lines, as they come. */
+    record Lines(Subscription subscription) implements Reply {}
+
+    static Whole ok(Object value) {
+        return new Whole(200, line(value));
+    }
+
+    static Whole error(SuretyException failure) {
+        return new Whole(failure.code().httpStatus(), line(errorObject(failure)));
+    }
+
+    static ObjectNode errorObject(SuretyException failure) {
+        ObjectNode error = Json.MAPPER
+                .createObjectNode()
+                .put("error", failure.code().wireName())
+                .put("detail", failure.detail());
+        return failure instanceof ResultsGoneException gone ? error.put("oldest", gone.oldest()) : error;
+    }
+
+    static byte[] line(Object value) {
+        byte[] json = Json.MAPPER.writeValueAsBytes(value);
+        byte[] line = Arrays.copyOf(json, json.length + 1);
+        line[json.length] = '\n';
+        return line;
+    }
+}

@@ -1,0 +1,99 @@
+package io.surety.server.http;
+
+import io.surety.cluster.api.Gateway;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamRoute;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdicts;
+import io.surety.protocol.wire.Frame;
+import io.surety.server.request.Failures;
+import io.surety.server.request.MemoryBudget;
+import io.surety.server.text.Chunk;
+import io.surety.server.text.TextReader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** One request's readings as encoded batches. All are parsed before any is sent, so an unreadable body saves nothing. */
+final class Upload {
+    private static final int MAX_ROWS = 4_000_000;
+    private static final int REQUEST_OVERHEAD_BYTES = 1024;
+    private static final int INVALID_ROW_BYTES = 28;
+
+    private record Batch(int partition, byte[] encoded, int[] requestRows) {}
+
+    private final long streamId;
+    private final List<Batch> batches = new ArrayList<>();
+    private final Verdicts.Builder verdicts = new Verdicts.Builder();
+    private int rows;
+
+    Upload(TextReader reader, StreamRoute route, MemoryBudget.Lease lease) throws IOException {
+        streamId = route.id();
+        int chunkRows = Frame.maxRows(route.schema());
+        for (Chunk chunk = reader.read(chunkRows); chunk.rows() > 0; chunk = reader.read(chunkRows)) {
+            if (rows + chunk.rows() > MAX_ROWS) {
+                throw new SuretyException(
+                        ErrorCode.TOO_LARGE, "a request may hold " + MAX_ROWS + " rows at most; send it in parts");
+            }
+            addInvalid(chunk.invalid(), lease);
+            for (ReadingBatch.Part part : chunk.readings().split(route.partitionCount())) {
+                int[] requestRows = part.sourceRows();
+                for (int i = 0; i < requestRows.length; i++) {
+                    requestRows[i] = rows + chunk.rowOfReading()[requestRows[i]];
+                }
+                batches.add(new Batch(part.partition(), part.readings().encode(), requestRows));
+                lease.take(batches.getLast().encoded().length
+                        + (long) Integer.BYTES * requestRows.length
+                        + REQUEST_OVERHEAD_BYTES);
+            }
+            rows += chunk.rows();
+        }
+    }
+
+    /** Sends to all partitions at once, but each one's batches in turn, so that the earlier row wins an identity. */
+    CompletableFuture<Verdicts> save(Gateway gateway, Executor worker) {
+        Map<Integer, CompletableFuture<Verdicts>> lastOfPartition = new HashMap<>();
+        List<CompletableFuture<Verdicts>> answers = new ArrayList<>();
+        for (Batch batch : batches) {
+            answers.add(lastOfPartition.compute(
+                    batch.partition(),
+                    (_, previous) ->
+                            previous == null ? send(gateway, batch) : previous.thenCompose(_ -> send(gateway, batch))));
+        }
+        return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+                .handleAsync(
+                        (_, thrown) -> {
+                            if (thrown != null) {
+                                SuretyException failure = Failures.explain(thrown);
+                                throw failure.code() == ErrorCode.INTERNAL
+                                        ? SuretyException.unavailable(failure.detail())
+                                        : failure;
+                            }
+                            for (int i = 0; i < batches.size(); i++) {
+                                verdicts.scatter(
+                                        answers.get(i).join(), batches.get(i).requestRows());
+                            }
+                            return verdicts.build(rows);
+                        },
+                        worker);
+    }
+
+    private CompletableFuture<Verdicts> send(Gateway gateway, Batch batch) {
+        return Failures.attempt(() -> gateway.ingest(streamId, batch.partition(), batch.encoded()));
+    }
+
+    /** Rows with one cause share one detail, or a body of nothing but bad rows would fill the heap with them. */
+    private void addInvalid(List<Verdicts.Run> invalid, MemoryBudget.Lease lease) {
+        Map<String, String> details = new HashMap<>();
+        for (Verdicts.Run run : invalid) {
+            verdicts.add(rows + run.first(), run.verdict(), details.computeIfAbsent(run.detail(), detail -> detail));
+        }
+        lease.take((long) INVALID_ROW_BYTES * invalid.size()
+                + details.keySet().stream().mapToInt(String::length).sum());
+    }
+}

@@ -1,0 +1,2 @@
+/** The HTTP interface. */
+package io.surety.server.http;

@@ -1,0 +1,2 @@
+/** Listens for clients on behalf of a node. */
+package io.surety.server;

@@ -1,0 +1,44 @@
+package io.surety.server.request;
+
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns whatever went wrong into what a client is told. */
+public final class Failures {
+    private static final Logger LOG = LoggerFactory.getLogger(Failures.class);
+
+    private Failures() {}
+
+    /** Makes a call fail through its future only. */
+    public static <T> CompletableFuture<T> attempt(Supplier<CompletableFuture<T>> call) {
+        try {
+            return call.get();
+        } catch (RuntimeException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    /** Anything but a {@link SuretyException} is a bug, and is logged. */
+    public static SuretyException explain(Throwable failure) {
+        Throwable cause =
+                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        if (cause instanceof SuretyException known) {
+            return known;
+        }
+        LOG.error("A request failed unexpectedly", cause);
+        return new SuretyException(ErrorCode.INTERNAL, cause.toString());
+    }
+
+    /** Logs why a connection is being closed, unless its client merely went away. */
+    public static void logClosing(Throwable failure) {
+        if (!(failure instanceof IOException)) {
+            LOG.warn("Closing a client's connection", failure);
+        }
+    }
+}

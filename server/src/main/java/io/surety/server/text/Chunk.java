@@ -1,0 +1,25 @@
+package io.surety.server.text;
+
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.Verdicts;
+import java.util.List;
+
+/**
+ * Consecutive data rows of a text, numbered from 0. Blank lines are not rows.
+ *
+ * @param readings the rows that could be read
+ * @param rowOfReading the row that each of those came from; may be longer than the batch
+ * @param invalid the other rows, one in each run
+ * @param lineOfRow each row's line in the text, from 1; may be longer than the chunk
+ * @param textOfRow each row's text for each of the stream's columns, if {@link TextOptions#keepText} asks for it
+ */
+public record Chunk(
+        ReadingBatch readings,
+        int[] rowOfReading,
+        List<Verdicts.Run> invalid,
+        long[] lineOfRow,
+        List<List<String>> textOfRow) {
+    public int rows() {
+        return readings.size() + invalid.size();
+    }
+}

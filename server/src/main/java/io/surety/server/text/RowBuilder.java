@@ -1,0 +1,197 @@
+package io.surety.server.text;
+
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdict;
+import io.surety.protocol.Verdicts;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Collects fields into rows and rows into chunks, whatever the format. */
+final class RowBuilder {
+    static final int IGNORED = -1;
+
+    // After this many, details leave out the value, so that rows with one cause form one run and replies stay small.
+    private static final int INVALID_ROWS_QUOTED = 1000;
+    private static final int QUOTED_CHARS = 40;
+
+    private final StreamSchema schema;
+    private final TextOptions options;
+    private final FieldParser parser;
+    private final Map<String, Integer> columnsByName = new HashMap<>();
+    private final char[][] constants;
+    private final int[] constantColumns;
+    private final boolean[] seen;
+    private final String[] texts;
+
+    private ReadingBatch readings;
+    private int[] rowOfReading = new int[16];
+    private long[] lineOfRow = new long[16];
+    private List<Verdicts.Run> invalid = new ArrayList<>();
+    private List<List<String>> textOfRow = new ArrayList<>();
+    private int rows;
+    private int reading;
+    private @Nullable String problem;
+
+    RowBuilder(StreamSchema schema, TextOptions options) {
+        this.schema = schema;
+        this.options = options;
+        int columns = schema.columns().size();
+        parser = new FieldParser(schema, options);
+        readings = new ReadingBatch(schema, 16);
+        seen = new boolean[columns];
+        texts = new String[columns];
+        constants = new char[columns][];
+        for (int column = 0; column < columns; column++) {
+            columnsByName.put(name(column).toLowerCase(Locale.ROOT), column);
+        }
+        if (options.autoSequence() && schema.sequenceColumn() < 0) {
+            throw new SuretyException(ErrorCode.BAD_REQUEST, "auto-sequence needs a stream with a sequence column");
+        }
+        options.constants().forEach(this::setConstant);
+        constantColumns = IntStream.range(0, columns)
+                .filter(column -> constants[column] != null)
+                .toArray();
+    }
+
+    /** The column that a field of this name fills, or {@link #IGNORED}. Case and outer spaces do not matter. */
+    int column(String name) {
+        Integer column = columnsByName.get(name);
+        return column != null ? column : columnsByName.getOrDefault(name.strip().toLowerCase(Locale.ROOT), IGNORED);
+    }
+
+    String name(int column) {
+        return schema.columns().get(column).name();
+    }
+
+    int columnCount() {
+        return seen.length;
+    }
+
+    /** Whether the options fill this column, so that the rows must not. */
+    boolean supplied(int column) {
+        return constants[column] != null || (options.autoSequence() && column == schema.sequenceColumn());
+    }
+
+    int rows() {
+        return rows;
+    }
+
+    void begin(long line) {
+        if (rows == lineOfRow.length) {
+            lineOfRow = Arrays.copyOf(lineOfRow, 2 * rows);
+            rowOfReading = Arrays.copyOf(rowOfReading, 2 * rows);
+        }
+        lineOfRow[rows] = line;
+        reading = readings.addRow();
+        rowOfReading[reading] = rows;
+        problem = null;
+        for (int column = 0; column < seen.length; column++) {
+            seen[column] = false;
+        }
+        if (options.keepText()) {
+            Arrays.fill(texts, "");
+        }
+        for (int column : constantColumns) {
+            set(column, constants[column], 0, constants[column].length);
+        }
+        if (options.autoSequence()) {
+            char[] number = Long.toString(line).toCharArray();
+            set(schema.sequenceColumn(), number, 0, number.length);
+        }
+    }
+
+    void set(int column, char[] text, int from, int to) {
+        if (options.keepText()) {
+            texts[column] = new String(text, from, to - from);
+        }
+        if (seen[column]) {
+            refuse(column, "is given twice");
+        }
+        seen[column] = true;
+        try {
+            parser.parse(text, from, to, readings, reading, column);
+        } catch (BadValueException e) {
+            boolean quote = to > from && invalid.size() < INVALID_ROWS_QUOTED;
+            refuse(column, (quote ? quoted(new String(text, from, to - from)) + " " : "") + e.getMessage());
+        }
+    }
+
+    /** Makes the row invalid, unless it already is. */
+    void refuse(int column, String predicate) {
+        if (problem == null) {
+            problem = "column " + name(column) + ": " + predicate;
+        }
+    }
+
+    /** Makes the row invalid for its shape, which explains any bad field too. */
+    void refuseRow(String cause) {
+        problem = cause;
+    }
+
+    /** The columns that the row has not filled so far. */
+    List<String> unfilled() {
+        return IntStream.range(0, seen.length)
+                .filter(column -> !seen[column])
+                .mapToObj(this::name)
+                .toList();
+    }
+
+    void end() {
+        for (int column = 0; column < seen.length; column++) {
+            if (!seen[column]) {
+                refuse(column, "is missing");
+            }
+        }
+        if (problem != null) {
+            readings.truncate(reading);
+            invalid.add(new Verdicts.Run(rows, rows, Verdict.INVALID, problem));
+        }
+        if (options.keepText()) {
+            textOfRow.add(List.of(texts));
+        }
+        rows++;
+    }
+
+    /** Drops a row that turned out to be blank. */
+    void cancel() {
+        readings.truncate(reading);
+    }
+
+    Chunk takeChunk() {
+        Chunk chunk = new Chunk(readings, rowOfReading, invalid, lineOfRow, textOfRow);
+        readings = new ReadingBatch(schema, 16);
+        rowOfReading = new int[16];
+        lineOfRow = new long[16];
+        invalid = new ArrayList<>();
+        textOfRow = new ArrayList<>();
+        rows = 0;
+        return chunk;
+    }
+
+    static String quoted(String text) {
+        return "'" + (text.length() > QUOTED_CHARS ? text.substring(0, QUOTED_CHARS) + "..." : text) + "'";
+    }
+
+    private void setConstant(String name, String value) {
+        int column = column(name);
+        if (column == IGNORED) {
+            throw new SuretyException(ErrorCode.BAD_REQUEST, "the stream has no column " + quoted(name) + " to set");
+        }
+        constants[column] = value.toCharArray();
+        try {
+            parser.parse(value.toCharArray(), 0, value.length(), new ReadingBatch(schema, 1), 0, column);
+        } catch (BadValueException e) {
+            throw new SuretyException(
+                    ErrorCode.BAD_REQUEST, "column " + name + ": " + quoted(value) + " " + e.getMessage());
+        }
+    }
+}

@@ -1,0 +1,197 @@
+package io.surety.server;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.surety.cluster.api.Applied;
+import io.surety.cluster.api.ClusterStatus;
+import io.surety.cluster.api.Gateway;
+import io.surety.cluster.api.NodeAddress;
+import io.surety.cluster.api.ResultQuery;
+import io.surety.cluster.api.ResultsGoneException;
+import io.surety.cluster.api.Subscription;
+import io.surety.protocol.Column;
+import io.surety.protocol.ColumnType;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamRoute;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdict;
+import io.surety.protocol.Verdicts;
+import io.surety.query.manifest.Manifest;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+
+/** A node with one stream and one task. Nodes that share a map of saved readings act as a cluster. */
+final class FakeGateway implements Gateway {
+    static final int PARTITIONS = 3;
+    static final StreamSchema SCHEMA = new StreamSchema(
+            List.of(
+                    new Column("ts", ColumnType.TIMESTAMP),
+                    new Column("home", ColumnType.BIGINT),
+                    new Column("load", ColumnType.decimal(9, 3))),
+            0,
+            List.of(1),
+            -1,
+            1_000_000_000,
+            null,
+            5000,
+            10_000,
+            600_000);
+
+    final Map<List<Long>, Long> saved;
+    final AtomicInteger batches = new AtomicInteger();
+    final AtomicInteger resultsRead = new AtomicInteger();
+    final List<String> calls = new CopyOnWriteArrayList<>();
+    final CompletableFuture<Void> subscriptionClosed = new CompletableFuture<>();
+    volatile Supplier<CompletableFuture<Void>> beforeIngest = () -> completedFuture(null);
+    volatile List<String> nodes = List.of("127.0.0.1:0");
+    volatile int leader;
+    volatile boolean serving = true;
+    volatile ResultQuery query;
+    volatile String padding = "";
+    /** Results after this one wait for {@link #afterNewest}. */
+    volatile long newest = Long.MAX_VALUE;
+
+    volatile CompletableFuture<byte[]> afterNewest = new CompletableFuture<>();
+
+    FakeGateway() {
+        this(new ConcurrentHashMap<>());
+    }
+
+    FakeGateway(Map<List<Long>, Long> saved) {
+        this.saved = saved;
+    }
+
+    @Override
+    public CompletableFuture<StreamRoute> route(String stream) {
+        return stream.equals("readings")
+                ? completedFuture(new StreamRoute(7, SCHEMA, Collections.nCopies(PARTITIONS, nodes.get(leader)), nodes))
+                : failedFuture(new SuretyException(ErrorCode.NOT_FOUND, "no stream " + stream));
+    }
+
+    @Override
+    public CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] encoded) {
+        batches.incrementAndGet();
+        return beforeIngest.get().thenApplyAsync(_ -> judge(partition, ReadingBatch.decode(SCHEMA, encoded)));
+    }
+
+    private Verdicts judge(int partition, ReadingBatch batch) {
+        Verdicts.Builder verdicts = new Verdicts.Builder();
+        for (int row = 0; row < batch.size(); row++) {
+            if (batch.partitionOf(row, PARTITIONS) != partition) {
+                throw new SuretyException(ErrorCode.BAD_REQUEST, "wrong partition");
+            }
+            long load = batch.longs(2)[row];
+            if (batch.longs(0)[row] < 0) {
+                verdicts.add(row, Verdict.LATE, "closed");
+                continue;
+            }
+            Long earlier = saved.putIfAbsent(List.of(batch.longs(0)[row], batch.longs(1)[row]), load);
+            if (earlier != null) {
+                verdicts.add(row, earlier == load ? Verdict.DUPLICATE : Verdict.CONFLICT, "seen");
+            }
+        }
+        return verdicts.build(batch.size());
+    }
+
+    @Override
+    public CompletableFuture<Subscription> subscribe(String task, ResultQuery asked) {
+        query = asked;
+        if (asked.from() != null && asked.from() < 100) {
+            return failedFuture(new ResultsGoneException(100));
+        }
+        return completedFuture(new Subscription() {
+            private long next = asked.from() == null ? 100 : asked.from();
+
+            @Override
+            public CompletableFuture<byte[]> next() {
+                if (asked.until() != null && next > asked.until()) {
+                    return completedFuture(new byte[0]);
+                } else if (next > newest) {
+                    return afterNewest;
+                }
+                resultsRead.incrementAndGet();
+                String line = "{\"task\":\"" + task + "\",\"window_end\":" + next + padding + "}\n";
+                next += asked.step();
+                return completedFuture(line.getBytes(StandardCharsets.UTF_8));
+            }
+
+            @Override
+            public void close() {
+                subscriptionClosed.complete(null);
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> status() {
+        return completedFuture(new ClusterStatus(
+                new NodeAddress("n1", "url", "ingest", "peer"),
+                serving,
+                serving ? List.of() : List.of("catching up"),
+                "c",
+                true,
+                "n1",
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of()));
+    }
+
+    @Override
+    public CompletableFuture<Manifest> manifest() {
+        return completedFuture(new Manifest(List.of(), List.of()));
+    }
+
+    @Override
+    public CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun) {
+        return note("apply " + dryRun)
+                .thenApply(_ -> new Applied(
+                        manifest.streams().stream()
+                                .map(stream -> new Applied.Change(stream.name(), "created", null))
+                                .toList(),
+                        manifest.tasks().stream()
+                                .map(task -> new Applied.Change(task.name(), "created", null))
+                                .toList()));
+    }
+
+    @Override
+    public CompletableFuture<Void> form(List<NodeAddress> members, boolean singleMachine) {
+        return note("form " + members.getFirst().peer() + " " + singleMachine);
+    }
+
+    @Override
+    public CompletableFuture<Void> removeNode(String id) {
+        return note("remove " + id);
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteTask(String name) {
+        return note("delete task " + name);
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteStream(String name) {
+        return note("delete stream " + name);
+    }
+
+    @Override
+    public CompletableFuture<Void> advanceClock(String stream, long nowMs) {
+        return note("clock " + stream + " " + nowMs);
+    }
+
+    private CompletableFuture<Void> note(String call) {
+        calls.add(call);
+        return completedFuture(null);
+    }
+}

@@ -1,0 +1,209 @@
+package io.surety.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.cluster.api.ResultQuery;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.SuretyException;
+import java.io.BufferedReader;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class HttpTest {
+    private static final String READINGS = "POST /v1/streams/readings/readings";
+    private static final String CSV = "Content-Type: text/csv";
+
+    private final FakeGateway gateway = new FakeGateway();
+    private final Server server = Server.start(gateway, "127.0.0.1", 0, 0, 8 << 20, 1 << 20);
+
+    @AfterEach
+    void close() {
+        server.close();
+    }
+
+    private Socket send(String text) throws IOException {
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.httpPort());
+        socket.getOutputStream().write(text.getBytes(UTF_8));
+        return socket;
+    }
+
+    private static String rest(Socket socket) throws IOException {
+        try (socket) {
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        }
+    }
+
+    private String call(String target, String body, String... headers) throws IOException {
+        return call(target, body.getBytes(UTF_8), headers);
+    }
+
+    private String call(String target, byte[] body, String... headers) throws IOException {
+        Socket socket = send(target + " HTTP/1.0\r\nContent-Length: " + body.length + "\r\n"
+                + String.join("\r\n", headers) + (headers.length > 0 ? "\r\n\r\n" : "\r\n"));
+        socket.getOutputStream().write(body);
+        return rest(socket);
+    }
+
+    private static byte[] gzip(String text) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (GZIPOutputStream out = new GZIPOutputStream(bytes)) {
+            out.write(text.getBytes(UTF_8));
+        }
+        return bytes.toByteArray();
+    }
+
+    @Test
+    void givesEveryRowAVerdict() throws IOException {
+        assertThat(call(READINGS, "ts,home,load\n1,1,1\n1,1,1\n\n-1,2,1\n-1,3,1\n1,4,NaN\n1,1,2\n", CSV))
+                .contains(" 200 ")
+                .endsWith("""
+                {"saved":1,"duplicate":1,"refused":4,"rejections":[{"first":3,"last":4,"reason":"late","detail":"closed"},\
+                {"first":5,"last":5,"reason":"invalid","detail":"column load: 'NaN' is not a number"},\
+                {"first":6,"last":6,"reason":"conflict","detail":"seen"}]}
+                """);
+        assertThat(call(
+                        READINGS,
+                        gzip("{\"ts\":2,\"home\":1,\"load\":1}"),
+                        "Content-Type: application/x-ndjson",
+                        "Content-Encoding: gzip"))
+                .contains("\"saved\":1");
+        assertThat(call(READINGS + "?separator=;&decimal_comma&set=home=9", "ts;load\n1;2,5", CSV))
+                .contains("\"saved\":1");
+        assertThat(gateway.saved).containsEntry(List.of(1000L, 9L), 2500L);
+    }
+
+    @Test
+    void theEarlierRowWinsAcrossBatches() throws IOException {
+        AtomicInteger calls = new AtomicInteger();
+        gateway.beforeIngest = () -> new CompletableFuture<Void>()
+                .completeOnTimeout(null, calls.getAndIncrement() == 0 ? 200 : 0, TimeUnit.MILLISECONDS);
+        assertThat(call(READINGS, "ts,home,load\n" + "1,1,1\n".repeat(ReadingBatch.MAX_ROWS) + "1,1,2\n", CSV))
+                .contains("\"first\":131073,\"last\":131073,\"reason\":\"conflict\"");
+    }
+
+    @Test
+    void anUnknownOutcomeAsksForAResend() throws IOException {
+        AtomicInteger calls = new AtomicInteger();
+        gateway.beforeIngest = () -> calls.getAndIncrement() == 1
+                ? CompletableFuture.failedFuture(SuretyException.unavailable("no quorum"))
+                : CompletableFuture.completedFuture(null);
+        assertThat(call(READINGS, "ts,home,load\n1,1,1\n1,2,1\n1,3,1\n1,4,1\n1,5,1\n1,6,1\n", CSV))
+                .contains(" 503 ", "retry-after: 1", "{\"error\":\"unavailable\",\"detail\":\"no quorum\"}");
+    }
+
+    @Test
+    void refusesBodiesPastItsLimitsAndRecovers() throws IOException {
+        assertThat(rest(send(READINGS + " HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 99999999\r\n\r\n")))
+                .startsWith("HTTP/1.1 413");
+        assertThat(call("POST /v1/apply", gzip(" ".repeat(5 << 20)), "Content-Encoding: gzip"))
+                .contains(" 413 ");
+        assertThat(call(READINGS, "\n".repeat(9 << 20), CSV)).contains(" 429 ", "retry-after: 1");
+        assertThat(call(READINGS, "plain", CSV, "Content-Encoding: gzip")).contains(" 400 ", "gzip");
+        for (int round = 0; round < 3; round++) {
+            assertThat(call(READINGS, "ts,home,load" + "\n".repeat(5 << 20), CSV))
+                    .contains(" 200 ");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            GET /v2                                  | 404 | nothing at /v2
+            GET /v1/apply                            | 405 | allow: POST
+            POST /v1/streams/readings/readings       | 415 | text/csv
+            POST /v1/streams/readings/clock          | 400 | EPOCH_SECONDS
+            POST /v1/cluster                         | 400 | nodes
+            POST /v1/apply?dry_run=perhaps           | 400 | dry_run
+            GET /v1/tasks/t/results?from=1           | 410 | "oldest":100
+            GET /v1/tasks/t/results?form=1           | 400 | unknown parameter 'form'
+            GET /v1/tasks/t/results?from=x           | 400 | from must be a whole number
+            GET /v1/tasks/t/results?from=5&until=4   | 400 | before from
+            GET /v1/tasks/t/results?step=0           | 400 | at least 1
+            GET /v1/tasks/t/results?rows=some        | 400 | all or changes or none
+            GET /v1/tasks/t/results?limit=1&limit=2  | 400 | twice
+            GET /v1/tasks/t/results?key=%zz          | 400 | encoded
+            """)
+    void namesWhatIsWrong(String target, int status, String text) throws IOException {
+        assertThat(call(target, "")).contains(" " + status + " ", "{\"error\":", text);
+    }
+
+    @Test
+    void passesOnControlCalls() throws IOException {
+        call("POST /v1/streams/readings/clock", "{\"now\": 1800000000.2509}");
+        assertThat(call("POST /v1/streams/readings/clock", "{\"now\": 1800000000000}"))
+                .contains(" 400 ", "epoch seconds");
+        call(
+                "POST /v1/cluster",
+                "{\"nodes\":[{\"id\":\"a\",\"url\":\"u\",\"ingest\":\"i\",\"peer\":\"p\"}],\"single_machine\":true}");
+        call("DELETE /v1/nodes/a", "");
+        call("DELETE /v1/tasks/t", "");
+        call("DELETE /v1/streams/s", "");
+        assertThat(gateway.calls)
+                .containsExactly(
+                        "clock readings 1800000000250", "form p true", "remove a", "delete task t", "delete stream s");
+        assertThat(call("GET /v1/status", "")).contains(" 200 ", "\"single_machine\":true");
+        gateway.serving = false;
+        assertThat(call("GET /v1/status", "")).contains(" 503 ", "\"detail\":\"catching up\"", "\"serving\":false");
+    }
+
+    @Test
+    void keepsOtherOriginsOut() throws IOException {
+        assertThat(call("DELETE /v1/tasks/t", "", "Host: localhost:1", "Origin: http://localhost:2"))
+                .contains(" 403 ");
+        assertThat(call("DELETE /v1/tasks/t", "", "Host: site.test:1", "Origin: http://site.test:1"))
+                .contains(" 403 ");
+        assertThat(gateway.calls).isEmpty();
+        assertThat(call("DELETE /v1/tasks/t", "", "Host: localhost:1", "Origin: http://localhost:1"))
+                .contains(" 200 ");
+    }
+
+    @Test
+    void answersPipelinedRequestsInOrder() throws IOException {
+        assertThat(rest(send("GET /v1/tasks/t/results?until=100 HTTP/1.1\r\n\r\n"
+                        + READINGS + " HTTP/1.1\r\n" + CSV
+                        + "\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\nc\r\nts,home,load\r\n0\r\n\r\n"
+                        + "GET /v1/status HTTP/1.1\r\nConnection: close\r\n\r\n")))
+                .containsSubsequence("chunked", "window_end", "100 Continue", "\"saved\":0", "\"serving\"");
+    }
+
+    @Test
+    void streamsResultsThenKeepAlivesThenAnError() throws IOException {
+        gateway.newest = 100;
+        try (Socket socket = send(
+                "GET /v1/tasks/t/results?from=100&rows=changes&key=1,a%2Cb&key=3&empty=skip&limit=9&step=2 HTTP/1.0\r\n\r\n")) {
+            BufferedReader in = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+            assertThat(in.lines().dropWhile(line -> !line.startsWith("{")).limit(2))
+                    .containsExactly("{\"task\":\"t\",\"window_end\":100}", "");
+            gateway.afterNewest.completeExceptionally(SuretyException.unavailable("cut off"));
+            assertThat(in.lines().filter(line -> !line.isEmpty()))
+                    .containsExactly("{\"error\":\"unavailable\",\"detail\":\"cut off\"}");
+        }
+        assertThat(gateway.query)
+                .isEqualTo(new ResultQuery(100L, null, ResultQuery.Rows.CHANGES, 9, 2, List.of("1", "a,b", "3"), true));
+    }
+
+    @Test
+    void readsNoFurtherAheadThanASlowSubscriberAndClosesWithIt() throws Exception {
+        gateway.padding = " ".repeat(1 << 20);
+        try (Socket socket = send("GET /v1/tasks/t/results HTTP/1.1\r\n\r\n")) {
+            socket.getInputStream().skipNBytes(20 << 20);
+            Thread.sleep(500);
+            assertThat(gateway.resultsRead.get()).isLessThan(70);
+        }
+        gateway.subscriptionClosed.get();
+    }
+}

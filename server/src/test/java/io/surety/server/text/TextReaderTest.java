@@ -1,0 +1,211 @@
+package io.surety.server.text;
+
+import static io.surety.server.text.TextReader.Format.CSV;
+import static io.surety.server.text.TextReader.Format.NDJSON;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.surety.protocol.Column;
+import io.surety.protocol.ColumnType;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.SuretyException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TextReaderTest {
+    private static final StreamSchema SCHEMA = new StreamSchema(
+            List.of(
+                    new Column("ts", ColumnType.TIMESTAMP),
+                    new Column("site", ColumnType.VARCHAR),
+                    new Column("id", ColumnType.BIGINT),
+                    new Column("load", ColumnType.decimal(9, 3))),
+            0,
+            List.of(1, 2),
+            -1,
+            1_000_000_000,
+            "Europe/Berlin",
+            5000,
+            10_000,
+            600_000);
+    private static final String HEADER = "ts,site,id,load\n";
+    private static final String OBJECT = "{\"ts\":1,\"site\":\"é\",\"id\":2,\"load\":3.5}";
+
+    /** Each row as its values, or as why it is invalid. */
+    private static List<String> read(TextReader.Format format, byte[] text, TextOptions options) throws IOException {
+        TextReader reader = TextReader.open(format, new ByteArrayInputStream(text), SCHEMA, options);
+        List<String> all = new ArrayList<>();
+        for (Chunk chunk = reader.read(3); chunk.rows() > 0; chunk = reader.read(3)) {
+            String[] rows = new String[chunk.rows()];
+            chunk.invalid().forEach(run -> rows[run.first()] = run.detail());
+            ReadingBatch batch = chunk.readings();
+            for (int i = 0; i < batch.size(); i++) {
+                rows[chunk.rowOfReading()[i]] = batch.longs(0)[i] + " " + batch.strings(1)[i] + " " + batch.longs(2)[i]
+                        + " " + batch.longs(3)[i];
+            }
+            all.addAll(List.of(rows));
+        }
+        return all;
+    }
+
+    private static List<String> read(TextReader.Format format, String text) throws IOException {
+        return read(format, text.getBytes(UTF_8), TextOptions.DEFAULTS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ts,site,id,load\n1,é,2,3.5",
+                "\uFEFFTS, Site ,ID,Load\r\n\r\n 1 , é,2 ,3.5\r\n,,,\r\n  \r\n",
+                "\n\"ts\",\"site\",\"id\",\"load\"\r\"1\", \"é\",\"2\" ,\"3.5\"\r",
+                ",load,note,id,site,ts,\n0,3.5,\"a,\nb\",2.0,é,1e0\n",
+                "ts,site,id,load\n1,é,+2,35E-1,,\n"
+            })
+    void readsCsvHoweverItWasSaved(String text) throws IOException {
+        assertThat(read(CSV, text)).containsExactly("1000 é 2 3500");
+        assertThat(read(CSV, text.replace("\uFEFF", "").getBytes(UTF_16), TextOptions.DEFAULTS))
+                .containsExactly("1000 é 2 3500");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            1.0009,a,1,0.0005                        | 1000 a 1 1
+            -1.0001,a,-9223372036854775808,-0.0005   | -1001 a -9223372036854775808 -1
+            1,a,1,1e-999999999                       | 1000 a 1 0
+            1970-01-01T00:00:01.2509Z,a,1,1          | 1250 a 1 1000
+            1970-01-01 01:00:01.5+01:00,a,1,1        | 1500 a 1 1000
+            1970-01-01 01:00:01+01,a,1,1             | 1000 a 1 1000
+            19700101T013001+0130,a,1,1               | 1000 a 1 1000
+            1970-01-01 00:00:01 UTC,a,1,1            | 1000 a 1 1000
+            1970-01-01T01:01,a,1,1                   | 60000 a 1 1000
+            2026-10-25T02:30:00,a,1,1                | column ts: '2026-10-25T02:30:00' occurs twice
+            2026-03-29T02:30:00,a,1,1                | column ts: '2026-03-29T02:30:00' does not exist
+            2026-02-30T00:00:00Z,a,1,1               | column ts: '2026-02-30T00:00:00Z' is not a valid
+            01/02/2024 10:00,a,1,1                   | column ts: '01/02/2024 10:00' is not a number
+            1,,1,1                                   | column site: is empty
+            1,a,1.5,1                                | column id: '1.5' is not a whole number
+            1,a,1.23457E+11,1                        | column id: '1.23457E+11' may have lost digits
+            1,a,9223372036854775808,1                | column id: '9223372036854775808' is out of range
+            1,a,1,999999.9995                        | column load: '999999.9995' is out of range for DECIMAL(9,3)
+            1,a,1,1e999999999                        | column load: '1e999999999' is out of range
+            1,a,1,"1,5"                              | column load: '1,5' has a comma
+            1,a,1,1,5                                | the row has 5 fields, not 4
+            1,a,1                                    | the row has 3 fields, not 4, so it lacks column load
+            """)
+    void judgesEachRowAlone(String row, String expected) throws IOException {
+        List<String> rows = read(CSV, HEADER + row + "\n1,b,2,3\n");
+        assertThat(rows).hasSize(2).endsWith("1000 b 2 3000");
+        assertThat(rows.getFirst()).startsWith(expected);
+    }
+
+    @Test
+    void namesTheOptionThatReadsAnUnreadableFile() {
+        Map.of(
+                        "ts;site;id;load\n",
+                        "separator=semicolon",
+                        "Meters, May\n" + HEADER,
+                        "option skip",
+                        "ts,site,id\n",
+                        "lacks load",
+                        "ts,site,id,load,LOAD\n",
+                        "twice",
+                        "",
+                        "empty",
+                        HEADER + "1,\"a,1,1\n1,a,1,1\n",
+                        "line 2")
+                .forEach((text, advice) -> assertThatThrownBy(() -> read(CSV, text))
+                        .isInstanceOf(SuretyException.class)
+                        .hasMessageContaining(advice));
+    }
+
+    @Test
+    void followsItsOptions() throws IOException {
+        TextOptions options = new TextOptions(
+                UTF_8,
+                List.of("ts", "_", "load"),
+                ' ',
+                1,
+                true,
+                "dd/MM/yyyy-HH:mm:ss",
+                ZoneId.of("UTC"),
+                Map.of("site", "a", "id", "4"),
+                false,
+                true);
+        assertThat(read(CSV, "A \"title\n  02/01/1970-00:00:00   x  1,5 \n".getBytes(UTF_8), options))
+                .containsExactly("86400000 a 4 1500");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            { "LOAD":"3.5", "x":{"id":[1,{}]}, "id":2, "site":"\\u00e9", "ts":1e0 } | 1000 é 2 3500
+            {"ts":1,"site":"a","id":-0,"load":-0.0005}     | 1000 a 0 -1
+            {"ts":1,"site":"a","id":2,"load":NaN}          | column load: 'NaN' is not a number
+            {"ts":1,"site":"a","id":2,"load":null}         | column load: is null
+            {"ts":1,"site":"a","id":2,"load":[1]}          | column load: is neither
+            {"ts":1,"site":"a","id":2}                     | column load: is missing
+            {"ts":1,"site":"a","id":2,"id":3,"load":1}     | column id: is given twice
+            {"ts":1,"site":"a","id":2,"load":1             | the line is not one whole
+            {"ts":1,"site":"a","id":2,"load":1}{}          | the line is not one whole
+            {"ts":1,"site":"a                              | the line is not valid JSON
+            [1]                                            | the line is not one whole
+            """)
+    void judgesEachJsonLineAlone(String line, String expected) throws IOException {
+        List<String> rows = read(NDJSON, "\uFEFF" + OBJECT + "\r\n \r\n" + line + "\n" + OBJECT);
+        assertThat(rows).hasSize(3).startsWith("1000 é 2 3500").endsWith("1000 é 2 3500");
+        assertThat(rows.get(1)).startsWith(expected);
+    }
+
+    @Test
+    void damagedLinesNeverHarmTheNextOne() throws IOException {
+        Random random = new Random(1);
+        for (int round = 0; round < 20_000; round++) {
+            byte[] json = (OBJECT + "\n" + OBJECT).getBytes(UTF_8);
+            byte[] csv = (HEADER + "2027-01-01T00:00:01.5+01:00,ab,12,13.5\n1,é,2,3.5").getBytes(UTF_8);
+            for (int damage = 0; damage < 3; damage++) {
+                json[random.nextInt(OBJECT.length())] = (byte) random.nextInt(256);
+                csv[HEADER.length() + random.nextInt(38)] = (byte) random.nextInt('#', 256);
+            }
+            assertThat(read(NDJSON, json, TextOptions.DEFAULTS))
+                    .as("round %d", round)
+                    .endsWith("1000 é 2 3500");
+            assertThat(read(CSV, csv, TextOptions.DEFAULTS))
+                    .as("round %d", round)
+                    .endsWith("1000 é 2 3500");
+        }
+    }
+
+    @Test
+    void numbersAgreeWithBigDecimal() {
+        Random random = new Random(2);
+        Numbers numbers = new Numbers(false);
+        for (int round = 0; round < 200_000; round++) {
+            BigDecimal number = BigDecimal.valueOf(random.nextLong() >> random.nextInt(64), random.nextInt(-2, 22));
+            String text = random.nextInt(4) == 0 ? number.toString() : number.toPlainString();
+            int scale = random.nextInt(-6, 10);
+            RoundingMode rounding = random.nextBoolean() ? RoundingMode.HALF_UP : RoundingMode.FLOOR;
+            var exact = number.scaleByPowerOfTen(scale).setScale(0, rounding).toBigInteger();
+            String actual;
+            try {
+                actual = Long.toString(numbers.parse(text.toCharArray(), 0, text.length(), scale, rounding));
+            } catch (BadValueException e) {
+                actual = e.getMessage();
+            }
+            assertThat(actual)
+                    .as("%s at scale %d", text, scale)
+                    .isEqualTo(exact.bitLength() < 64 ? exact.toString() : "is out of range");
+        }
+    }
+}
