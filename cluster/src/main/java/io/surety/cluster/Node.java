@@ -1,15 +1,128 @@
 package io.surety.cluster;
 
+import io.surety.cluster.api.Applied;
+import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.Gateway;
+import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.api.NodeSettings;
+import io.surety.cluster.api.ResultQuery;
+import io.surety.cluster.api.Subscription;
+import io.surety.cluster.gateway.ClientRequests;
+import io.surety.cluster.gateway.StatusReport;
+import io.surety.cluster.net.Async;
+import io.surety.cluster.net.Formation;
+import io.surety.cluster.net.Messenger;
+import io.surety.platform.Loop;
 import io.surety.platform.Platform;
+import io.surety.protocol.StreamRoute;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdicts;
+import io.surety.query.manifest.Manifest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** Assembles one node of a cluster. */
-public final class Node {
-    private Node() {}
+/** One node of a cluster, as its servers see it. */
+public final class Node implements Gateway {
+    private final Platform platform;
+    private final Loop loop;
+    private final Messenger messenger;
+    private final Formation formation;
+    private @Nullable Member member;
+
+    private Node(Platform platform, NodeSettings settings) {
+        this.platform = platform;
+        this.loop = platform.mainLoop();
+        this.messenger = new Messenger(platform.network(), settings.address());
+        this.formation = new Formation(platform, messenger, settings.seeds());
+    }
 
     /** Starts a node on a platform. It runs until the platform stops; stopping is always a crash. */
     public static Gateway start(Platform platform, NodeSettings settings) {
-        throw new UnsupportedOperationException();
+        Node node = new Node(platform, settings);
+        node.formation.onChange(_ -> node.becomeMember());
+        node.loop.execute(node.formation::start);
+        return node;
+    }
+
+    @Override
+    public CompletableFuture<Void> form(List<NodeAddress> nodes, boolean singleMachine) {
+        return done(Async.call(loop, () -> formation.form(nodes, singleMachine)));
+    }
+
+    @Override
+    public CompletableFuture<Void> removeNode(String id) {
+        return done(Async.call(loop, () -> member().control().removeNode(id)));
+    }
+
+    @Override
+    public CompletableFuture<Manifest> manifest() {
+        return serve(ClientRequests::manifest);
+    }
+
+    @Override
+    public CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun) {
+        return serve(requests -> requests.apply(manifest, dryRun));
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteTask(String name) {
+        return done(serve(requests -> requests.deleteTask(name)));
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteStream(String name) {
+        return done(serve(requests -> requests.deleteStream(name)));
+    }
+
+    @Override
+    public CompletableFuture<Void> advanceClock(String stream, long nowMs) {
+        return done(serve(requests -> requests.advanceClock(stream, nowMs)));
+    }
+
+    @Override
+    public CompletableFuture<StreamRoute> route(String stream) {
+        return serve(requests -> requests.route(stream));
+    }
+
+    @Override
+    public CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] batch) {
+        return serve(requests -> requests.ingest(streamId, partition, batch));
+    }
+
+    @Override
+    public CompletableFuture<Subscription> subscribe(String task, ResultQuery query) {
+        return serve(requests -> requests.subscribe(task, query));
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> status() {
+        return Async.call(
+                loop,
+                () -> member == null
+                        ? CompletableFuture.completedFuture(StatusReport.unformed(messenger.self()))
+                        : member.status());
+    }
+
+    private void becomeMember() {
+        if (member == null) {
+            member = new Member(platform, messenger, formation);
+        }
+    }
+
+    private Member member() {
+        if (member == null) {
+            throw SuretyException.unavailable("this node belongs to no cluster yet");
+        }
+        return member;
+    }
+
+    private <T> CompletableFuture<T> serve(Function<ClientRequests, CompletableFuture<T>> request) {
+        return Async.call(loop, () -> request.apply(member().requests()));
+    }
+
+    private static CompletableFuture<Void> done(CompletableFuture<?> future) {
+        return future.thenAccept(_ -> {});
     }
 }

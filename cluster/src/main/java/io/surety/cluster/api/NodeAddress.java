@@ -7,4 +7,10 @@ package io.surety.cluster.api;
  * @param ingest host:port of the binary protocol
  * @param peer host:port for other nodes
  */
-public record NodeAddress(String id, String url, String ingest, String peer) {}
+public record NodeAddress(String id, String url, String ingest, String peer) {
+    /** The machine, as other nodes name it. */
+    public String host() {
+        int colon = peer.lastIndexOf(':');
+        return colon < 0 ? peer : peer.substring(0, colon);
+    }
+}

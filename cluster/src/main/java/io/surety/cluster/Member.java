@@ -1,0 +1,111 @@
+package io.surety.cluster;
+
+import io.surety.cluster.api.ClusterStatus;
+import io.surety.cluster.api.NodeAddress;
+import io.surety.cluster.catalog.ControlState;
+import io.surety.cluster.control.ControlReplica;
+import io.surety.cluster.control.ControlView;
+import io.surety.cluster.dataflow.Dataflow;
+import io.surety.cluster.dataflow.NodeServices;
+import io.surety.cluster.feed.FeedStore;
+import io.surety.cluster.gateway.ClientRequests;
+import io.surety.cluster.gateway.StatusReport;
+import io.surety.cluster.net.Async;
+import io.surety.cluster.net.Formation;
+import io.surety.cluster.net.Links;
+import io.surety.cluster.net.Messenger;
+import io.surety.cluster.root.Roots;
+import io.surety.platform.Loop;
+import io.surety.platform.Platform;
+import io.surety.protocol.SuretyException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The parts of a node that exist once it knows its cluster. Used on the main loop. */
+final class Member {
+    private final Formation formation;
+    private final NodeAddress address;
+    private final NodeServices services;
+    private final Dataflow dataflow;
+    private final ClientRequests requests;
+    private @Nullable ControlReplica controlReplica;
+    private boolean sweptDisk;
+
+    Member(Platform platform, Messenger messenger, Formation formation) {
+        this.formation = formation;
+        this.address = messenger.self();
+        Links links = Links.open(platform, messenger, formation);
+        ControlView control = new ControlView(links, formation);
+        this.services = new NodeServices(links, control, new FeedStore(links, control));
+        this.dataflow = new Dataflow(services);
+        this.requests = new ClientRequests(services);
+        control.onChange(this::followController);
+        placeControlReplica();
+        control.start(address);
+    }
+
+    /** Refuses unless this node may save and serve. */
+    ClientRequests requests() {
+        services.links().peers().requireMajority();
+        String obstacle = services.control().waitingFor();
+        if (obstacle != null) {
+            throw SuretyException.unavailable("node " + address.id() + " is " + obstacle);
+        }
+        return requests;
+    }
+
+    ControlView control() {
+        return services.control();
+    }
+
+    CompletableFuture<ClusterStatus> status() {
+        Loop loop = services.links().platform().mainLoop();
+        List<CompletableFuture<List<String>>> parts = new ArrayList<>();
+        parts.add(CompletableFuture.completedFuture(
+                Stream.ofNullable(services.control().waitingFor()).toList()));
+        ControlReplica replica = controlReplica;
+        if (replica != null) {
+            parts.add(Dataflow.askHealth(loop, "the control group", replica.loop(), replica::waitingFor));
+        }
+        parts.addAll(dataflow.waitingFor());
+        return StatusReport.of(
+                services,
+                address,
+                formation.identity(),
+                Async.all(loop, parts)
+                        .thenApply(all -> all.stream().flatMap(List::stream).toList()));
+    }
+
+    private void followController() {
+        ControlState state = services.control().state();
+        placeControlReplica();
+        dataflow.update(state);
+        if (!sweptDisk) {
+            // What was deleted, or moved away, while this node was down.
+            sweptDisk = true;
+            services.links().consensus().deleteUnopened();
+            services.links()
+                    .platform()
+                    .logLoop()
+                    .execute(() -> services.feeds()
+                            .deleteAllBut(services.control().map().feeds().stream()
+                                    .filter(feed ->
+                                            services.control().replicas(feed).contains(address.id()))
+                                    .toList()));
+        }
+    }
+
+    private void placeControlReplica() {
+        boolean wanted = services.control().controllers().contains(address.id());
+        if (wanted && controlReplica == null) {
+            controlReplica = new ControlReplica(
+                    services.links(), formation.identity(), services.feeds(), replica -> new Roots(services, replica));
+        } else if (!wanted && controlReplica != null) {
+            controlReplica.delete();
+            controlReplica = null;
+        }
+    }
+}

@@ -1,0 +1,189 @@
+package io.surety.cluster.catalog;
+
+import io.surety.cluster.api.Applied;
+import io.surety.cluster.feed.FeedId;
+import io.surety.ingest.RateLimit;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.SuretyException;
+import io.surety.query.manifest.Manifest;
+import io.surety.query.manifest.StreamDefinition;
+import io.surety.query.manifest.TaskDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What users do to streams and tasks, as changes to a {@link Draft}. A refusal throws, and the draft is dropped. */
+public final class CatalogEdits {
+    private static final int MAX_STREAMS = 64;
+    private static final int MAX_TASKS = 256;
+
+    /** Covers the time for which a leader that has not heard of a change can go on saving. */
+    private static final long NOTICE_SLIDES = 3;
+
+    private CatalogEdits() {}
+
+    public static Applied apply(Draft draft, Manifest manifest) {
+        List<Applied.Change> streams = manifest.streams().stream()
+                .map(stream -> applyStream(draft, stream))
+                .toList();
+        List<Applied.Change> tasks =
+                manifest.tasks().stream().map(task -> applyTask(draft, task)).toList();
+        if (draft.map().streams().size() > MAX_STREAMS || draft.map().tasks().size() > MAX_TASKS) {
+            throw new SuretyException(
+                    ErrorCode.INVALID_MANIFEST,
+                    "a cluster holds at most " + MAX_STREAMS + " streams and " + MAX_TASKS + " tasks");
+        }
+        return new Applied(streams, tasks);
+    }
+
+    public static void advanceClock(Draft draft, long streamId, long nowMs) {
+        StreamEntry stream = draft.map().stream(streamId)
+                .orElseThrow(() -> new SuretyException(ErrorCode.NOT_FOUND, "the stream was deleted"));
+        if (stream.definition().wallClock()) {
+            throw conflict("stream " + stream.name() + " follows the wall clock");
+        }
+        long shownMs = draft.clockMs(stream);
+        if (nowMs < shownMs) {
+            throw conflict("the clock of " + stream.name() + " shows " + Seconds.of(shownMs) + ", and never goes back");
+        }
+        draft.setClock(streamId, nowMs);
+        if (stream.start() == null) {
+            Starts.startStream(draft, stream);
+        }
+    }
+
+    public static void deleteTask(Draft draft, long taskId) {
+        draft.map().task(taskId).ifPresent(task -> {
+            StreamEntry stream = draft.map().stream(task.streamId()).orElseThrow();
+            draft.removeTask(taskId);
+            ClusterMap without = draft.map();
+            List<CountsEntry> stillUsed = stream.counts().stream()
+                    .filter(counts ->
+                            !without.windowsOf(stream.id(), counts.measure()).isEmpty())
+                    .toList();
+            draft.put(stream.withLayout(stream.partitions(), stillUsed));
+            draft.record("deleted task " + task.name(), "requested");
+        });
+    }
+
+    public static void deleteStream(Draft draft, long streamId) {
+        draft.map().stream(streamId).ifPresent(stream -> {
+            List<String> readers =
+                    draft.map().tasksOf(streamId).stream().map(TaskEntry::name).toList();
+            if (!readers.isEmpty()) {
+                throw conflict("stream " + stream.name() + " is read by " + String.join(", ", readers)
+                        + "; delete those first");
+            }
+            draft.removeStream(streamId);
+            draft.record("deleted stream " + stream.name(), "requested");
+        });
+    }
+
+    private static Applied.Change applyStream(Draft draft, StreamDefinition wanted) {
+        StreamEntry stream = draft.map().stream(wanted.name()).orElse(null);
+        String action = stream == null ? "created" : "updated";
+        Long fromSlide = null;
+        if (stream == null) {
+            stream = new StreamEntry(
+                    draft.newId(),
+                    wanted,
+                    null,
+                    limitFromTheStart(wanted),
+                    Placer.placePartitions(draft.map()),
+                    List.of());
+            draft.record("placed " + stream.partitions().size() + " partitions of " + wanted.name(), "new stream");
+        } else if (stream.definition().equals(wanted)) {
+            return new Applied.Change(wanted.name(), "unchanged", null);
+        } else {
+            checkChange(draft, stream, wanted);
+            if (stream.start() == null) {
+                stream = stream.withDefinition(wanted, limitFromTheStart(wanted));
+            } else {
+                fromSlide = firstChangedSlide(draft, stream, wanted);
+                stream = stream.withDefinition(wanted, limitsWith(stream, wanted.maxRate(), fromSlide));
+            }
+        }
+        draft.put(stream);
+        if (stream.start() == null && wanted.wallClock()) {
+            fromSlide = Starts.startStream(draft, stream);
+        }
+        return new Applied.Change(wanted.name(), action, fromSlide);
+    }
+
+    private static void checkChange(Draft draft, StreamEntry stream, StreamDefinition wanted) {
+        if (!stream.schema().equals(wanted.schema())) {
+            throw conflict("only the clock and max_rate of stream " + stream.name()
+                    + " can change; create a stream under a new name");
+        }
+        if (stream.definition().wallClock() && !wanted.wallClock()) {
+            throw conflict("stream " + stream.name() + " follows the wall clock, and there is no way back to manual");
+        }
+        if (wanted.wallClock() && draft.clockMs(stream) > draft.clusterTimeMs()) {
+            throw conflict("the clock of " + stream.name() + " shows " + Seconds.of(draft.clockMs(stream))
+                    + ", which is ahead of the wall clock");
+        }
+    }
+
+    /** A new rate cannot apply to a slide that may hold readings already, and those run up to {@code ahead}. */
+    private static long firstChangedSlide(Draft draft, StreamEntry stream, StreamDefinition wanted) {
+        if (wanted.maxRate() == stream.definition().maxRate()) {
+            return stream.schema().closedThrough(draft.clockMs(stream)) + 1;
+        }
+        long clockMs = wanted.wallClock() ? draft.clusterTimeMs() : draft.clockMs(stream);
+        long untouched = StreamSchema.slideOf(clockMs + stream.schema().aheadMs())
+                + 1
+                + (wanted.wallClock() ? NOTICE_SLIDES : 0);
+        return Math.max(untouched, stream.rateLimits().getLast().fromSlide() + 1);
+    }
+
+    private static List<RateLimit> limitFromTheStart(StreamDefinition stream) {
+        return List.of(new RateLimit(Long.MIN_VALUE, stream.maxRate()));
+    }
+
+    private static List<RateLimit> limitsWith(StreamEntry stream, long maxRate, long fromSlide) {
+        return maxRate == stream.definition().maxRate()
+                ? stream.rateLimits()
+                : Stream.concat(stream.rateLimits().stream(), Stream.of(new RateLimit(fromSlide, maxRate)))
+                        .toList();
+    }
+
+    private static Applied.Change applyTask(Draft draft, TaskDefinition wanted) {
+        StreamEntry stream = draft.map().stream(wanted.stream())
+                .orElseThrow(() -> conflict("stream " + wanted.stream() + " was deleted"));
+        TaskEntry task = draft.map().task(wanted.name()).orElse(null);
+        if (task == null) {
+            task = new TaskEntry(draft.newId(), wanted, stream.id(), null, List.of());
+            draft.put(task);
+            draft.record("added task " + wanted.name(), "requested");
+            return new Applied.Change(
+                    wanted.name(), "created", stream.start() == null ? null : Starts.startTask(draft, task));
+        }
+        if (task.definition().equals(wanted)) {
+            return new Applied.Change(wanted.name(), "unchanged", null);
+        }
+        if (task.streamId() != stream.id() || !task.plan().equals(wanted.plan())) {
+            throw conflict("the query of task " + wanted.name()
+                    + " cannot change; add a task under a new name, then delete this one");
+        }
+        List<TaskEntry.EarlierContract> earlier = new ArrayList<>(task.earlierContracts());
+        Long fromSlide = null;
+        if (task.first() != null) {
+            long decided = draft.markOf(FeedId.results(task.id())).safe();
+            earlier.removeIf(old -> old.through() <= decided);
+            long clockMs = draft.clockMs(stream);
+            // Under the wall clock a slide may be answered as soon as it ends, before it closes.
+            long through = stream.definition().wallClock()
+                    ? StreamSchema.slideOf(clockMs)
+                    : stream.schema().closedThrough(clockMs);
+            earlier.add(new TaskEntry.EarlierContract(through, task.definition().contract()));
+            fromSlide = Math.max(task.first(), task.resultAfter(through));
+        }
+        draft.put(new TaskEntry(task.id(), wanted, task.streamId(), task.first(), earlier));
+        return new Applied.Change(wanted.name(), "updated", fromSlide);
+    }
+
+    private static SuretyException conflict(String detail) {
+        return new SuretyException(ErrorCode.CONFLICT, detail);
+    }
+}

@@ -1,0 +1,116 @@
+package io.surety.cluster.catalog;
+
+import io.surety.cluster.api.ClusterStatus;
+import io.surety.cluster.api.NodeAddress;
+import io.surety.cluster.feed.FeedId;
+import io.surety.query.manifest.Manifest;
+import io.surety.query.plan.Measure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * The nodes, streams and tasks of a cluster, and where their parts live.
+ *
+ * @param version the control state's version when the map last changed
+ * @param lastId ids are never reused, so a recreated stream or task shares nothing with the old one
+ * @param decisions the controller's most recent, oldest first
+ */
+public record ClusterMap(
+        long version,
+        long lastId,
+        boolean singleMachine,
+        List<NodeAddress> nodes,
+        List<String> removed,
+        Placement control,
+        List<StreamEntry> streams,
+        List<TaskEntry> tasks,
+        List<ClusterStatus.Decision> decisions) {
+    public Optional<StreamEntry> stream(String name) {
+        return streams.stream().filter(stream -> stream.name().equals(name)).findFirst();
+    }
+
+    public Optional<StreamEntry> stream(long id) {
+        return streams.stream().filter(stream -> stream.id() == id).findFirst();
+    }
+
+    public Optional<TaskEntry> task(String name) {
+        return tasks.stream().filter(task -> task.name().equals(name)).findFirst();
+    }
+
+    public Optional<TaskEntry> task(long id) {
+        return tasks.stream().filter(task -> task.id() == id).findFirst();
+    }
+
+    public Optional<NodeAddress> node(String id) {
+        return nodes.stream().filter(node -> node.id().equals(id)).findFirst();
+    }
+
+    public Optional<CountsEntry> counts(long id) {
+        return streams.stream()
+                .flatMap(stream -> stream.counts().stream())
+                .filter(counts -> counts.id() == id)
+                .findFirst();
+    }
+
+    public List<StreamEntry> startedStreams() {
+        return streams.stream().filter(stream -> stream.start() != null).toList();
+    }
+
+    public List<TaskEntry> tasksOf(long streamId) {
+        return tasks.stream().filter(task -> task.streamId() == streamId).toList();
+    }
+
+    /** The windows that a stream's tasks keep over one measure. */
+    public List<GlobalWindow> windowsOf(long streamId, Measure measure) {
+        return tasksOf(streamId).stream()
+                .flatMap(task -> GlobalWindow.allOf(task.plan()).stream())
+                .filter(window -> window.measure().equals(measure))
+                .distinct()
+                .toList();
+    }
+
+    public Manifest manifest() {
+        return new Manifest(
+                streams.stream().map(StreamEntry::definition).toList(),
+                tasks.stream().map(TaskEntry::definition).toList());
+    }
+
+    /** Every feed of the dataflow. */
+    public List<FeedId> feeds() {
+        List<FeedId> feeds = new ArrayList<>();
+        for (StreamEntry stream : startedStreams()) {
+            int partitions = stream.partitions().size();
+            IntStream.range(0, partitions).forEach(part -> feeds.add(FeedId.blocks(stream.id(), part)));
+            for (CountsEntry counts : stream.counts()) {
+                IntStream.range(0, counts.ranges().size()).forEach(part -> feeds.add(FeedId.counts(counts.id(), part)));
+            }
+            for (TaskEntry task : tasksOf(stream.id())) {
+                feeds.add(FeedId.globals(task.id()));
+                feeds.add(FeedId.results(task.id()));
+                if (task.plan().keyed() != null) {
+                    IntStream.range(0, partitions).forEach(part -> feeds.add(FeedId.rows(task.id(), part)));
+                }
+            }
+        }
+        return feeds;
+    }
+
+    /** Empty for a feed that does not exist. */
+    public List<String> replicasOf(FeedId feed) {
+        Optional<Placement> placement = switch (feed.kind()) {
+            case BLOCKS ->
+                stream(feed.owner()).map(stream -> stream.partitions().get(feed.part()));
+            case COUNTS ->
+                counts(feed.owner())
+                        .map(counts -> counts.ranges().get(feed.part()).placement());
+            case ROWS ->
+                task(feed.owner())
+                        .flatMap(task -> stream(task.streamId()))
+                        .map(stream -> stream.partitions().get(feed.part()));
+            case GLOBALS, RESULTS -> task(feed.owner()).map(_ -> control);
+        };
+        return placement.map(Placement::replicas).orElse(List.of());
+    }
+}

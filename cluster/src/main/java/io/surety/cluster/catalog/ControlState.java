@@ -1,0 +1,57 @@
+package io.surety.cluster.catalog;
+
+import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.feed.Mark;
+import io.surety.cluster.net.ClusterClock;
+import io.surety.cluster.net.Identity;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that the control group has decided, but for results. Clocks and marks change often, so they travel apart
+ * from the map.
+ *
+ * @param clocks the manual clocks, in epoch milliseconds, by stream id
+ * @param marks by feed family
+ */
+public record ControlState(long version, ClusterMap map, SortedMap<Long, Long> clocks, SortedMap<String, Mark> marks) {
+    /** A later state, without its map if the receiver has that already. */
+    public record Update(
+            long version, @Nullable ClusterMap map, SortedMap<Long, Long> clocks, SortedMap<String, Mark> marks) {}
+
+    public static ControlState founding(Identity identity) {
+        ClusterMap map = new ClusterMap(
+                0,
+                0,
+                identity.singleMachine(),
+                identity.founders(),
+                List.of(),
+                Placement.on(identity.foundingControllers()),
+                List.of(),
+                List.of(),
+                List.of());
+        return new ControlState(0, map, new TreeMap<>(), new TreeMap<>());
+    }
+
+    /** This state, for someone who has the given version. */
+    public Update since(long knownVersion) {
+        return new Update(version, map.version() > knownVersion ? map : null, clocks, marks);
+    }
+
+    public ControlState apply(Update update) {
+        return new ControlState(update.version, update.map == null ? map : update.map, update.clocks, update.marks);
+    }
+
+    /** The mark of a feed that exists. */
+    public Mark markOf(FeedId feed) {
+        return Objects.requireNonNull(marks.get(feed.family()), feed::family);
+    }
+
+    /** A stream's clock, given cluster time; {@link ClusterClock#UNKNOWN} if it cannot be told or has not started. */
+    public long clockMs(StreamEntry stream, long clusterTimeMs) {
+        return stream.definition().wallClock() ? clusterTimeMs : clocks.getOrDefault(stream.id(), ClusterClock.UNKNOWN);
+    }
+}

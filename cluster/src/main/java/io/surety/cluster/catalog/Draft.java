@@ -1,0 +1,142 @@
+package io.surety.cluster.catalog;
+
+import io.surety.cluster.api.ClusterStatus;
+import io.surety.cluster.api.NodeAddress;
+import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.feed.Mark;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** The next control state while it is being worked out. It has no effect until the control group commits it. */
+public final class Draft {
+    private static final int KEPT_DECISIONS = 50;
+
+    private final ControlState base;
+    private final long clusterTimeMs;
+    private final Map<String, NodeAddress> nodes = new LinkedHashMap<>();
+    private final List<String> removed;
+    private final Map<Long, StreamEntry> streams = new TreeMap<>();
+    private final Map<Long, TaskEntry> tasks = new TreeMap<>();
+    private final List<ClusterStatus.Decision> decisions;
+    private final SortedMap<Long, Long> clocks;
+    private final SortedMap<String, Mark> marks;
+    private Placement control;
+    private long lastId;
+
+    public Draft(ControlState base, long clusterTimeMs) {
+        this.base = base;
+        this.clusterTimeMs = clusterTimeMs;
+        ClusterMap map = base.map();
+        map.nodes().forEach(node -> nodes.put(node.id(), node));
+        map.streams().forEach(stream -> streams.put(stream.id(), stream));
+        map.tasks().forEach(task -> tasks.put(task.id(), task));
+        removed = new ArrayList<>(map.removed());
+        decisions = new ArrayList<>(map.decisions());
+        clocks = new TreeMap<>(base.clocks());
+        marks = new TreeMap<>(base.marks());
+        control = map.control();
+        lastId = map.lastId();
+    }
+
+    /** The version that this draft will have. */
+    public long version() {
+        return base.version() + 1;
+    }
+
+    public long clusterTimeMs() {
+        return clusterTimeMs;
+    }
+
+    /** The map with the changes made so far. */
+    public ClusterMap map() {
+        return mapAt(base.map().version());
+    }
+
+    public ControlState state() {
+        ClusterMap map = map().equals(base.map()) ? base.map() : mapAt(version());
+        return new ControlState(version(), map, new TreeMap<>(clocks), new TreeMap<>(marks));
+    }
+
+    public long newId() {
+        return ++lastId;
+    }
+
+    public void put(NodeAddress node) {
+        nodes.put(node.id(), node);
+    }
+
+    public void put(StreamEntry stream) {
+        streams.put(stream.id(), stream);
+    }
+
+    public void put(TaskEntry task) {
+        tasks.put(task.id(), task);
+    }
+
+    public void placeControl(Placement placement) {
+        control = placement;
+    }
+
+    public void removeNode(String id) {
+        nodes.remove(id);
+        removed.add(id);
+    }
+
+    public void removeStream(long id) {
+        streams.remove(id);
+        clocks.remove(id);
+        dropUnusedMarks();
+    }
+
+    public void removeTask(long id) {
+        tasks.remove(id);
+        dropUnusedMarks();
+    }
+
+    public long clockMs(StreamEntry stream) {
+        return new ControlState(version(), base.map(), clocks, marks).clockMs(stream, clusterTimeMs);
+    }
+
+    public void setClock(long streamId, long nowMs) {
+        clocks.put(streamId, nowMs);
+    }
+
+    public Mark markOf(FeedId feed) {
+        return Objects.requireNonNull(marks.get(feed.family()), feed::family);
+    }
+
+    /** Creates a family's mark, or moves it forward. */
+    public void advanceMark(FeedId feed, long floor, long safe) {
+        marks.merge(feed.family(), new Mark(floor, safe), (old, _) -> old.advance(floor, safe));
+    }
+
+    public void record(String action, String cause) {
+        decisions.add(new ClusterStatus.Decision(clusterTimeMs, action, cause));
+        if (decisions.size() > KEPT_DECISIONS) {
+            decisions.removeFirst();
+        }
+    }
+
+    private void dropUnusedMarks() {
+        marks.keySet().retainAll(map().feeds().stream().map(FeedId::family).collect(Collectors.toSet()));
+    }
+
+    private ClusterMap mapAt(long version) {
+        return new ClusterMap(
+                version,
+                lastId,
+                base.map().singleMachine(),
+                List.copyOf(nodes.values()),
+                List.copyOf(removed),
+                control,
+                List.copyOf(streams.values()),
+                List.copyOf(tasks.values()),
+                List.copyOf(decisions));
+    }
+}

@@ -1,0 +1,63 @@
+package io.surety.cluster.control;
+
+import io.surety.cluster.api.Applied;
+import io.surety.cluster.api.ClusterStatus;
+import io.surety.cluster.api.NodeAddress;
+import io.surety.cluster.catalog.ControlState;
+import io.surety.cluster.net.Codec;
+import io.surety.cluster.net.Method;
+import io.surety.platform.Network;
+import io.surety.query.manifest.Manifest;
+import java.util.List;
+
+/** What nodes ask of the controller. */
+public final class ControlCalls {
+    public static final String GROUP = "control";
+
+    /** A manifest to apply, or only to try. */
+    public record Apply(Manifest manifest, boolean dryRun) {}
+
+    /** What a manifest did, and the version that holds it. */
+    public record Outcome(Applied applied, long version) {}
+
+    /** A manual clock's new time. */
+    public record SetClock(long streamId, long nowMs) {}
+
+    /** What only the controller knows. */
+    public record Report(List<ClusterStatus.TaskStatus> tasks, List<String> missingReplicas) {}
+
+    // Each of these replies with a version of the control state that includes the change.
+    public static final Method<NodeAddress, Long> JOIN = edit("join", Codec.json(NodeAddress.class));
+    public static final Method<Boolean, Long> BARRIER = edit("barrier", Codec.BOOLEAN);
+    public static final Method<String, Long> REMOVE_NODE = edit("remove-node", Codec.STRING);
+    public static final Method<Long, Long> DELETE_TASK = edit("delete-task", Codec.LONG);
+    public static final Method<Long, Long> DELETE_STREAM = edit("delete-stream", Codec.LONG);
+    public static final Method<SetClock, Long> SET_CLOCK = edit("set-clock", Codec.json(SetClock.class));
+
+    public static final Method<Apply, Outcome> APPLY =
+            new Method<>("apply", Network.Lane.URGENT, Codec.json(Apply.class), Codec.json(Outcome.class));
+    public static final Method<Boolean, Report> REPORT =
+            new Method<>("report", Network.Lane.URGENT, Codec.BOOLEAN, Codec.json(Report.class));
+
+    /** The slide up to which a task's results are decided. */
+    public static final Method<Long, Long> DECIDED =
+            new Method<>("decided", Network.Lane.URGENT, Codec.LONG, Codec.LONG);
+
+    /** Asked of any control replica: its state, once that is newer than the given version. */
+    static final Method<Long, ControlState.Update> WATCH =
+            new Method<>("control.watch", Network.Lane.URGENT, Codec.LONG, ControlMachine.UPDATE_CODEC);
+
+    /** Asked of any node: replies once it acts on the given version. */
+    static final Method<Long, Boolean> CATCH_UP =
+            new Method<>("control.catch-up", Network.Lane.URGENT, Codec.LONG, Codec.BOOLEAN);
+
+    /** Told to every node, since the control group may itself be waiting for the lost one. */
+    static final Method<String, Boolean> DECLARE_LOST =
+            new Method<>("control.declare-lost", Network.Lane.URGENT, Codec.STRING, Codec.BOOLEAN);
+
+    private ControlCalls() {}
+
+    private static <Q> Method<Q, Long> edit(String name, Codec<Q> request) {
+        return new Method<>(name, Network.Lane.URGENT, request, Codec.LONG);
+    }
+}

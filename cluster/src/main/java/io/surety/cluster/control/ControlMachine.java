@@ -1,0 +1,184 @@
+package io.surety.cluster.control;
+
+import io.surety.cluster.catalog.ControlState;
+import io.surety.cluster.catalog.TaskEntry;
+import io.surety.cluster.feed.Feed;
+import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.feed.FeedStore;
+import io.surety.cluster.net.Async;
+import io.surety.cluster.net.Codec;
+import io.surety.consensus.ReplicatedMachine;
+import io.surety.platform.Loop;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.storage.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The control group's replicated state: the {@link ControlState}, and each task's decided globals and results. Every
+ * command names the state that it follows, and is ignored otherwise, so whatever is decided is decided once.
+ */
+public final class ControlMachine implements ReplicatedMachine<Boolean> {
+    private static final int FORMAT_VERSION = 1;
+    private static final int UPDATE = 0;
+    private static final int DECIDE = 1;
+    static final Codec<ControlState.Update> UPDATE_CODEC = Codec.json(ControlState.Update.class);
+
+    private final Loop loop;
+    private final FeedStore store;
+    private final Runnable onStateChange;
+    private final Map<String, Decided> decided = new TreeMap<>();
+    private ControlState state;
+
+    /** One feed that the machine writes. */
+    private final class Decided implements Feed.Owner {
+        final Feed feed;
+        long through;
+
+        Decided(FeedId id, long through) {
+            this.through = through;
+            this.feed = store.open(id, loop, this);
+        }
+
+        @Override
+        public long writtenThrough() {
+            return through;
+        }
+    }
+
+    /** Slides that a task's root proposes for one of its feeds. */
+    public record Decision(FeedId feed, Span span) {}
+
+    ControlMachine(ControlState founding, Loop loop, FeedStore store, Runnable onStateChange) {
+        this.state = founding;
+        this.loop = loop;
+        this.store = store;
+        this.onStateChange = onStateChange;
+    }
+
+    static byte[] update(ControlState.Update update) {
+        ByteWriter out = new ByteWriter().putByte(FORMAT_VERSION).putByte(UPDATE);
+        UPDATE_CODEC.write(out, update);
+        return out.toBytes();
+    }
+
+    /** A command that takes all of its decisions, or none. */
+    static byte[] decide(List<Decision> decisions) {
+        ByteWriter out =
+                new ByteWriter().putByte(FORMAT_VERSION).putByte(DECIDE).putVarint(decisions.size());
+        decisions.forEach(decision -> decision.span.write(decision.feed.write(out)));
+        return out.toBytes();
+    }
+
+    public ControlState state() {
+        return state;
+    }
+
+    /** The newest decided slide of a started task's globals or results. */
+    public long decidedThrough(FeedId feed) {
+        return of(feed).through;
+    }
+
+    public Feed feed(FeedId feed) {
+        return of(feed).feed;
+    }
+
+    List<Feed> feeds() {
+        return decided.values().stream().map(entry -> entry.feed).toList();
+    }
+
+    @Override
+    public Boolean apply(long index, byte[] command) {
+        ByteReader in = open(command);
+        if (in.getByte() == DECIDE) {
+            List<Decision> decisions = new ArrayList<>();
+            for (int left = in.getCount(in.remaining()); left > 0; left--) {
+                decisions.add(new Decision(FeedId.read(in), Span.read(in)));
+            }
+            return take(decisions);
+        }
+        ControlState.Update update = UPDATE_CODEC.read(in);
+        if (update.version() != state.version() + 1) {
+            return false;
+        }
+        adopt(update);
+        onStateChange.run();
+        return true;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> snapshot() {
+        ByteWriter out = new ByteWriter().putByte(FORMAT_VERSION);
+        UPDATE_CODEC.write(out, state.since(-1));
+        List<CompletableFuture<Boolean>> forced = new ArrayList<>();
+        for (Decided entry : decided.values()) {
+            out.putSigned(entry.through);
+            forced.add(entry.feed.log().force().thenApply(_ -> true));
+        }
+        return Async.map(loop, Async.all(loop, forced), _ -> out.toBytes());
+    }
+
+    @Override
+    public void restore(byte[] snapshot) {
+        ByteReader in = open(snapshot);
+        adopt(UPDATE_CODEC.read(in));
+        for (Decided entry : decided.values()) {
+            entry.through = in.getSigned();
+        }
+        feeds().forEach(Feed::repair);
+        onStateChange.run();
+    }
+
+    private boolean take(List<Decision> decisions) {
+        for (Decision decision : decisions) {
+            Decided entry = decided.get(decision.feed.toString());
+            if (entry == null || entry.through != decision.span.after()) {
+                return false;
+            }
+        }
+        for (Decision decision : decisions) {
+            Decided entry = of(decision.feed);
+            entry.through = decision.span.through();
+            entry.feed.append(decision.span);
+        }
+        return true;
+    }
+
+    private void adopt(ControlState.Update update) {
+        state = state.apply(update);
+        if (update.map() == null) {
+            return;
+        }
+        Set<String> gone = new TreeSet<>(decided.keySet());
+        for (TaskEntry task : state.map().tasks()) {
+            if (task.first() != null) {
+                for (FeedId id : List.of(FeedId.globals(task.id()), FeedId.results(task.id()))) {
+                    gone.remove(id.toString());
+                    decided.computeIfAbsent(id.toString(), _ -> new Decided(id, task.start()));
+                }
+            }
+        }
+        gone.forEach(name -> Objects.requireNonNull(decided.remove(name)).feed.delete());
+    }
+
+    private Decided of(FeedId feed) {
+        return Objects.requireNonNull(decided.get(feed.toString()), feed::toString);
+    }
+
+    private static ByteReader open(byte[] stored) {
+        ByteReader in = new ByteReader(stored);
+        int version = in.getByte();
+        if (version != FORMAT_VERSION) {
+            throw new IllegalStateException(
+                    "the control log has format version " + version + ", which this release cannot read");
+        }
+        return in;
+    }
+}

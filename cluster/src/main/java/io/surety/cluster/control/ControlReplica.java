@@ -1,0 +1,165 @@
+package io.surety.cluster.control;
+
+import io.surety.cluster.api.ClusterStatus;
+import io.surety.cluster.catalog.CatalogEdits;
+import io.surety.cluster.catalog.ControlState;
+import io.surety.cluster.feed.Feed;
+import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.feed.FeedStore;
+import io.surety.cluster.net.Async;
+import io.surety.cluster.net.Identity;
+import io.surety.cluster.net.Leaders;
+import io.surety.cluster.net.Links;
+import io.surety.cluster.net.Waiters;
+import io.surety.consensus.Group;
+import io.surety.consensus.GroupSpec;
+import io.surety.platform.Loop;
+import io.surety.protocol.SuretyException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** This node's replica of the control group. While it leads, it runs a {@link Controller}. Used on its own loop. */
+public final class ControlReplica {
+    private final Links links;
+    private final Loop loop;
+    private final Waiters watchers;
+    private final ControlMachine machine;
+    private final Group<Boolean> group;
+    private final Function<ControlReplica, TaskRoots> rootsFactory;
+    private @Nullable Controller controller;
+    private long ledTerm;
+    private boolean deleted;
+
+    /** The roots of all tasks, which run beside the controller and decide through it. */
+    public interface TaskRoots {
+        void stateChanged();
+
+        List<ClusterStatus.TaskStatus> status();
+
+        void stop();
+    }
+
+    /** Called on the main loop. */
+    public ControlReplica(
+            Links links, Identity identity, FeedStore store, Function<ControlReplica, TaskRoots> rootsFactory) {
+        this.links = links;
+        // Deciding is brief and on every result's path, so it must not queue behind the operators.
+        this.loop = links.platform().logLoop();
+        this.rootsFactory = rootsFactory;
+        this.watchers = new Waiters(loop);
+        this.machine = new ControlMachine(ControlState.founding(identity), loop, store, this::stateChanged);
+        this.group = links.consensus()
+                .open(new GroupSpec(ControlCalls.GROUP, identity.foundingControllers(), false), machine, loop);
+        group.onLeaderChange(this::leaderChanged);
+        links.rpc()
+                .serve(
+                        ControlCalls.WATCH,
+                        version -> Async.call(
+                                loop,
+                                () -> watchers.await(
+                                        2 * Feed.WAIT_MS,
+                                        "a change",
+                                        () -> state().version() > version ? state().since(version) : null)));
+        serve(links.leaders().open(ControlCalls.GROUP, group, loop));
+    }
+
+    public Loop loop() {
+        return loop;
+    }
+
+    public ControlMachine machine() {
+        return machine;
+    }
+
+    public ControlState state() {
+        return machine.state();
+    }
+
+    /** Safe on any loop. */
+    public Group<Boolean> group() {
+        return group;
+    }
+
+    /** Commits the decisions unless others were taken first. Only a node in the majority may publish. */
+    public CompletableFuture<Boolean> decide(List<ControlMachine.Decision> decisions) {
+        return links.peers().hasMajority()
+                ? group.propose(ControlMachine.decide(decisions))
+                : CompletableFuture.failedFuture(links.peers().cutOffError());
+    }
+
+    public List<String> waitingFor() {
+        return Stream.concat(
+                        Stream.of(group.status().waitingFor())
+                                .filter(Objects::nonNull)
+                                .map(reason -> "control group: " + reason),
+                        machine.feeds().stream().map(Feed::waitingFor))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** Called on the main loop. */
+    public void delete() {
+        links.leaders().close(ControlCalls.GROUP);
+        group.delete();
+        loop.execute(() -> {
+            deleted = true;
+            leaderChanged();
+            machine.feeds().forEach(Feed::delete);
+        });
+    }
+
+    private void serve(Leaders.Office office) {
+        office.serve(ControlCalls.BARRIER, _ -> controller().edit(_ -> {}));
+        office.serve(ControlCalls.JOIN, node -> controller().join(node));
+        office.serve(ControlCalls.REMOVE_NODE, node -> controller().removeNode(node));
+        office.serve(ControlCalls.DELETE_TASK, id -> controller().edit(draft -> CatalogEdits.deleteTask(draft, id)));
+        office.serve(
+                ControlCalls.DELETE_STREAM, id -> controller().edit(draft -> CatalogEdits.deleteStream(draft, id)));
+        office.serve(
+                ControlCalls.SET_CLOCK,
+                clock -> controller().edit(draft -> CatalogEdits.advanceClock(draft, clock.streamId(), clock.nowMs())));
+        office.serve(ControlCalls.APPLY, request -> controller().apply(request));
+        office.serve(
+                ControlCalls.REPORT,
+                _ -> CompletableFuture.completedFuture(controller().report()));
+        office.serve(
+                ControlCalls.DECIDED,
+                id -> CompletableFuture.completedFuture(state().map()
+                        .task(id)
+                        .filter(task -> task.first() != null)
+                        .map(_ -> machine.decidedThrough(FeedId.results(id)))
+                        .orElse(Long.MIN_VALUE)));
+    }
+
+    private Controller controller() {
+        if (controller == null) {
+            throw SuretyException.unavailable("the controller is changing over");
+        }
+        return controller;
+    }
+
+    private void leaderChanged() {
+        boolean leads = !deleted && group.leads();
+        long term = group.status().term();
+        if (controller != null && (!leads || term != ledTerm)) {
+            controller.stop();
+            controller = null;
+        }
+        if (leads && controller == null) {
+            ledTerm = term;
+            controller = new Controller(links, this, rootsFactory.apply(this));
+            controller.start();
+        }
+    }
+
+    private void stateChanged() {
+        watchers.wake();
+        if (controller != null) {
+            controller.stateChanged();
+        }
+    }
+}

@@ -1,0 +1,209 @@
+package io.surety.cluster.control;
+
+import io.surety.cluster.api.NodeAddress;
+import io.surety.cluster.catalog.ClusterMap;
+import io.surety.cluster.catalog.ControlState;
+import io.surety.cluster.feed.FeedDirectory;
+import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.feed.FeedReader;
+import io.surety.cluster.feed.Mark;
+import io.surety.cluster.net.Async;
+import io.surety.cluster.net.Formation;
+import io.surety.cluster.net.Identity;
+import io.surety.cluster.net.Leaders;
+import io.surety.cluster.net.Links;
+import io.surety.cluster.net.Method;
+import io.surety.cluster.net.Waiters;
+import io.surety.platform.Loop;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's copy of the control state, and its line to the controller. Any loop may call. */
+public final class ControlView implements FeedDirectory {
+    private static final Logger LOG = LoggerFactory.getLogger(ControlView.class);
+    public static final long PATIENCE_MS = 5_000;
+    private static final long SPREAD_PATIENCE_MS = 1_000;
+
+    private final Links links;
+    private final Loop loop;
+    private final Formation formation;
+    private final Waiters waiters;
+    private final List<Runnable> listeners = new ArrayList<>();
+    private volatile ControlState state;
+    private volatile List<String> controllers;
+    private volatile long joinVersion = Long.MAX_VALUE;
+    private volatile String joinObstacle = "waiting for the controller";
+
+    /** Called on the main loop. */
+    public ControlView(Links links, Formation formation) {
+        this.links = links;
+        this.loop = links.platform().mainLoop();
+        this.formation = formation;
+        this.waiters = new Waiters(loop);
+        this.state = ControlState.founding(formation.identity());
+        this.controllers = formation.identity().controllers();
+        links.rpc().serve(ControlCalls.CATCH_UP, version -> reached(version).thenApply(_ -> true));
+        links.rpc().serve(ControlCalls.DECLARE_LOST, node -> {
+            Identity identity = formation.identity();
+            return formation.update(identity.with(identity.nodes(), identity.controllers(), List.of(node)));
+        });
+    }
+
+    /** The listener runs on the main loop, at every new state from the one that this run joined at. */
+    public void onChange(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    public void start(NodeAddress self) {
+        join(self);
+        watch();
+    }
+
+    public ControlState state() {
+        return state;
+    }
+
+    public ClusterMap map() {
+        return state.map();
+    }
+
+    public List<String> controllers() {
+        return controllers;
+    }
+
+    /** Whether the state is at least as new as anything that an earlier run of this node can have seen. */
+    public boolean joined() {
+        return state.version() >= joinVersion;
+    }
+
+    /** Whether a version was committed during this run, so that no earlier run can have acted on it. */
+    public boolean newToThisRun(long version) {
+        return version > joinVersion;
+    }
+
+    public @Nullable String waitingFor() {
+        return joined() ? null : joinObstacle;
+    }
+
+    @Override
+    public List<String> replicas(FeedId feed) {
+        return map().replicasOf(feed);
+    }
+
+    @Override
+    public @Nullable Mark mark(FeedId feed) {
+        return joined() ? state.marks().get(feed.family()) : null;
+    }
+
+    public <Q, A> CompletableFuture<A> ask(Method<Q, A> method, Q request, long patienceMs) {
+        return links.leaders()
+                .call(ControlCalls.GROUP, controllers, patienceMs, method, request)
+                .thenApply(Leaders.Reply::value);
+    }
+
+    /** Has the controller commit a change, and completes with a state that includes it. */
+    public <Q> CompletableFuture<ControlState> edit(Method<Q, Long> method, Q request) {
+        return Async.then(loop, ask(method, request, PATIENCE_MS), this::reached);
+    }
+
+    /** A state that includes every change that was committed before this call. */
+    public CompletableFuture<ControlState> refresh() {
+        return edit(ControlCalls.BARRIER, true);
+    }
+
+    /** Completes once every reachable node acts on a version, so that a client may turn to any of them next. */
+    public CompletableFuture<ControlState> spread(long version) {
+        return Async.then(loop, Async.call(loop, () -> reached(version)), current -> {
+            List<CompletableFuture<Boolean>> acks = current.map().nodes().stream()
+                    .map(node -> Async.orElse(
+                            Async.within(
+                                    loop,
+                                    SPREAD_PATIENCE_MS,
+                                    node.id(),
+                                    links.rpc().call(node.id(), ControlCalls.CATCH_UP, version)),
+                            false))
+                    .toList();
+            return Async.all(loop, acks).thenApply(_ -> current);
+        });
+    }
+
+    /** Waits for a state that passes a test. */
+    public CompletableFuture<ControlState> await(String what, Predicate<ControlState> test) {
+        return Async.call(
+                loop, () -> waiters.await(PATIENCE_MS, what, () -> joined() && test.test(state) ? state : null));
+    }
+
+    /** Tells every reachable node that one will never return, and then the controller. Called on the main loop. */
+    public CompletableFuture<ControlState> removeNode(String id) {
+        Identity identity = formation.identity();
+        List<String> others = identity.nodes().stream()
+                .map(NodeAddress::id)
+                .filter(node -> !node.equals(id))
+                .toList();
+        if (!identity.removed().contains(id)) {
+            if (others.size() == identity.nodes().size()) {
+                throw new SuretyException(ErrorCode.NOT_FOUND, "there is no node " + id);
+            }
+            if (links.peers().reachable(id)) {
+                throw new SuretyException(ErrorCode.CONFLICT, "node " + id + " is running; stop it before removing it");
+            }
+            // Only the majority may give a node up, or the two sides of a partition could each remove the other.
+            links.peers().requireMajority();
+        }
+        List<CompletableFuture<Boolean>> told = others.stream()
+                .map(node -> Async.orElse(links.rpc().call(node, ControlCalls.DECLARE_LOST, id), false))
+                .toList();
+        return Async.then(loop, Async.all(loop, told), _ -> edit(ControlCalls.REMOVE_NODE, id));
+    }
+
+    public CompletableFuture<ControlState> reached(long version) {
+        return await("the controller's state", current -> current.version() >= version);
+    }
+
+    private void join(NodeAddress self) {
+        loop.when(
+                ask(ControlCalls.JOIN, self, PATIENCE_MS),
+                version -> {
+                    joinVersion = version;
+                    changed();
+                },
+                failure -> {
+                    SuretyException refusal = Async.expected(failure);
+                    if (!refusal.code().retryable()) {
+                        LOG.error("cannot join the cluster: {}", refusal.detail());
+                    }
+                    joinObstacle = "waiting for the controller: " + refusal.detail();
+                    loop.schedule(refusal.code().retryable() ? 50 : PATIENCE_MS, () -> join(self));
+                });
+    }
+
+    private void watch() {
+        Async.insist(
+                loop,
+                () -> true,
+                () -> links.rpc()
+                        .askAny(controllers, FeedReader.PATIENCE_FOR_NEW_MS, ControlCalls.WATCH, state.version()),
+                answer -> {
+                    state = state.apply(answer.value());
+                    changed();
+                    watch();
+                });
+    }
+
+    private void changed() {
+        if (joined()) {
+            ClusterMap map = map();
+            controllers = map.control().replicas();
+            loop.when(formation.update(formation.identity().with(map.nodes(), controllers, map.removed())), _ -> {});
+            listeners.forEach(Runnable::run);
+            waiters.wake();
+        }
+    }
+}

@@ -1,0 +1,215 @@
+package io.surety.cluster.control;
+
+import io.surety.cluster.api.Applied;
+import io.surety.cluster.api.NodeAddress;
+import io.surety.cluster.catalog.CatalogEdits;
+import io.surety.cluster.catalog.ClusterMap;
+import io.surety.cluster.catalog.ControlState;
+import io.surety.cluster.catalog.Draft;
+import io.surety.cluster.catalog.Placer;
+import io.surety.cluster.net.Async;
+import io.surety.cluster.net.ClusterClock;
+import io.surety.cluster.net.Links;
+import io.surety.platform.Loop;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The control group's leader. It commits users' changes one at a time, and every few seconds surveys the nodes to move
+ * the marks and to rebuild lost copies. Readings never pass through it. Used on the control replica's loop.
+ */
+final class Controller {
+    private static final long SURVEY_PERIOD_MS = 2_000;
+    private static final long SURVEY_PATIENCE_MS = 3_000;
+    private static final long REBUILD_AFTER_MS = 120_000;
+    private static final int MAX_WAITING_EDITS = 4_096;
+
+    private final Links links;
+    private final ControlReplica replica;
+    private final ControlReplica.TaskRoots roots;
+    private final Loop loop;
+    private final Deque<Edit> edits = new ArrayDeque<>();
+    private final Map<String, Long> unreachableSinceMs = new TreeMap<>();
+    private @Nullable Survey survey;
+    private boolean committing;
+    private boolean stopped;
+
+    private record Edit(Consumer<Draft> change, CompletableFuture<Long> version) {}
+
+    Controller(Links links, ControlReplica replica, ControlReplica.TaskRoots roots) {
+        this.links = links;
+        this.replica = replica;
+        this.roots = roots;
+        this.loop = replica.loop();
+    }
+
+    void start() {
+        roots.stateChanged();
+        loop.schedule(SURVEY_PERIOD_MS / 4, this::survey);
+    }
+
+    void stateChanged() {
+        roots.stateChanged();
+    }
+
+    void stop() {
+        stopped = true;
+        roots.stop();
+        commitNext();
+    }
+
+    /** Commits a change, even an empty one, which proves that this node still leads. Completes with its version. */
+    CompletableFuture<Long> edit(Consumer<Draft> change) {
+        if (edits.size() >= MAX_WAITING_EDITS) {
+            throw new SuretyException(ErrorCode.OVERLOADED, "the controller has too many changes waiting");
+        }
+        Edit edit = new Edit(change, new CompletableFuture<>());
+        edits.add(edit);
+        commitNext();
+        return edit.version;
+    }
+
+    CompletableFuture<ControlCalls.Outcome> apply(ControlCalls.Apply request) {
+        if (request.dryRun()) {
+            return CompletableFuture.completedFuture(new ControlCalls.Outcome(
+                    CatalogEdits.apply(draft(), request.manifest()),
+                    replica.state().version()));
+        }
+        List<Applied> applied = new ArrayList<>();
+        return edit(draft -> applied.add(CatalogEdits.apply(draft, request.manifest())))
+                .thenApply(version -> new ControlCalls.Outcome(applied.getFirst(), version));
+    }
+
+    CompletableFuture<Long> join(NodeAddress node) {
+        return edit(draft -> {
+            ClusterMap map = draft.map();
+            if (map.removed().contains(node.id())) {
+                throw new SuretyException(
+                        ErrorCode.CONFLICT,
+                        "node " + node.id() + " was removed; start it under a new id, with an empty directory");
+            }
+            if (!map.singleMachine()
+                    && map.nodes().stream()
+                            .anyMatch(other -> !other.id().equals(node.id())
+                                    && other.host().equals(node.host()))) {
+                throw new SuretyException(
+                        ErrorCode.CONFLICT,
+                        "another node is on host " + node.host()
+                                + ", and this cluster keeps its copies on separate machines");
+            }
+            if (map.node(node.id()).isEmpty()) {
+                draft.record("added node " + node.id(), "it asked to join");
+            }
+            draft.put(node);
+        });
+    }
+
+    CompletableFuture<Long> removeNode(String id) {
+        return edit(draft -> {
+            if (draft.map().node(id).isPresent()) {
+                draft.removeNode(id);
+                draft.record("removed node " + id, "declared lost for good");
+                rebuild(draft);
+            }
+        });
+    }
+
+    ControlCalls.Report report() {
+        return new ControlCalls.Report(roots.status(), survey == null ? List.of() : survey.missingReplicas());
+    }
+
+    private Draft draft() {
+        long nowMs = links.clock().nowMs();
+        if (nowMs == ClusterClock.UNKNOWN) {
+            throw SuretyException.unavailable("too few nodes agree on the time");
+        }
+        return new Draft(replica.state(), nowMs);
+    }
+
+    /** Refusals wait for a commit too: a deposed leader must not refuse from a stale state. */
+    private void commitNext() {
+        while (!committing && !edits.isEmpty()) {
+            Edit edit = edits.remove();
+            if (stopped) {
+                edit.version.completeExceptionally(SuretyException.unavailable("the controller is changing over"));
+                continue;
+            }
+            ControlState base = replica.state();
+            try {
+                Draft draft = draft();
+                edit.change.accept(draft);
+                commit(draft.state().since(base.version()), edit.version, null);
+            } catch (SuretyException refusal) {
+                commit(
+                        new ControlState.Update(base.version() + 1, null, base.clocks(), base.marks()),
+                        edit.version,
+                        refusal);
+            }
+        }
+    }
+
+    private void commit(ControlState.Update update, CompletableFuture<Long> reply, @Nullable SuretyException refusal) {
+        committing = true;
+        Consumer<@Nullable Throwable> finish = failure -> {
+            committing = false;
+            if (failure == null) {
+                reply.complete(update.version());
+            } else {
+                reply.completeExceptionally(failure);
+            }
+            commitNext();
+        };
+        loop.when(
+                replica.group().propose(ControlMachine.update(update)),
+                taken -> finish.accept(taken ? refusal : SuretyException.unavailable("another change came first")),
+                finish::accept);
+    }
+
+    private void survey() {
+        if (stopped) {
+            return;
+        }
+        ClusterMap map = replica.state().map();
+        List<String> controllers = map.control().replicas();
+        replica.group().steer(controllers, controllers.contains(links.self()) ? links.self() : controllers.getFirst());
+        loop.when(Survey.take(links, loop, map, SURVEY_PATIENCE_MS), taken -> {
+            survey = taken;
+            Runnable again = () -> loop.schedule(SURVEY_PERIOD_MS, this::survey);
+            loop.when(
+                    Async.call(
+                            loop,
+                            () -> edit(draft -> {
+                                Retention.advance(draft, taken, replica.machine());
+                                rebuild(draft);
+                            })),
+                    _ -> again.run(),
+                    _ -> again.run());
+        });
+    }
+
+    private void rebuild(Draft draft) {
+        long nowMs = links.platform().clock().monotonicMs();
+        List<String> usable = new ArrayList<>();
+        Set<String> absent = new TreeSet<>();
+        for (NodeAddress node : draft.map().nodes()) {
+            if (links.peers().reachable(node.id())) {
+                usable.add(node.id());
+                unreachableSinceMs.remove(node.id());
+            } else if (nowMs - unreachableSinceMs.computeIfAbsent(node.id(), _ -> nowMs) > REBUILD_AFTER_MS) {
+                absent.add(node.id());
+            }
+        }
+        Placer.rebuild(draft, absent, usable);
+    }
+}

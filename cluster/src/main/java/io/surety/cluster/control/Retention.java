@@ -1,0 +1,116 @@
+package io.surety.cluster.control;
+
+import io.surety.cluster.catalog.ClusterMap;
+import io.surety.cluster.catalog.CountsEntry;
+import io.surety.cluster.catalog.Draft;
+import io.surety.cluster.catalog.GlobalWindow;
+import io.surety.cluster.catalog.StreamEntry;
+import io.surety.cluster.catalog.TaskEntry;
+import io.surety.cluster.feed.Feed;
+import io.surety.cluster.feed.FeedId;
+import io.surety.operators.keyed.KeyedOperators;
+import io.surety.query.plan.KeyedPlan;
+import io.surety.storage.MissingSlidesException;
+import io.surety.storage.Span;
+import java.util.List;
+
+/**
+ * Moves the marks. An input may go only when everything that is computed from it is decided and on two disks, so a
+ * delayed task holds its history, however long it takes.
+ */
+final class Retention {
+    /** Kept beyond need, so that a replica that was briefly away carries on rather than starts afresh. */
+    private static final long MARGIN_SLIDES = 60;
+
+    private static final int HEADER_SCAN_BYTES = 256 << 10;
+
+    private Retention() {}
+
+    static void advance(Draft draft, Survey survey, ControlMachine machine) {
+        ClusterMap map = draft.map();
+        for (StreamEntry stream : map.startedStreams()) {
+            long closed = stream.schema().closedThrough(draft.clockMs(stream));
+            long blocksFloor = closed - Math.ceilDiv(stream.schema().rememberMs(), 1000);
+            List<TaskEntry> tasks = map.tasksOf(stream.id());
+            for (TaskEntry task : tasks) {
+                blocksFloor = Math.min(blocksFloor, advanceTask(draft, survey, machine, stream, task));
+            }
+            for (CountsEntry counts : stream.counts()) {
+                FeedId rings = FeedId.counts(counts.id(), 0);
+                draft.advanceMark(
+                        rings,
+                        Long.MIN_VALUE,
+                        survey.onTwoDisks(rings, counts.ranges().size()));
+                long safe = draft.markOf(rings).safe();
+                draft.advanceMark(rings, Math.min(safe, oldestInWindows(machine, tasks, counts)) - MARGIN_SLIDES, safe);
+                blocksFloor = Math.min(blocksFloor, safe);
+            }
+            draft.advanceMark(FeedId.blocks(stream.id(), 0), blocksFloor - MARGIN_SLIDES, Long.MIN_VALUE);
+        }
+    }
+
+    /** Returns the slide after which the task still needs blocks. */
+    private static long advanceTask(
+            Draft draft, Survey survey, ControlMachine machine, StreamEntry stream, TaskEntry task) {
+        FeedId results = FeedId.results(task.id());
+        long decided = machine.decidedThrough(results);
+        long expired =
+                task.resultThrough(decided) - Math.ceilDiv(task.definition().retainMs(), 1000) - 1;
+        if (!stream.definition().wallClock()) {
+            expired = Math.min(
+                    expired,
+                    decidedBefore(
+                            machine.feed(results),
+                            draft.markOf(results).floor(),
+                            draft.clusterTimeMs() - task.definition().retainMs()));
+        }
+        draft.advanceMark(results, expired, decided);
+        long oldestNeeded = draft.markOf(results).floor();
+        long blocksNeeded = Long.MAX_VALUE;
+        KeyedPlan keyed = task.plan().keyed();
+        if (keyed != null) {
+            FeedId rows = FeedId.rows(task.id(), 0);
+            long base = KeyedOperators.baseOf(task.plan(), task.start() + 1, task.resultAfter(oldestNeeded));
+            draft.advanceMark(
+                    rows,
+                    Long.MIN_VALUE,
+                    survey.onTwoDisks(rows, stream.partitions().size()));
+            long safe = draft.markOf(rows).safe();
+            draft.advanceMark(rows, Math.min(base - 1, safe), safe);
+            oldestNeeded = Math.min(oldestNeeded, task.resultThrough(safe) - 1);
+            blocksNeeded = task.resultThrough(safe) - keyed.longestWindowSeconds();
+        }
+        FeedId globals = FeedId.globals(task.id());
+        draft.advanceMark(globals, oldestNeeded - MARGIN_SLIDES, machine.decidedThrough(globals));
+        return blocksNeeded;
+    }
+
+    private static long oldestInWindows(ControlMachine machine, List<TaskEntry> tasks, CountsEntry counts) {
+        long oldest = Long.MAX_VALUE;
+        for (TaskEntry task : tasks) {
+            for (GlobalWindow window : GlobalWindow.allOf(task.plan())) {
+                if (window.measure().equals(counts.measure())) {
+                    oldest = Math.min(oldest, machine.decidedThrough(FeedId.globals(task.id())) - window.seconds());
+                }
+            }
+        }
+        return oldest;
+    }
+
+    /** The newest slide past the floor whose result was decided before a wall time. */
+    private static long decidedBefore(Feed results, long floor, long timeMs) {
+        long slide = floor;
+        try {
+            for (Span.Item item :
+                    results.log().read(floor, Long.MAX_VALUE, HEADER_SCAN_BYTES).items()) {
+                if (ResultHeader.decode(item.value()).decidedAtMs() >= timeMs) {
+                    break;
+                }
+                slide = item.slide();
+            }
+            return slide;
+        } catch (MissingSlidesException noneYetOrUnderRepair) {
+            return floor;
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package io.surety.cluster.control;
+
+import io.surety.cluster.api.NodeAddress;
+import io.surety.cluster.catalog.ClusterMap;
+import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.feed.FeedStore;
+import io.surety.cluster.feed.Holding;
+import io.surety.cluster.net.Async;
+import io.surety.cluster.net.Identity;
+import io.surety.cluster.net.Links;
+import io.surety.platform.Loop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** What the nodes held at one moment. Nodes that did not answer hold nothing. */
+final class Survey {
+    private final ClusterMap map;
+    private final Map<FeedId, Map<String, Holding>> holdings = new HashMap<>();
+
+    private Survey(ClusterMap map) {
+        this.map = map;
+    }
+
+    static CompletableFuture<Survey> take(Links links, Loop loop, ClusterMap map, long patienceMs) {
+        List<String> nodes = map.nodes().stream().map(NodeAddress::id).toList();
+        List<CompletableFuture<FeedStore.Holdings>> answers = nodes.stream()
+                .map(node -> Async.orElse(
+                        Async.within(loop, patienceMs, node, links.rpc().call(node, FeedStore.SECURE, true)),
+                        new FeedStore.Holdings(List.of())))
+                .toList();
+        return Async.map(loop, Async.all(loop, answers), all -> {
+            Survey survey = new Survey(map);
+            for (int i = 0; i < nodes.size(); i++) {
+                for (Holding holding : all.get(i).feeds()) {
+                    survey.holdings
+                            .computeIfAbsent(holding.feed(), _ -> new HashMap<>())
+                            .put(nodes.get(i), holding);
+                }
+            }
+            return survey;
+        });
+    }
+
+    /** The slide up to which every part of a family is forced on two of its replicas. */
+    long onTwoDisks(FeedId family, int parts) {
+        long safe = Long.MAX_VALUE;
+        for (int part = 0; part < parts; part++) {
+            FeedId feed = new FeedId(family.kind(), family.owner(), part);
+            long[] reaches = map.replicasOf(feed).stream()
+                    .map(held(feed)::get)
+                    .filter(Objects::nonNull)
+                    .mapToLong(Holding::durableThrough)
+                    .sorted()
+                    .toArray();
+            safe = Math.min(safe, reaches.length < 2 ? Long.MIN_VALUE : reaches[reaches.length - 2]);
+        }
+        return safe;
+    }
+
+    /** A line for each node that lacks copies, and one if some parts have too few nodes. */
+    List<String> missingReplicas() {
+        Map<String, List<FeedId>> lacking = new TreeMap<>();
+        int shortOfNodes = 0;
+        for (FeedId feed : map.feeds()) {
+            List<String> replicas = map.replicasOf(feed);
+            shortOfNodes += replicas.size() < Identity.REPLICAS ? 1 : 0;
+            for (String node : replicas) {
+                Holding holding = held(feed).get(node);
+                if (holding == null || !holding.whole()) {
+                    lacking.computeIfAbsent(node, _ -> new ArrayList<>()).add(feed);
+                }
+            }
+        }
+        List<String> lines = new ArrayList<>();
+        lacking.forEach((node, feeds) ->
+                lines.add(node + " lacks a whole copy of " + feeds.size() + " feeds, such as " + feeds.getFirst()));
+        if (shortOfNodes > 0) {
+            lines.add(shortOfNodes + " feeds have fewer than 3 replicas; add a node");
+        }
+        return lines;
+    }
+
+    private Map<String, Holding> held(FeedId feed) {
+        return holdings.getOrDefault(feed, Map.of());
+    }
+}

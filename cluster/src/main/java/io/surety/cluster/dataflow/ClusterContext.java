@@ -1,0 +1,69 @@
+package io.surety.cluster.dataflow;
+
+import io.surety.cluster.catalog.ControlState;
+import io.surety.cluster.catalog.StreamEntry;
+import io.surety.cluster.feed.Feed;
+import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.net.Leaders;
+import io.surety.cluster.net.Links;
+import io.surety.ingest.PartitionContext;
+import io.surety.ingest.RateLimit;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** What a partition needs of the control state. The clock and the rate limits always come from the same version. */
+final class ClusterContext implements PartitionContext {
+    private static final long BORROW_PATIENCE_MS = 600;
+
+    private final Links links;
+    private ControlState state;
+    private StreamEntry stream;
+
+    ClusterContext(Links links, ControlState state, StreamEntry stream) {
+        this.links = links;
+        this.state = state;
+        this.stream = stream;
+    }
+
+    void update(ControlState newer) {
+        if (newer.version() > state.version()) {
+            newer.map().stream(stream.id()).ifPresent(current -> {
+                state = newer;
+                stream = current;
+            });
+        }
+    }
+
+    StreamEntry stream() {
+        return stream;
+    }
+
+    @Override
+    public long clockMs() {
+        return state.clockMs(stream, links.clock().nowMs());
+    }
+
+    @Override
+    public boolean wallClock() {
+        return stream.definition().wallClock();
+    }
+
+    @Override
+    public List<RateLimit> rateLimits() {
+        return stream.rateLimits();
+    }
+
+    @Override
+    public long floor() {
+        // A replica whose operators lag may hold blocks past the floor, and their key ids must still be good.
+        return state.markOf(FeedId.blocks(stream.id(), 0)).floor() - Feed.MAX_HOLD_SLIDES;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> borrow(int partition, byte[] request) {
+        List<String> replicas = stream.partitions().get(partition).replicas();
+        return links.leaders()
+                .call(stream.groupOf(partition), replicas, BORROW_PATIENCE_MS, PartitionCalls.LEND, request)
+                .thenApply(Leaders.Reply::value);
+    }
+}

@@ -1,0 +1,133 @@
+package io.surety.cluster.dataflow;
+
+import io.surety.cluster.catalog.ClusterMap;
+import io.surety.cluster.catalog.ControlState;
+import io.surety.cluster.catalog.CountsEntry;
+import io.surety.cluster.catalog.Placement;
+import io.surety.cluster.catalog.StreamEntry;
+import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.net.Async;
+import io.surety.cluster.net.Rpc;
+import io.surety.platform.Loop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Starts and deletes this node's replicas as the controller places them. Used on the main loop. */
+public final class Dataflow {
+    private static final long HEALTH_PATIENCE_MS = 1_000;
+
+    private final NodeServices services;
+    private final Map<String, Hosted> hosted = new TreeMap<>();
+    private final Map<String, Loop> loops = new HashMap<>();
+    private long placedVersion = -1;
+
+    public Dataflow(NodeServices services) {
+        this.services = services;
+        Rpc rpc = services.links().rpc();
+        rpc.serve(
+                PartitionCalls.COUNTS,
+                request -> on(request.blocks(), PartitionHost.class, host -> host.counts(request)));
+        rpc.serve(
+                RangeCalls.TOTALS,
+                request -> on(
+                        request.window().ring(),
+                        RangeHost.class,
+                        host -> host.window(request.window()).totals(request.after())));
+        rpc.serve(
+                RangeCalls.RANKS,
+                request -> on(
+                        request.window().ring(),
+                        RangeHost.class,
+                        host -> host.window(request.window()).values(request.ranks())));
+    }
+
+    public void update(ControlState state) {
+        if (state.map().version() != placedVersion) {
+            placedVersion = state.map().version();
+            place(state.map());
+        }
+        hosted.values().forEach(host -> host.loop().execute(() -> host.update(state)));
+    }
+
+    /** Why each replica is not yet a full, current copy. */
+    public List<CompletableFuture<List<String>>> waitingFor() {
+        Loop main = services.links().platform().mainLoop();
+        List<CompletableFuture<List<String>>> answers = new ArrayList<>();
+        hosted.forEach((name, host) -> answers.add(askHealth(main, name, host.loop(), host::waitingFor)));
+        return answers;
+    }
+
+    /** Asks a part on its own loop. One that does not answer is unhealthy too. */
+    public static CompletableFuture<List<String>> askHealth(
+            Loop main, String name, Loop own, Supplier<List<String>> reasons) {
+        CompletableFuture<List<String>> answer =
+                Async.call(own, () -> CompletableFuture.completedFuture(reasons.get()));
+        return Async.orElse(
+                Async.within(main, HEALTH_PATIENCE_MS, name, answer),
+                List.of(name + " is not responding; its disk may be stuck"));
+    }
+
+    private void place(ClusterMap map) {
+        Set<String> unwanted = new TreeSet<>(hosted.keySet());
+        for (StreamEntry stream : map.startedStreams()) {
+            for (int index = 0; index < stream.partitions().size(); index++) {
+                int partition = index;
+                FeedId blocks = FeedId.blocks(stream.id(), partition);
+                // A replica that this run has deleted has forgotten its votes, like one that restarted.
+                boolean brandNew = services.control()
+                                .newToThisRun(
+                                        Objects.requireNonNull(stream.start()).version())
+                        && !loops.containsKey(blocks.toString());
+                host(
+                        blocks,
+                        stream.partitions().get(partition),
+                        unwanted,
+                        loop -> new PartitionHost(services, loop, stream, partition, brandNew));
+            }
+            for (CountsEntry counts : stream.counts()) {
+                for (int index = 0; index < counts.ranges().size(); index++) {
+                    int range = index;
+                    host(
+                            FeedId.counts(counts.id(), range),
+                            counts.ranges().get(range).placement(),
+                            unwanted,
+                            loop -> new RangeHost(services, loop, stream, counts, range));
+                }
+            }
+        }
+        for (String name : unwanted) {
+            Hosted host = Objects.requireNonNull(hosted.remove(name));
+            if (host instanceof PartitionHost partition) {
+                partition.leaveGroup();
+            }
+            host.loop().execute(host::delete);
+        }
+    }
+
+    private void host(FeedId id, Placement placement, Set<String> unwanted, Function<Loop, Hosted> start) {
+        String name = id.toString();
+        if (placement.replicas().contains(services.links().self()) && !unwanted.remove(name)) {
+            // A part that returns to this node gets its old loop, so it cannot overtake its own deletion.
+            Loop loop =
+                    loops.computeIfAbsent(name, _ -> services.links().platform().workerLoop(loops.size()));
+            hosted.put(name, start.apply(loop));
+        }
+    }
+
+    private <H extends Hosted, T> CompletableFuture<T> on(
+            FeedId id, Class<H> type, Function<H, CompletableFuture<T>> step) {
+        Hosted host = hosted.get(id.toString());
+        return host == null
+                ? Async.unavailable(id + " is not on this node")
+                : Async.call(host.loop(), () -> step.apply(type.cast(host)));
+    }
+}

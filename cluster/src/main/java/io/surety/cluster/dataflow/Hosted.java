@@ -1,0 +1,19 @@
+package io.surety.cluster.dataflow;
+
+import io.surety.cluster.catalog.ControlState;
+import io.surety.platform.Loop;
+import java.util.List;
+
+/** A replica of one part of the dataflow on this node. Its methods run on its loop. */
+interface Hosted {
+    Loop loop();
+
+    /** Brings it in line with a new control state. */
+    void update(ControlState state);
+
+    /** Why it is not yet a full, current copy. */
+    List<String> waitingFor();
+
+    /** Stops it and deletes what it stored. */
+    void delete();
+}

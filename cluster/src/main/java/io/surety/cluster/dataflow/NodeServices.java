@@ -1,0 +1,8 @@
+package io.surety.cluster.dataflow;
+
+import io.surety.cluster.control.ControlView;
+import io.surety.cluster.feed.FeedStore;
+import io.surety.cluster.net.Links;
+
+/** What every operator on a node works with. */
+public record NodeServices(Links links, ControlView control, FeedStore feeds) {}

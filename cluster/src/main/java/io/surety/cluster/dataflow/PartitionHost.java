@@ -1,0 +1,169 @@
+package io.surety.cluster.dataflow;
+
+import io.surety.cluster.catalog.ControlState;
+import io.surety.cluster.catalog.CountsEntry;
+import io.surety.cluster.catalog.StreamEntry;
+import io.surety.cluster.catalog.TaskEntry;
+import io.surety.cluster.feed.Feed;
+import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.net.Async;
+import io.surety.cluster.net.Leaders;
+import io.surety.cluster.net.Links;
+import io.surety.consensus.GroupSpec;
+import io.surety.ingest.Partition;
+import io.surety.ingest.PartitionSpec;
+import io.surety.platform.Loop;
+import io.surety.protocol.SuretyException;
+import io.surety.storage.Span;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** A partition's replica with the operators that read its blocks: its counter, and each task's keyed operators. */
+final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
+    private final NodeServices services;
+    private final Loop loop;
+    private final int index;
+    private final String groupName;
+    private final ClusterContext context;
+    private final Feed blocks;
+    private final Partition partition;
+    private final BlockCounter counter;
+    private final Map<Long, RowProducer> producers = new TreeMap<>();
+    private boolean deleted;
+
+    /** Called on the main loop. */
+    PartitionHost(NodeServices services, Loop loop, StreamEntry stream, int index, boolean brandNew) {
+        this.services = services;
+        this.loop = loop;
+        this.index = index;
+        this.groupName = stream.groupOf(index);
+        Links links = services.links();
+        this.context = new ClusterContext(links, services.control().state(), stream);
+        this.blocks = services.feeds().open(FeedId.blocks(stream.id(), index), loop, this);
+        GroupSpec group =
+                new GroupSpec(groupName, stream.partitions().get(index).founders(), brandNew);
+        PartitionSpec spec =
+                new PartitionSpec(stream.schema(), index, stream.partitions().size(), stream.origin());
+        this.partition = new Partition(
+                links.platform(),
+                loop,
+                spec,
+                context,
+                blocks::log,
+                this,
+                machine -> links.consensus().open(group, machine, loop));
+        this.counter = new BlockCounter(partition, blocks);
+        Leaders.Office office = links.leaders().open(groupName, partition.group(), loop);
+        office.serve(PartitionCalls.INGEST, batch -> {
+            DiskSpace.requireRoom(links.platform());
+            return partition.ingest(batch);
+        });
+        office.serve(PartitionCalls.LEND, partition::lend);
+        office.serve(
+                PartitionCalls.SYNC,
+                version -> Async.then(loop, services.control().reached(version), state -> {
+                    context.update(state);
+                    return deleted
+                            ? Async.unavailable(groupName + " has left this node")
+                            : partition.sync().thenApply(_ -> true);
+                }));
+    }
+
+    @Override
+    public Loop loop() {
+        return loop;
+    }
+
+    @Override
+    public void update(ControlState state) {
+        long clockBeforeMs = context.clockMs();
+        context.update(state);
+        StreamEntry stream = context.stream();
+        if (!context.wallClock()
+                && context.clockMs() != clockBeforeMs
+                && partition.group().leads()) {
+            // Whoever moved the clock may have died before telling this partition.
+            loop.when(partition.sync(), _ -> {}, Async::expected);
+        }
+        List<String> replicas = stream.partitions().get(index).replicas();
+        partition.group().steer(replicas, replicas.getFirst());
+        Set<Long> unwanted = new TreeSet<>(producers.keySet());
+        for (TaskEntry task : state.map().tasksOf(stream.id())) {
+            if (task.plan().keyed() != null && !unwanted.remove(task.id())) {
+                producers.put(task.id(), new RowProducer(services, loop, partition, stream, index, task));
+            }
+        }
+        unwanted.forEach(task -> Objects.requireNonNull(producers.remove(task)).delete());
+        producers.values().forEach(RowProducer::wake);
+    }
+
+    CompletableFuture<Span> counts(PartitionCalls.CountsRequest request) {
+        CountsEntry counts = context.stream().counts().stream()
+                .filter(entry -> entry.id() == request.countsId())
+                .findFirst()
+                .orElseThrow(() -> SuretyException.unavailable("counts " + request.countsId() + " are not known here"));
+        return counter.counts(counts, request.range(), request.after());
+    }
+
+    @Override
+    public void slidesClosed() {
+        blocks.grown();
+        producers.values().forEach(RowProducer::wake);
+    }
+
+    @Override
+    public void restored() {
+        blocks.repair();
+        producers.values().forEach(RowProducer::restart);
+        slidesClosed();
+    }
+
+    @Override
+    public long writtenThrough() {
+        return partition.closedThrough();
+    }
+
+    @Override
+    public long keepAfter() {
+        return producers.values().stream()
+                .mapToLong(RowProducer::blocksNeededAfter)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    @Override
+    public void repaired() {
+        producers.values().forEach(RowProducer::wake);
+    }
+
+    @Override
+    public List<String> waitingFor() {
+        String group = partition.group().status().waitingFor();
+        return Stream.concat(
+                        Stream.of(group == null ? null : groupName + ": " + group, blocks.waitingFor()),
+                        producers.values().stream().map(RowProducer::waitingFor))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** Called on the main loop, before {@link #delete}. */
+    void leaveGroup() {
+        services.links().leaders().close(groupName);
+        partition.group().delete();
+    }
+
+    @Override
+    public void delete() {
+        deleted = true;
+        partition.stop();
+        producers.values().forEach(RowProducer::delete);
+        producers.clear();
+        blocks.delete();
+    }
+}

@@ -1,0 +1,125 @@
+package io.surety.cluster.dataflow;
+
+import io.surety.cluster.catalog.ControlState;
+import io.surety.cluster.catalog.CountsEntry;
+import io.surety.cluster.catalog.GlobalWindow;
+import io.surety.cluster.catalog.StreamEntry;
+import io.surety.cluster.catalog.TaskEntry;
+import io.surety.cluster.feed.Feed;
+import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.feed.Mark;
+import io.surety.platform.Loop;
+import io.surety.protocol.SuretyException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** One owner of a value range: its ring of per-slide counts, and a prefix-count tree for each window over it. */
+final class RangeHost implements Hosted, Feed.Owner {
+    private final NodeServices services;
+    private final Loop loop;
+    private final long streamId;
+    private final CountsEntry counts;
+    private final Feed ring;
+    private final CountsCollector collector;
+    private final Map<Long, WindowOperator> windows = new TreeMap<>();
+
+    /** Called on the main loop. */
+    RangeHost(NodeServices services, Loop loop, StreamEntry stream, CountsEntry counts, int range) {
+        this.services = services;
+        this.loop = loop;
+        this.streamId = stream.id();
+        this.counts = counts;
+        this.ring = services.feeds().open(FeedId.counts(counts.id(), range), loop, this);
+        this.collector = new CountsCollector(services, loop, stream, counts, ring, this::ringGrew);
+    }
+
+    @Override
+    public Loop loop() {
+        return loop;
+    }
+
+    @Override
+    public void update(ControlState state) {
+        Mark mark = state.markOf(ring.id());
+        collector.skipTo(mark.safe());
+        List<TaskEntry> tasks = state.map().tasksOf(streamId);
+        Set<Long> unwanted = new TreeSet<>(windows.keySet());
+        for (GlobalWindow window : state.map().windowsOf(streamId, counts.measure())) {
+            boolean ranks = !window.quantilesFor(tasks).isEmpty();
+            unwanted.remove(window.seconds());
+            WindowOperator operator = windows.get(window.seconds());
+            if (operator == null || (ranks && !operator.keepsRanks())) {
+                if (operator != null) {
+                    operator.stop();
+                }
+                operator = new WindowOperator(
+                        services.links().platform(),
+                        loop,
+                        ring,
+                        collector::position,
+                        mark.floor(),
+                        window.seconds(),
+                        ranks);
+                windows.put(window.seconds(), operator);
+            }
+            operator.keepUpWith(tasks.stream()
+                    .filter(task -> GlobalWindow.allOf(task.plan()).contains(window))
+                    .mapToLong(task -> state.markOf(FeedId.globals(task.id())).safe())
+                    .min()
+                    .orElseThrow());
+        }
+        unwanted.forEach(
+                seconds -> Objects.requireNonNull(windows.remove(seconds)).stop());
+    }
+
+    WindowOperator window(RangeCalls.Window window) {
+        WindowOperator operator = windows.get(window.seconds());
+        if (operator == null) {
+            throw SuretyException.unavailable(window + " is not known here");
+        }
+        return operator;
+    }
+
+    @Override
+    public long writtenThrough() {
+        return collector.position();
+    }
+
+    @Override
+    public long keepAfter() {
+        return windows.values().stream()
+                .mapToLong(WindowOperator::ringNeededAfter)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    @Override
+    public void repaired() {
+        ringGrew();
+    }
+
+    @Override
+    public List<String> waitingFor() {
+        return Stream.concat(
+                        Stream.of(ring.waitingFor()), windows.values().stream().map(WindowOperator::waitingFor))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    @Override
+    public void delete() {
+        collector.stop();
+        windows.values().forEach(WindowOperator::stop);
+        windows.clear();
+        ring.delete();
+    }
+
+    private void ringGrew() {
+        windows.values().forEach(WindowOperator::wake);
+    }
+}

@@ -1,0 +1,193 @@
+package io.surety.cluster.dataflow;
+
+import io.surety.cluster.catalog.StreamEntry;
+import io.surety.cluster.catalog.TaskEntry;
+import io.surety.cluster.feed.Feed;
+import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.feed.FeedReader;
+import io.surety.cluster.feed.Mark;
+import io.surety.cluster.net.Async;
+import io.surety.ingest.Partition;
+import io.surety.operators.Globals;
+import io.surety.operators.keyed.KeyedOperators;
+import io.surety.platform.Loop;
+import io.surety.storage.MissingSlidesException;
+import io.surety.storage.Span;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one task's keyed operators at one replica of a partition: blocks and decided globals in, row changes out. Its
+ * state is all derived, so when it cannot go on it starts afresh from the slide that peers are known to hold.
+ */
+final class RowProducer implements Feed.Owner {
+    private final NodeServices services;
+    private final Loop loop;
+    private final Partition partition;
+    private final long origin;
+    private final TaskEntry task;
+    private final long windowSeconds;
+    private final Feed rows;
+    private final Slices slices;
+    private Run run;
+    private boolean deleted;
+
+    /** The operators between two restarts. Replies to an earlier run are ignored. */
+    private static final class Run {
+        long position;
+
+        @Nullable
+        KeyedOperators operators;
+
+        Span globals;
+        boolean pulling;
+        boolean caughtUp;
+
+        Run(long position) {
+            this.position = position;
+            this.globals = Span.empty(position, position);
+        }
+    }
+
+    RowProducer(NodeServices services, Loop loop, Partition partition, StreamEntry stream, int index, TaskEntry task) {
+        this.services = services;
+        this.loop = loop;
+        this.partition = partition;
+        this.origin = stream.origin();
+        this.task = task;
+        this.windowSeconds = Objects.requireNonNull(task.plan().keyed()).longestWindowSeconds();
+        this.rows = services.feeds().open(FeedId.rows(task.id(), index), loop, this);
+        this.slices = new Slices(loop, this::work);
+        this.run = new Run(resumePoint());
+    }
+
+    void wake() {
+        slices.wake();
+    }
+
+    void restart() {
+        run = new Run(resumePoint());
+        wake();
+    }
+
+    long blocksNeededAfter() {
+        return task.resultThrough(run.position) - windowSeconds;
+    }
+
+    @Override
+    public long writtenThrough() {
+        return run.position;
+    }
+
+    @Nullable
+    String waitingFor() {
+        Mark decided = services.control().mark(FeedId.globals(task.id()));
+        boolean behind = decided != null && run.position < decided.safe();
+        run.caughtUp |= !behind && run.operators != null && run.position == run.globals.through();
+        return run.caughtUp ? rows.waitingFor() : "loading the window of " + task.name() + " at " + rows.id();
+    }
+
+    void delete() {
+        deleted = true;
+        rows.delete();
+    }
+
+    private long resumePoint() {
+        Mark mark = services.control().mark(rows.id());
+        return rows.log().heldThrough(mark == null ? task.start() : mark.safe());
+    }
+
+    private boolean work() {
+        if (deleted) {
+            return false;
+        }
+        if (inputsAreGone(false)) {
+            run = new Run(resumePoint());
+        }
+        try {
+            return advance(run);
+        } catch (MissingSlidesException hole) {
+            // A hole above the floor is being repaired, and the repair wakes this again.
+            if (inputsAreGone(true)) {
+                restart();
+            }
+            return false;
+        }
+    }
+
+    private boolean inputsAreGone(boolean blockIsMissing) {
+        Mark globals = services.control().mark(FeedId.globals(task.id()));
+        Mark rowsMark = services.control().mark(rows.id());
+        if (globals == null || rowsMark == null || run.position >= rowsMark.safe()) {
+            return false;
+        }
+        return blockIsMissing
+                || globalsNeededAfter(run) < globals.floor()
+                || Math.max(origin, blocksNeededAfter()) < partition.floor();
+    }
+
+    private boolean advance(Run current) {
+        KeyedOperators operators = current.operators;
+        if (operators == null || current.position == current.globals.through()) {
+            pullGlobals(current);
+        }
+        if (operators == null || partition.closedThrough() < current.position) {
+            return false;
+        }
+        long limit = Math.min(current.globals.through(), partition.closedThrough());
+        if (limit == current.position) {
+            return operators.prepare();
+        }
+        Span changes = operators.advance(current.globals.slice(current.position, limit));
+        if (changes.through() > current.position) {
+            current.position = changes.through();
+            current.caughtUp |=
+                    current.position == current.globals.through() && current.position == partition.closedThrough();
+            rows.append(changes);
+        }
+        return true;
+    }
+
+    /** Operators that start part-way need the globals of the result that they start from. */
+    private long globalsNeededAfter(Run current) {
+        return current.operators != null
+                ? current.position
+                : Math.max(task.start(), task.resultThrough(current.position) - 1);
+    }
+
+    private void pullGlobals(Run current) {
+        if (current.operators == null && task.resultThrough(current.position) <= task.start()) {
+            start(current, List.of());
+        }
+        if (current.pulling) {
+            return;
+        }
+        current.pulling = true;
+        long after = globalsNeededAfter(current);
+        long through = current.operators == null ? after + 1 : Long.MAX_VALUE;
+        Async.insist(
+                loop,
+                () -> !deleted && run == current,
+                () -> services.feeds()
+                        .reader()
+                        .read(FeedId.globals(task.id()), after, through, FeedReader.PATIENCE_FOR_NEW_MS),
+                span -> {
+                    current.pulling = false;
+                    if (current.operators == null) {
+                        start(current, span.items());
+                    } else {
+                        current.globals = span;
+                    }
+                    wake();
+                });
+    }
+
+    private void start(Run current, List<Span.Item> lastGlobals) {
+        Globals globals = lastGlobals.isEmpty()
+                ? Globals.ofEmptyWindows(task.plan())
+                : Globals.decode(lastGlobals.getFirst().value());
+        current.operators = new KeyedOperators(
+                task.plan(), partition.blocks(), origin, task.start() + 1, current.position, globals);
+    }
+}

@@ -1,0 +1,172 @@
+package io.surety.cluster.feed;
+
+import io.surety.cluster.net.Async;
+import io.surety.cluster.net.Waiters;
+import io.surety.platform.Loop;
+import io.surety.protocol.SuretyException;
+import io.surety.storage.SlideLog;
+import io.surety.storage.Span;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's copy of a feed. It serves readers, fills its holes from peers and drops what is past. Used on its loop. */
+public final class Feed {
+    private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
+    public static final long WAIT_MS = 2_000;
+
+    /** A local operator may hold back trimming by this many slides, so one that is stuck cannot fill the disk. */
+    public static final long MAX_HOLD_SLIDES = 3_600;
+
+    private static final int SCRUB_BYTES = 128 << 10;
+
+    /** The local operator that writes a feed, and those that read it from the disk. */
+    public interface Owner {
+        /** Slides up to this one will not be written here again, so any that are missing must be copied. */
+        long writtenThrough();
+
+        /** Local readers still want the slides after this one. */
+        default long keepAfter() {
+            return Long.MAX_VALUE;
+        }
+
+        /** A hole has been filled, in part at least. */
+        default void repaired() {}
+    }
+
+    private final FeedId id;
+    private final Loop loop;
+    private final Owner owner;
+    private final FeedStore store;
+    private final Waiters waiters;
+    private @Nullable SlideLog log;
+    private boolean repairing;
+    private boolean deleted;
+
+    Feed(FeedId id, Loop loop, Owner owner, FeedStore store) {
+        this.id = id;
+        this.loop = loop;
+        this.owner = owner;
+        this.store = store;
+        this.waiters = new Waiters(loop);
+    }
+
+    public FeedId id() {
+        return id;
+    }
+
+    /** Opened on first use, which keeps the disk off the main loop. */
+    public SlideLog log() {
+        if (deleted) {
+            throw new IllegalStateException(id + " was deleted");
+        }
+        if (log == null) {
+            log = SlideLog.open(store.disk(), FeedStore.directoryOf(id), loop);
+        }
+        return log;
+    }
+
+    /** Where the owner keeps a file that goes when the feed does. */
+    public String sideFile(String name) {
+        return FeedStore.sideDirectoryOf(id) + "/" + name;
+    }
+
+    public void append(Span span) {
+        log().append(span);
+        grown();
+    }
+
+    /** Answers readers, after the owner has written to {@link #log} itself. */
+    public void grown() {
+        waiters.wake();
+    }
+
+    /** Waits until the slide past {@code after} is held, then answers from how far the feed reaches. */
+    public <T> CompletableFuture<T> whenPast(long after, Function<Long, @Nullable T> answer) {
+        return waiters.await(WAIT_MS, "the next slide of " + id, () -> {
+            if (deleted) {
+                throw SuretyException.unavailable(id + " is no longer on this node");
+            }
+            long held = log().heldThrough(after);
+            if (held == after && after < dueThrough()) {
+                throw SuretyException.unavailable("this copy of " + id + " lacks slide " + (after + 1));
+            }
+            return held == after ? null : answer.apply(held);
+        });
+    }
+
+    /** Why this copy is not whole, or null. */
+    public @Nullable String waitingFor() {
+        Mark mark = store.mark(id);
+        if (deleted || mark == null) {
+            return null;
+        }
+        long held = log().heldThrough(mark.floor());
+        return held < dueThrough() ? "copying " + id + " from a peer, at slide " + held : null;
+    }
+
+    public void delete() {
+        if (log != null) {
+            log.close();
+        }
+        deleted = true;
+        store.discard(this);
+        waiters.wake();
+    }
+
+    Loop loop() {
+        return loop;
+    }
+
+    /** Forces the copy, and says how far it then reaches without a gap from the safe mark. */
+    CompletableFuture<Holding> secure() {
+        Mark mark = store.mark(id);
+        if (deleted || mark == null) {
+            return Async.unavailable(id + " is not here");
+        }
+        Holding holding = new Holding(id, log().heldThrough(mark.safe()), waitingFor() == null);
+        return Async.map(loop, log().force(), _ -> holding);
+    }
+
+    void maintain() {
+        Mark mark = store.mark(id);
+        if (!deleted && mark != null) {
+            log().dropThrough(Math.clamp(owner.keepAfter(), mark.floor() - MAX_HOLD_SLIDES, mark.floor()));
+            log().scrub(SCRUB_BYTES);
+            repair();
+        }
+    }
+
+    /** Starts copying the oldest missing slides from a peer, unless that is under way. */
+    public void repair() {
+        Mark mark = store.mark(id);
+        if (deleted || repairing || mark == null) {
+            return;
+        }
+        long after = log().heldThrough(mark.floor());
+        long through = Math.min(log().holeEnd(after), dueThrough());
+        if (through > after) {
+            repairing = true;
+            loop.when(store.reader().copy(id, after, through), this::fill, failure -> {
+                repairing = false;
+                LOG.debug("no peer could supply {} after slide {}: {}", id, after, failure.getMessage());
+            });
+        }
+    }
+
+    private void fill(Span copy) {
+        repairing = false;
+        if (!deleted) {
+            append(copy);
+            owner.repaired();
+            repair();
+        }
+    }
+
+    private long dueThrough() {
+        Mark mark = store.mark(id);
+        return mark == null ? owner.writtenThrough() : Math.max(mark.safe(), owner.writtenThrough());
+    }
+}

@@ -1,0 +1,14 @@
+package io.surety.cluster.feed;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Where feeds live and what they must hold, as far as this node knows. Safe on any loop. */
+public interface FeedDirectory {
+    /** Empty for a feed that does not exist. */
+    List<String> replicas(FeedId feed);
+
+    /** Null for a feed that does not exist. */
+    @Nullable
+    Mark mark(FeedId feed);
+}

@@ -1,0 +1,64 @@
+package io.surety.cluster.feed;
+
+import io.surety.cluster.net.Answer;
+import io.surety.cluster.net.Codec;
+import io.surety.cluster.net.Links;
+import io.surety.cluster.net.Method;
+import io.surety.platform.Network;
+import io.surety.storage.Span;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Pulls feeds from whichever replica answers. A consumer names the slide that it has reached, so nothing can be taken
+ * twice or out of order, and a slow consumer holds nothing up. Any loop may call.
+ */
+public final class FeedReader {
+    /** For slides that may not exist yet: longer than the second between two of them. */
+    public static final long PATIENCE_FOR_NEW_MS = 1_300;
+
+    /** For slides that some replica is known to hold. */
+    public static final long PATIENCE_FOR_KNOWN_MS = 40;
+
+    /** Asks for (after, through], or as much of it as the replica has. */
+    record Request(FeedId feed, long after, long through) {}
+
+    private static final Codec<Request> REQUEST = new Codec<>(
+            (out, request) -> request.feed.write(out).putSigned(request.after).putSigned(request.through),
+            in -> new Request(FeedId.read(in), in.getSigned(), in.getSigned()));
+    static final Method<Request, Span> READ = new Method<>("feed.read", Network.Lane.URGENT, REQUEST, Codec.SPAN);
+    static final Method<Request, Span> COPY = new Method<>("feed.copy", Network.Lane.BULK, REQUEST, Codec.SPAN);
+    static final Method<Request, Long> REACH = new Method<>("feed.reach", Network.Lane.URGENT, REQUEST, Codec.LONG);
+
+    private final Links links;
+    private final FeedDirectory directory;
+
+    public FeedReader(Links links, FeedDirectory directory) {
+        this.links = links;
+        this.directory = directory;
+    }
+
+    /** At least one slide past {@code after}. Fails if no replica has one soon. */
+    public CompletableFuture<Span> read(FeedId feed, long after, long through, long patienceMs) {
+        return links.rpc()
+                .askAny(directory.replicas(feed), patienceMs, READ, new Request(feed, after, through))
+                .thenApply(Answer::value);
+    }
+
+    /** How far past {@code after} the quickest replica has come. */
+    public CompletableFuture<Long> reach(FeedId feed, long after) {
+        return links.rpc()
+                .askAny(directory.replicas(feed), 0, REACH, new Request(feed, after, Long.MAX_VALUE))
+                .thenApply(Answer::value);
+    }
+
+    /** History from another node, for filling a hole here. */
+    CompletableFuture<Span> copy(FeedId feed, long after, long through) {
+        List<String> others = directory.replicas(feed).stream()
+                .filter(node -> !node.equals(links.self()))
+                .toList();
+        return links.rpc()
+                .askAny(others, PATIENCE_FOR_NEW_MS, COPY, new Request(feed, after, through))
+                .thenApply(Answer::value);
+    }
+}

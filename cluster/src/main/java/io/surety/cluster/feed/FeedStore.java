@@ -1,0 +1,136 @@
+package io.surety.cluster.feed;
+
+import io.surety.cluster.net.Async;
+import io.surety.cluster.net.Codec;
+import io.surety.cluster.net.Links;
+import io.surety.cluster.net.Method;
+import io.surety.platform.Disk;
+import io.surety.platform.Loop;
+import io.surety.platform.Network;
+import io.surety.platform.Platform;
+import io.surety.storage.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** All of this node's feeds. Any loop may call. */
+public final class FeedStore {
+    /** A node's holdings. */
+    public record Holdings(List<Holding> feeds) {}
+
+    /** Makes a node force its feeds and say what it holds. */
+    public static final Method<Boolean, Holdings> SECURE =
+            new Method<>("feed.secure", Network.Lane.URGENT, Codec.BOOLEAN, Codec.json(Holdings.class));
+
+    private static final String DIRECTORY = "feeds";
+    private static final long MAINTENANCE_PERIOD_MS = 500;
+    private static final int READ_BYTES = 256 << 10;
+    private static final int COPY_BYTES = 1 << 20;
+
+    private final Platform platform;
+    private final FeedDirectory directory;
+    private final FeedReader reader;
+    private final Map<String, Feed> feeds = new ConcurrentHashMap<>();
+    private final Set<String> awaitingMaintenance = ConcurrentHashMap.newKeySet();
+
+    public FeedStore(Links links, FeedDirectory directory) {
+        this.platform = links.platform();
+        this.directory = directory;
+        this.reader = new FeedReader(links, directory);
+        links.rpc().serve(FeedReader.READ, request -> read(request, READ_BYTES));
+        links.rpc().serve(FeedReader.COPY, request -> read(request, COPY_BYTES));
+        links.rpc()
+                .serve(
+                        FeedReader.REACH,
+                        request -> onFeed(request.feed(), feed -> feed.whenPast(request.after(), held -> held)));
+        links.rpc().serve(SECURE, _ -> secure());
+        platform.mainLoop().schedule(MAINTENANCE_PERIOD_MS, this::maintain);
+    }
+
+    public FeedReader reader() {
+        return reader;
+    }
+
+    /** Opens this node's copy. From then on it is used only on the given loop. */
+    public Feed open(FeedId id, Loop loop, Feed.Owner owner) {
+        Feed feed = new Feed(id, loop, owner, this);
+        feeds.put(id.toString(), feed);
+        return feed;
+    }
+
+    /** Deletes what an earlier run left of feeds that are neither wanted nor open. */
+    public void deleteAllBut(List<FeedId> wanted) {
+        Set<String> keep = wanted.stream().map(FeedId::toString).collect(Collectors.toSet());
+        for (String name : disk().list(DIRECTORY)) {
+            if (!keep.contains(name) && !feeds.containsKey(name)) {
+                disk().delete(DIRECTORY + "/" + name);
+            }
+        }
+    }
+
+    static String directoryOf(FeedId id) {
+        return sideDirectoryOf(id) + "/log";
+    }
+
+    static String sideDirectoryOf(FeedId id) {
+        return DIRECTORY + "/" + id;
+    }
+
+    Disk disk() {
+        return platform.disk();
+    }
+
+    @Nullable
+    Mark mark(FeedId id) {
+        return directory.mark(id);
+    }
+
+    void discard(Feed feed) {
+        feeds.remove(feed.id().toString(), feed);
+        disk().delete(sideDirectoryOf(feed.id()));
+    }
+
+    private CompletableFuture<Span> read(FeedReader.Request request, int maxBytes) {
+        return onFeed(
+                request.feed(),
+                feed -> feed.whenPast(
+                        request.after(), _ -> feed.log().read(request.after(), request.through(), maxBytes)));
+    }
+
+    private <T> CompletableFuture<T> onFeed(FeedId id, Function<Feed, CompletableFuture<T>> step) {
+        Feed feed = feeds.get(id.toString());
+        return feed == null
+                ? Async.unavailable(id + " is not on this node")
+                : Async.call(feed.loop(), () -> step.apply(feed));
+    }
+
+    private CompletableFuture<Holdings> secure() {
+        List<CompletableFuture<Optional<Holding>>> parts = new ArrayList<>();
+        for (Feed feed : new TreeMap<>(feeds).values()) {
+            parts.add(Async.orElse(Async.call(feed.loop(), feed::secure).thenApply(Optional::of), Optional.empty()));
+        }
+        return Async.all(platform.mainLoop(), parts)
+                .thenApply(holdings ->
+                        new Holdings(holdings.stream().flatMap(Optional::stream).toList()));
+    }
+
+    private void maintain() {
+        new TreeMap<>(feeds).forEach((name, feed) -> {
+            if (awaitingMaintenance.add(name)) {
+                feed.loop().execute(() -> {
+                    awaitingMaintenance.remove(name);
+                    feed.maintain();
+                });
+            }
+        });
+        platform.mainLoop().schedule(MAINTENANCE_PERIOD_MS, this::maintain);
+    }
+}

@@ -1,0 +1,209 @@
+package io.surety.cluster.gateway;
+
+import io.surety.cluster.api.Applied;
+import io.surety.cluster.api.NodeAddress;
+import io.surety.cluster.api.ResultQuery;
+import io.surety.cluster.api.Subscription;
+import io.surety.cluster.catalog.ClusterMap;
+import io.surety.cluster.catalog.ControlState;
+import io.surety.cluster.catalog.StreamEntry;
+import io.surety.cluster.control.ControlCalls;
+import io.surety.cluster.control.ControlView;
+import io.surety.cluster.dataflow.NodeServices;
+import io.surety.cluster.dataflow.PartitionCalls;
+import io.surety.cluster.net.Async;
+import io.surety.cluster.net.Leaders;
+import io.surety.cluster.net.Links;
+import io.surety.cluster.net.Method;
+import io.surety.platform.Loop;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.StreamRoute;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdict;
+import io.surety.protocol.Verdicts;
+import io.surety.query.manifest.Manifest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Carries out clients' requests on a node that has joined its cluster. Used on the main loop. */
+public final class ClientRequests {
+    private static final long INGEST_PATIENCE_MS = 2_000;
+
+    /** Dates from year 0 to 9999, so that no sum of times and windows can overflow. */
+    private static final long EARLIEST_CLOCK_MS = -62_167_219_200_000L;
+
+    private static final long LATEST_CLOCK_MS = 253_402_300_800_000L;
+
+    private final Links links;
+    private final Loop loop;
+    private final ControlView control;
+    private final Subscriptions subscriptions;
+
+    public ClientRequests(NodeServices services) {
+        this.links = services.links();
+        this.loop = links.platform().mainLoop();
+        this.control = services.control();
+        this.subscriptions = new Subscriptions(services);
+    }
+
+    public CompletableFuture<Manifest> manifest() {
+        return control.refresh().thenApply(state -> state.map().manifest());
+    }
+
+    public CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun) {
+        return Async.then(
+                loop,
+                control.ask(ControlCalls.APPLY, new ControlCalls.Apply(manifest, dryRun), ControlView.PATIENCE_MS),
+                outcome -> {
+                    if (dryRun) {
+                        return CompletableFuture.completedFuture(outcome.applied());
+                    }
+                    return Async.then(loop, control.spread(outcome.version()), state -> {
+                        List<CompletableFuture<ControlState>> synced = manifest.streams().stream()
+                                .flatMap(stream -> state.map().stream(stream.name()).stream())
+                                .map(stream -> syncPartitions(state, stream.id()))
+                                .toList();
+                        return Async.all(loop, synced).thenApply(_ -> outcome.applied());
+                    });
+                });
+    }
+
+    public CompletableFuture<ControlState> deleteTask(String name) {
+        return Async.then(
+                loop,
+                control.refresh(),
+                state -> delete(
+                        ControlCalls.DELETE_TASK,
+                        state.map()
+                                .task(name)
+                                .orElseThrow(() -> notFound("task " + name))
+                                .id()));
+    }
+
+    public CompletableFuture<ControlState> deleteStream(String name) {
+        return Async.then(
+                loop,
+                control.refresh(),
+                state -> delete(
+                        ControlCalls.DELETE_STREAM,
+                        state.map().stream(name)
+                                .orElseThrow(() -> notFound("stream " + name))
+                                .id()));
+    }
+
+    public CompletableFuture<ControlState> advanceClock(String name, long nowMs) {
+        if (nowMs < EARLIEST_CLOCK_MS || nowMs > LATEST_CLOCK_MS) {
+            throw new SuretyException(
+                    ErrorCode.BAD_REQUEST, "now must be in epoch seconds, between the years 0 and 9999");
+        }
+        return Async.then(
+                loop,
+                find("stream " + name, map -> map.stream(name)),
+                stream -> Async.then(
+                        loop,
+                        control.edit(ControlCalls.SET_CLOCK, new ControlCalls.SetClock(stream.id(), nowMs)),
+                        state -> syncPartitions(state, stream.id())));
+    }
+
+    public CompletableFuture<StreamRoute> route(String name) {
+        return Async.map(loop, find("stream " + name, map -> map.stream(name)), stream -> {
+            ClusterMap map = control.map();
+            List<String> leaders = new ArrayList<>();
+            for (int partition = 0; partition < stream.partitions().size(); partition++) {
+                String leader = links.leaders()
+                        .guess(
+                                stream.groupOf(partition),
+                                stream.partitions().get(partition).replicas());
+                leaders.add(map.node(leader).orElse(map.nodes().getFirst()).ingest());
+            }
+            return new StreamRoute(
+                    stream.id(),
+                    stream.schema(),
+                    leaders,
+                    map.nodes().stream().map(NodeAddress::ingest).toList());
+        });
+    }
+
+    public CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] batch) {
+        StreamEntry known = control.map().stream(streamId).orElse(null);
+        if (known != null && known.start() != null) {
+            return ingest(known, partition, batch);
+        }
+        return Async.then(
+                loop,
+                control.refresh(),
+                state -> ingest(
+                        state.map().stream(streamId).orElseThrow(() -> notFound("such stream any more")),
+                        partition,
+                        batch));
+    }
+
+    public CompletableFuture<Subscription> subscribe(String name, ResultQuery query) {
+        return Async.then(loop, find("task " + name, map -> map.task(name)), task -> subscriptions.start(task, query));
+    }
+
+    private CompletableFuture<Verdicts> ingest(StreamEntry stream, int partition, byte[] batch) {
+        if (stream.start() == null) {
+            throw new SuretyException(
+                    ErrorCode.CONFLICT,
+                    "the manual clock of " + stream.name() + " has not started; set it with POST /v1/streams/"
+                            + stream.name() + "/clock");
+        }
+        if (partition < 0 || partition >= stream.partitions().size()) {
+            throw new SuretyException(
+                    ErrorCode.BAD_REQUEST, "stream " + stream.name() + " has no partition " + partition);
+        }
+        return callPartition(stream, partition, INGEST_PATIENCE_MS, PartitionCalls.INGEST, batch)
+                .thenApply(reply -> {
+                    if (reply.resent() && reply.value().count(Verdict.FUTURE) > 0) {
+                        // Of all refusals only this one can lapse, and a stalled first attempt might yet save the
+                        // reading.
+                        throw SuretyException.unavailable("the partition changed leader");
+                    }
+                    return reply.value();
+                });
+    }
+
+    private CompletableFuture<ControlState> delete(Method<Long, Long> method, long id) {
+        return Async.then(loop, control.ask(method, id, ControlView.PATIENCE_MS), control::spread);
+    }
+
+    private CompletableFuture<ControlState> syncPartitions(ControlState state, long streamId) {
+        List<CompletableFuture<Leaders.Reply<Boolean>>> synced = new ArrayList<>();
+        state.map().stream(streamId).filter(stream -> stream.start() != null).ifPresent(stream -> {
+            for (int partition = 0; partition < stream.partitions().size(); partition++) {
+                synced.add(callPartition(
+                        stream, partition, ControlView.PATIENCE_MS, PartitionCalls.SYNC, state.version()));
+            }
+        });
+        return Async.all(loop, synced).thenApply(_ -> state);
+    }
+
+    private <Q, A> CompletableFuture<Leaders.Reply<A>> callPartition(
+            StreamEntry stream, int partition, long patienceMs, Method<Q, A> method, Q request) {
+        return links.leaders()
+                .call(
+                        stream.groupOf(partition),
+                        stream.partitions().get(partition).replicas(),
+                        patienceMs,
+                        method,
+                        request);
+    }
+
+    /** Looks in this node's map, and before saying no, in the controller's. */
+    private <T> CompletableFuture<T> find(String what, Function<ClusterMap, Optional<T>> lookup) {
+        return lookup.apply(control.map())
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() -> Async.map(
+                        loop,
+                        control.refresh(),
+                        state -> lookup.apply(state.map()).orElseThrow(() -> notFound(what))));
+    }
+
+    private static SuretyException notFound(String what) {
+        return new SuretyException(ErrorCode.NOT_FOUND, "there is no " + what);
+    }
+}

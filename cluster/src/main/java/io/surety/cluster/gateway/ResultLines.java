@@ -1,0 +1,58 @@
+package io.surety.cluster.gateway;
+
+import io.surety.cluster.api.ResultQuery;
+import io.surety.cluster.control.ResultHeader;
+import io.surety.operators.Globals;
+import io.surety.operators.rows.RowView;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.query.Json;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+
+/** Writes results as the JSON lines that subscribers get. */
+final class ResultLines {
+    private final byte[] opening;
+    private final ResultQuery.Rows rows;
+    private boolean first = true;
+
+    ResultLines(String task, ResultQuery.Rows rows) {
+        this.opening = ("{\"task\":" + Json.MAPPER.writeValueAsString(task) + ",\"window_end\":")
+                .getBytes(StandardCharsets.UTF_8);
+        this.rows = rows;
+    }
+
+    boolean started() {
+        return !first;
+    }
+
+    void write(ByteWriter out, long windowEnd, ResultHeader header, Globals globals, RowView view) {
+        boolean delayed = header.delayed(windowEnd);
+        out.putRaw(opening, 0, opening.length);
+        text(
+                out,
+                windowEnd
+                        + ",\"quality\":{\"level\":\"exact\",\"rank_error\":0,\"complete\":true,\"coverage\":1,\"degraded\":false,\"delayed\":"
+                        + delayed);
+        if (delayed) {
+            text(out, ",\"cause\":" + Json.MAPPER.writeValueAsString(header.cause()));
+        }
+        text(
+                out,
+                "},\"decided_at\":"
+                        + BigDecimal.valueOf(header.decidedAtMs(), 3).toPlainString() + ",\"slide_readings\":"
+                        + globals.slideReadings() + ",");
+        view.writeHeading(out);
+        if (rows == ResultQuery.Rows.CHANGES && !first) {
+            view.writeChanges(out.putByte(','));
+        } else if (rows != ResultQuery.Rows.NONE) {
+            view.writeAll(out.putByte(','));
+        }
+        text(out, "}\n");
+        first = false;
+    }
+
+    private static void text(ByteWriter out, String text) {
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        out.putRaw(bytes, 0, bytes.length);
+    }
+}

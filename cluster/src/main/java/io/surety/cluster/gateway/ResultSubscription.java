@@ -1,0 +1,178 @@
+package io.surety.cluster.gateway;
+
+import io.surety.cluster.api.ResultQuery;
+import io.surety.cluster.api.ResultsGoneException;
+import io.surety.cluster.api.Subscription;
+import io.surety.cluster.catalog.ControlState;
+import io.surety.cluster.catalog.TaskEntry;
+import io.surety.cluster.dataflow.NodeServices;
+import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.net.Async;
+import io.surety.platform.Loop;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.bytes.ByteWriter;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Walks one subscriber through the slides that it asked for. Runs on a worker loop. */
+final class ResultSubscription implements Subscription {
+    private static final int MAX_BYTES_PER_WRITE = 256 << 10;
+    private static final int MAX_SLIDES_PER_TURN = 2_048;
+    private static final long RETRY_DELAY_MS = 25;
+
+    /** Later than any clock can show, and small enough to add steps to. */
+    private static final long FAR_FUTURE = 1L << 40;
+
+    private final NodeServices services;
+    private final Loop loop;
+    private final long taskId;
+    private final ResultQuery query;
+    private final Consumer<ResultSubscription> onClose;
+    private final long anchor;
+    private @Nullable ResultAssembler assembler;
+    private @Nullable CompletableFuture<byte[]> pending;
+    private @Nullable SuretyException failure;
+    private long earliest;
+    private long written;
+
+    /** {@code from} is the first slide wanted, and the one that steps count from; Long.MIN_VALUE for the task's first. */
+    ResultSubscription(
+            NodeServices services,
+            Loop loop,
+            long taskId,
+            ResultQuery query,
+            long from,
+            Consumer<ResultSubscription> onClose) {
+        this.services = services;
+        this.loop = loop;
+        this.taskId = taskId;
+        this.query = query;
+        this.onClose = onClose;
+        this.anchor = from;
+        this.earliest = from;
+    }
+
+    /** Refuses a slide whose result was dropped. */
+    static void requireRetained(ControlState state, TaskEntry task, long from) {
+        if (task.first() != null) {
+            long oldest =
+                    task.resultAfter(state.markOf(FeedId.results(task.id())).floor());
+            if (oldest > task.first() && from <= oldest - task.plan().slideSeconds()) {
+                throw new ResultsGoneException(oldest);
+            }
+        }
+    }
+
+    @Override
+    public CompletableFuture<byte[]> next() {
+        CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        loop.execute(() -> {
+            pending = reply;
+            serve();
+        });
+        return reply;
+    }
+
+    @Override
+    public void close() {
+        end(SuretyException.unavailable("the subscription was closed"));
+    }
+
+    /** Any loop may call. */
+    void end(SuretyException cause) {
+        onClose.accept(this);
+        loop.execute(() -> {
+            failure = Objects.requireNonNullElse(failure, cause);
+            serve();
+        });
+    }
+
+    private void serve() {
+        CompletableFuture<byte[]> reply = pending;
+        if (reply == null) {
+            return;
+        }
+        ByteWriter out = new ByteWriter();
+        boolean finished = false;
+        try {
+            finished = failure == null && writeResults(out);
+        } catch (SuretyException cause) {
+            failure = cause;
+            onClose.accept(this);
+        }
+        if (out.size() > 0 || finished) {
+            pending = null;
+            reply.complete(out.toBytes());
+        } else if (failure != null) {
+            pending = null;
+            reply.completeExceptionally(failure);
+        }
+    }
+
+    /** Writes what is ready, or arranges to be called again. Returns true after the last result. */
+    private boolean writeResults(ByteWriter out) {
+        ControlState state = services.control().state();
+        TaskEntry task = state.map()
+                .task(taskId)
+                .orElseThrow(() -> new SuretyException(ErrorCode.NOT_FOUND, "the task was deleted"));
+        if (task.first() == null || !services.links().peers().hasMajority()) {
+            loop.schedule(RETRY_DELAY_MS, this::serve);
+            return false;
+        }
+        if (assembler == null) {
+            int partitions = state.map().stream(task.streamId())
+                    .orElseThrow()
+                    .partitions()
+                    .size();
+            assembler = new ResultAssembler(services.feeds().reader(), task, partitions, query);
+        }
+        for (int turn = 0; turn < MAX_SLIDES_PER_TURN && out.size() < MAX_BYTES_PER_WRITE; turn++) {
+            long windowEnd = nextWanted(task);
+            if (written >= query.limit()
+                    || windowEnd == Long.MAX_VALUE
+                    || (query.until() != null && windowEnd > query.until())) {
+                return true;
+            }
+            List<Supplier<CompletableFuture<Runnable>>> reads = assembler.readsFor(windowEnd);
+            if (!reads.isEmpty()) {
+                if (out.size() == 0) {
+                    requireRetained(state, task, windowEnd);
+                    loop.when(
+                            Async.all(loop, reads.stream().map(Supplier::get).toList()),
+                            steps -> {
+                                steps.forEach(Runnable::run);
+                                serve();
+                            },
+                            _ -> loop.schedule(RETRY_DELAY_MS, this::serve));
+                }
+                return false;
+            }
+            boolean wrote = assembler.write(out, windowEnd);
+            written += wrote ? 1 : 0;
+            earliest = wrote ? windowEnd + 1 : Math.max(windowEnd + 1, assembler.nextPossiblyFull());
+        }
+        if (out.size() == 0) {
+            loop.execute(this::serve);
+        }
+        return false;
+    }
+
+    /** The next window_end that falls on a step, or Long.MAX_VALUE if steps and slides never meet. */
+    private long nextWanted(TaskEntry task) {
+        long first = task.resultAfter(Math.max(Math.min(earliest, FAR_FUTURE), task.start() + 1) - 1);
+        long step = Math.min(query.step(), 2 * FAR_FUTURE);
+        long origin = Math.floorMod(anchor == Long.MIN_VALUE ? task.start() + 1 : anchor, step);
+        long slide = first + Math.floorMod(origin - first, step);
+        for (long tries = 0; tries < task.plan().slideSeconds() && slide <= FAR_FUTURE; tries++, slide += step) {
+            if (task.resultThrough(slide) == slide) {
+                return slide;
+            }
+        }
+        return Long.MAX_VALUE;
+    }
+}

@@ -1,0 +1,117 @@
+package io.surety.cluster.gateway;
+
+import io.surety.cluster.api.ClusterStatus;
+import io.surety.cluster.api.NodeAddress;
+import io.surety.cluster.catalog.ControlState;
+import io.surety.cluster.catalog.CountsEntry;
+import io.surety.cluster.catalog.Seconds;
+import io.surety.cluster.catalog.StreamEntry;
+import io.surety.cluster.control.ControlCalls;
+import io.surety.cluster.dataflow.NodeServices;
+import io.surety.cluster.net.Async;
+import io.surety.cluster.net.ClusterClock;
+import io.surety.cluster.net.Identity;
+import io.surety.cluster.net.Links;
+import io.surety.platform.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Builds what a node says of itself and of its cluster. */
+public final class StatusReport {
+    private static final int MAX_REASONS = 20;
+    private static final long REPORT_PATIENCE_MS = 500;
+
+    private StatusReport() {}
+
+    public static ClusterStatus unformed(NodeAddress self) {
+        List<String> reasons =
+                List.of("this node belongs to no cluster yet: it waits for `surety init`, or to hear from its cluster");
+        return new ClusterStatus(
+                self, false, reasons, null, false, null, List.of(), List.of(), List.of(), List.of(), List.of());
+    }
+
+    /** Called on the main loop. */
+    public static CompletableFuture<ClusterStatus> of(
+            NodeServices services, NodeAddress self, Identity identity, CompletableFuture<List<String>> localReasons) {
+        Links links = services.links();
+        Loop loop = links.platform().mainLoop();
+        CompletableFuture<Optional<ControlCalls.Report>> asked = services.control()
+                .ask(ControlCalls.REPORT, true, REPORT_PATIENCE_MS)
+                .thenApply(Optional::of);
+        CompletableFuture<Optional<ControlCalls.Report>> answer =
+                Async.orElse(Async.within(loop, REPORT_PATIENCE_MS, "the controller", asked), Optional.empty());
+        return Async.then(
+                loop,
+                answer,
+                report -> Async.map(loop, localReasons, local -> {
+                    List<String> reasons = new ArrayList<>();
+                    if (!links.peers().hasMajority()) {
+                        reasons.add(links.peers().cutOffError().detail());
+                    }
+                    if (report.isEmpty()) {
+                        reasons.add("the controller does not answer");
+                    }
+                    reasons.addAll(local);
+                    ControlState state = services.control().state();
+                    return new ClusterStatus(
+                            self,
+                            reasons.isEmpty(),
+                            reasons.stream().limit(MAX_REASONS).toList(),
+                            Long.toHexString(identity.clusterId()),
+                            identity.singleMachine(),
+                            report.isEmpty()
+                                    ? null
+                                    : links.leaders()
+                                            .guess(
+                                                    ControlCalls.GROUP,
+                                                    services.control().controllers()),
+                            nodes(links, identity),
+                            state.map().streams().stream()
+                                    .map(stream -> stream(links, state, stream))
+                                    .toList(),
+                            report.map(ControlCalls.Report::tasks).orElse(List.of()),
+                            report.map(ControlCalls.Report::missingReplicas).orElse(List.of()),
+                            state.map().decisions());
+                }));
+    }
+
+    private static List<ClusterStatus.NodeStatus> nodes(Links links, Identity identity) {
+        return Stream.concat(
+                        identity.nodes().stream()
+                                .map(node -> new ClusterStatus.NodeStatus(
+                                        node.id(),
+                                        node.url(),
+                                        links.peers().reachable(node.id()) ? "up" : "unreachable")),
+                        identity.removed().stream().map(id -> new ClusterStatus.NodeStatus(id, "", "removed")))
+                .toList();
+    }
+
+    private static ClusterStatus.StreamStatus stream(Links links, ControlState state, StreamEntry stream) {
+        List<ClusterStatus.PartitionStatus> partitions = new ArrayList<>();
+        for (int partition = 0; partition < stream.partitions().size(); partition++) {
+            List<String> replicas = stream.partitions().get(partition).replicas();
+            partitions.add(new ClusterStatus.PartitionStatus(
+                    partition, replicas, links.leaders().known(stream.groupOf(partition))));
+        }
+        List<ClusterStatus.RangeStatus> ranges = new ArrayList<>();
+        for (CountsEntry counts : stream.counts()) {
+            for (CountsEntry.Range range : counts.ranges()) {
+                ranges.add(new ClusterStatus.RangeStatus(
+                        counts.id(),
+                        range.values().lowestValue(),
+                        range.values().highestValue(),
+                        range.placement().replicas()));
+            }
+        }
+        long clockMs = state.clockMs(stream, links.clock().nowMs());
+        return new ClusterStatus.StreamStatus(
+                stream.name(),
+                stream.definition().wallClock() ? "wall" : "manual",
+                clockMs == ClusterClock.UNKNOWN ? null : Seconds.of(clockMs),
+                partitions,
+                ranges);
+    }
+}

@@ -1,0 +1,66 @@
+package io.surety.cluster.gateway;
+
+import io.surety.cluster.api.ResultQuery;
+import io.surety.cluster.api.Subscription;
+import io.surety.cluster.catalog.TaskEntry;
+import io.surety.cluster.control.ControlCalls;
+import io.surety.cluster.control.ControlView;
+import io.surety.cluster.dataflow.NodeServices;
+import io.surety.cluster.net.Async;
+import io.surety.cluster.net.Peers;
+import io.surety.operators.rows.RowView;
+import io.surety.platform.Loop;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** This node's subscribers. They all end when it is cut off. Used on the main loop. */
+final class Subscriptions {
+    private static final int MAX_SUBSCRIBERS = 1_024;
+
+    private final NodeServices services;
+    private final Loop loop;
+    private final Set<ResultSubscription> open = new LinkedHashSet<>();
+    private int started;
+
+    Subscriptions(NodeServices services) {
+        this.services = services;
+        this.loop = services.links().platform().mainLoop();
+        Peers peers = services.links().peers();
+        peers.onCutOffChange(() -> {
+            if (peers.cutOff()) {
+                List.copyOf(open).forEach(subscription -> subscription.end(peers.cutOffError()));
+            }
+        });
+    }
+
+    CompletableFuture<Subscription> start(TaskEntry task, ResultQuery query) {
+        // Refuses a key that does not fit while the reply can still carry an error status.
+        var _ = new RowView(task.plan(), 1, query.key());
+        if (query.from() != null) {
+            ResultSubscription.requireRetained(services.control().state(), task, query.from());
+            return CompletableFuture.completedFuture(open(task, query, Math.max(query.from(), Long.MIN_VALUE + 1)));
+        }
+        return Async.map(
+                loop, services.control().ask(ControlCalls.DECIDED, task.id(), ControlView.PATIENCE_MS), decided -> {
+                    boolean hasResult = task.first() != null && decided > task.start();
+                    return open(task, query, hasResult ? task.resultThrough(decided) : Long.MIN_VALUE);
+                });
+    }
+
+    private Subscription open(TaskEntry task, ResultQuery query, long from) {
+        services.links().peers().requireMajority();
+        if (open.size() >= MAX_SUBSCRIBERS) {
+            throw new SuretyException(
+                    ErrorCode.OVERLOADED, "this node has " + MAX_SUBSCRIBERS + " subscribers; use another");
+        }
+        Loop worker = services.links().platform().workerLoop(started++ & Integer.MAX_VALUE);
+        ResultSubscription subscription = new ResultSubscription(
+                services, worker, task.id(), query, from, ended -> loop.execute(() -> open.remove(ended)));
+        open.add(subscription);
+        return subscription;
+    }
+}

@@ -1,0 +1,2 @@
+/** Serves clients' requests and subscriptions. */
+package io.surety.cluster.gateway;

@@ -1,0 +1,133 @@
+package io.surety.cluster.net;
+
+import io.surety.platform.Loop;
+import io.surety.protocol.SuretyException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Chains futures across loops. A {@link SuretyException} becomes the reply; any other exception halts the node. */
+public final class Async {
+    private static final long RETRY_DELAY_MS = 25;
+
+    private Async() {}
+
+    /** Runs a step on a loop. */
+    public static <T> CompletableFuture<T> call(Loop loop, Supplier<CompletableFuture<T>> step) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        loop.execute(() -> run(step, result));
+        return result;
+    }
+
+    /** Runs a step on a loop once {@code first} has succeeded. */
+    public static <T extends @Nullable Object, U extends @Nullable Object> CompletableFuture<U> then(
+            Loop loop, CompletableFuture<T> first, Function<T, CompletableFuture<U>> step) {
+        CompletableFuture<U> result = new CompletableFuture<>();
+        loop.when(first, value -> run(() -> step.apply(value), result), result::completeExceptionally);
+        return result;
+    }
+
+    /** Like {@link #then}, for a step that finishes at once. */
+    public static <T extends @Nullable Object, U> CompletableFuture<U> map(
+            Loop loop, CompletableFuture<T> first, Function<T, U> step) {
+        return then(loop, first, value -> CompletableFuture.completedFuture(step.apply(value)));
+    }
+
+    /** The values in order, or the first failure as soon as it happens. */
+    public static <T> CompletableFuture<List<T>> all(Loop loop, List<CompletableFuture<T>> parts) {
+        CompletableFuture<List<T>> result = new CompletableFuture<>();
+        int[] left = {parts.size()};
+        for (CompletableFuture<T> part : parts) {
+            loop.when(
+                    part,
+                    _ -> {
+                        if (--left[0] == 0) {
+                            result.complete(parts.stream()
+                                    .map(CompletableFuture::resultNow)
+                                    .toList());
+                        }
+                    },
+                    result::completeExceptionally);
+        }
+        if (parts.isEmpty()) {
+            result.complete(List.of());
+        }
+        return result;
+    }
+
+    /** Fails the future as unavailable unless it completes in time. */
+    public static <T extends @Nullable Object> CompletableFuture<T> within(
+            Loop loop, long timeoutMs, String what, CompletableFuture<T> future) {
+        if (!future.isDone()) {
+            Loop.Timer timer = loop.schedule(
+                    timeoutMs,
+                    () -> future.completeExceptionally(SuretyException.unavailable("timed out waiting for " + what)));
+            always(future, timer::cancel);
+        }
+        return future;
+    }
+
+    /** Replaces a failure with a value. */
+    public static <T> CompletableFuture<T> orElse(CompletableFuture<T> future, T fallback) {
+        return future.exceptionally(_ -> fallback);
+    }
+
+    /** Repeats an attempt until it succeeds, and hands over its value on the loop, unless that is no longer wanted. */
+    public static <T> void insist(
+            Loop loop, BooleanSupplier wanted, Supplier<CompletableFuture<T>> attempt, Consumer<T> onValue) {
+        if (wanted.getAsBoolean()) {
+            loop.when(
+                    attempt.get(),
+                    value -> {
+                        if (wanted.getAsBoolean()) {
+                            onValue.accept(value);
+                        }
+                    },
+                    failure -> {
+                        expected(failure);
+                        loop.schedule(RETRY_DELAY_MS, () -> insist(loop, wanted, attempt, onValue));
+                    });
+        }
+    }
+
+    /** The failure as one that callers are told about. Anything else is a defect, and is thrown. */
+    public static SuretyException expected(Throwable failure) {
+        if (failure instanceof SuretyException expected) {
+            return expected;
+        }
+        throw new IllegalStateException("unexpected failure: " + failure, failure);
+    }
+
+    public static <T extends @Nullable Object> CompletableFuture<T> unavailable(String detail) {
+        return CompletableFuture.failedFuture(SuretyException.unavailable(detail));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The action cannot fail.
+    private static void always(CompletableFuture<?> future, Runnable action) {
+        future.whenComplete((_, _) -> action.run());
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The outcome goes to the result.
+    private static <T extends @Nullable Object> void run(
+            Supplier<CompletableFuture<T>> step, CompletableFuture<T> result) {
+        try {
+            step.get().whenComplete((value, failure) -> {
+                if (failure == null) {
+                    result.complete(value);
+                } else {
+                    result.completeExceptionally(
+                            failure instanceof CompletionException && failure.getCause() != null
+                                    ? failure.getCause()
+                                    : failure);
+                }
+            });
+        } catch (SuretyException refusal) {
+            result.completeExceptionally(refusal);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package io.surety.cluster.net;
+
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.query.Json;
+import io.surety.storage.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** How one type of message is written and read. */
+public record Codec<T>(BiConsumer<ByteWriter, T> writer, Function<ByteReader, T> reader) {
+    public static final Codec<byte[]> BYTES = new Codec<>(ByteWriter::putBytes, ByteReader::getBytes);
+    public static final Codec<Long> LONG = new Codec<>(ByteWriter::putSigned, ByteReader::getSigned);
+    public static final Codec<String> STRING = new Codec<>(ByteWriter::putString, ByteReader::getString);
+    public static final Codec<Boolean> BOOLEAN = new Codec<>(ByteWriter::putBoolean, ByteReader::getBoolean);
+    public static final Codec<Span> SPAN = new Codec<>((out, span) -> span.write(out), Span::read);
+
+    /** For small records. Readings, counts and rows have binary forms of their own. */
+    public static <T> Codec<T> json(Class<T> type) {
+        return new Codec<>(
+                (out, value) -> out.putBytes(Json.MAPPER.writeValueAsBytes(value)),
+                in -> Json.MAPPER.readValue(in.getBytes(), type));
+    }
+
+    public void write(ByteWriter out, T value) {
+        writer.accept(out, value);
+    }
+
+    public T read(ByteReader in) {
+        return reader.apply(in);
+    }
+
+    public Codec<List<T>> list() {
+        return new Codec<>(
+                (out, values) -> {
+                    out.putVarint(values.size());
+                    values.forEach(value -> write(out, value));
+                },
+                in -> {
+                    List<T> values = new ArrayList<>();
+                    for (int left = in.getCount(in.remaining()); left > 0; left--) {
+                        values.add(read(in));
+                    }
+                    return values;
+                });
+    }
+
+    public byte[] encode(T value) {
+        ByteWriter out = new ByteWriter();
+        write(out, value);
+        return out.toBytes();
+    }
+
+    public T decode(byte[] bytes) {
+        return read(new ByteReader(bytes));
+    }
+}

@@ -1,0 +1,170 @@
+package io.surety.cluster.net;
+
+import io.surety.consensus.Group;
+import io.surety.platform.Loop;
+import io.surety.platform.Network;
+import io.surety.platform.Platform;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Carries requests to whichever replica leads a group, through failovers. Any loop may call. */
+public final class Leaders {
+    private static final long RETRY_DELAY_MS = 15;
+    private static final Codec<Envelope> ENVELOPE = new Codec<>(
+            (out, envelope) -> out.putString(envelope.group)
+                    .putString(envelope.method)
+                    .putBoolean(envelope.mayForward)
+                    .putBytes(envelope.request),
+            in -> new Envelope(in.getString(), in.getString(), in.getBoolean(), in.getBytes()));
+    private static final Method<Envelope, byte[]> URGENT =
+            new Method<>("leader", Network.Lane.URGENT, ENVELOPE, Codec.BYTES);
+    private static final Method<Envelope, byte[]> BULK =
+            new Method<>("leader.bulk", Network.Lane.BULK, ENVELOPE, Codec.BYTES);
+
+    private final Platform platform;
+    private final Loop loop;
+    private final Rpc rpc;
+    private final Peers peers;
+    private final Map<String, Office> offices = new ConcurrentHashMap<>();
+    private final Map<String, String> lastAnsweredBy = new ConcurrentHashMap<>();
+
+    private record Envelope(String group, String method, boolean mayForward, byte[] request) {}
+
+    /** A reply, and whether an earlier attempt with an unknown outcome may also have run, or may yet. */
+    public record Reply<A>(A value, boolean resent) {}
+
+    /** What a local replica does for callers while it leads. */
+    public static final class Office {
+        private final Group<?> group;
+        private final Loop loop;
+        private final Map<String, Function<byte[], CompletableFuture<byte[]>>> handlers = new ConcurrentHashMap<>();
+
+        private Office(Group<?> group, Loop loop) {
+            this.group = group;
+            this.loop = loop;
+        }
+
+        /** The handler runs on the replica's loop. */
+        public <Q, A> void serve(Method<Q, A> method, Function<Q, CompletableFuture<A>> handler) {
+            handlers.put(
+                    method.name(),
+                    request -> Async.call(
+                            loop,
+                            () -> handler.apply(method.request().decode(request))
+                                    .thenApply(method.reply()::encode)));
+        }
+    }
+
+    public Leaders(Platform platform, Rpc rpc, Peers peers) {
+        this.platform = platform;
+        this.loop = platform.mainLoop();
+        this.rpc = rpc;
+        this.peers = peers;
+        rpc.serve(URGENT, envelope -> receive(URGENT, envelope));
+        rpc.serve(BULK, envelope -> receive(BULK, envelope));
+    }
+
+    public Office open(String name, Group<?> group, Loop replicaLoop) {
+        Office office = new Office(group, replicaLoop);
+        offices.put(name, office);
+        return office;
+    }
+
+    public void close(String name) {
+        offices.remove(name);
+    }
+
+    /** A group's leader as the local replica knows it, or else the node that last answered for it. */
+    public @Nullable String known(String group) {
+        Office office = offices.get(group);
+        return office == null
+                ? lastAnsweredBy.get(group)
+                : office.group.status().leader();
+    }
+
+    /** The best guess at a group's leader, which is always a replica that seems reachable if there is one. */
+    public String guess(String group, List<String> replicas) {
+        String known = known(group);
+        if (known != null && peers.reachable(known)) {
+            return known;
+        }
+        return replicas.stream().filter(peers::reachable).findFirst().orElse(replicas.getFirst());
+    }
+
+    /** Tries until the request gets an answer or a refusal, or until {@code patienceMs} has passed. */
+    public <Q, A> CompletableFuture<Reply<A>> call(
+            String group, List<String> replicas, long patienceMs, Method<Q, A> method, Q request) {
+        Envelope envelope =
+                new Envelope(group, method.name(), true, method.request().encode(request));
+        long deadlineMs = platform.clock().monotonicMs() + patienceMs;
+        Delivery<A> delivery = new Delivery<>(envelope, replicas, deadlineMs, method);
+        delivery.attempt();
+        return delivery.result;
+    }
+
+    private CompletableFuture<byte[]> receive(Method<Envelope, byte[]> carrier, Envelope envelope) {
+        peers.requireMajority();
+        Office office = offices.get(envelope.group);
+        if (office != null) {
+            Function<byte[], CompletableFuture<byte[]>> handler = office.handlers.get(envelope.method);
+            if (office.group.leads() && handler != null) {
+                return handler.apply(envelope.request);
+            }
+            // One more hop reaches a leader that the caller does not know, or cannot reach itself.
+            String leader = office.group.status().leader();
+            if (envelope.mayForward && leader != null && !leader.equals(peers.self())) {
+                return rpc.call(
+                        leader, carrier, new Envelope(envelope.group, envelope.method, false, envelope.request));
+            }
+        }
+        return Async.unavailable(envelope.group + " has no leader just now");
+    }
+
+    private final class Delivery<A> {
+        private final Envelope envelope;
+        private final List<String> replicas;
+        private final long deadlineMs;
+        private final Method<?, A> method;
+        private final CompletableFuture<Reply<A>> result = new CompletableFuture<>();
+        private int failures;
+
+        Delivery(Envelope envelope, List<String> replicas, long deadlineMs, Method<?, A> method) {
+            this.envelope = envelope;
+            this.replicas = replicas;
+            this.deadlineMs = deadlineMs;
+            this.method = method;
+        }
+
+        void attempt() {
+            // Every other retry goes round the replicas, in case this node's idea of the leader is stale.
+            String node = failures % 2 == 0 || failures == 1
+                    ? guess(envelope.group, replicas)
+                    : replicas.get(failures / 2 % replicas.size());
+            loop.when(
+                    rpc.call(node, method.lane() == Network.Lane.BULK ? BULK : URGENT, envelope),
+                    reply -> {
+                        lastAnsweredBy.put(envelope.group, node);
+                        result.complete(new Reply<>(method.reply().decode(reply), failures > 0));
+                    },
+                    failure -> retry(Async.expected(failure)));
+        }
+
+        private void retry(SuretyException failure) {
+            failures++;
+            lastAnsweredBy.remove(envelope.group);
+            if (failure.code() == ErrorCode.UNAVAILABLE
+                    && platform.clock().monotonicMs() < deadlineMs
+                    && !peers.cutOff()) {
+                loop.schedule(RETRY_DELAY_MS, this::attempt);
+            } else {
+                result.completeExceptionally(failure);
+            }
+        }
+    }
+}

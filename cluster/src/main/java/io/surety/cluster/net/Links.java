@@ -1,0 +1,36 @@
+package io.surety.cluster.net;
+
+import io.surety.consensus.Consensus;
+import io.surety.platform.Platform;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/** A formed node's ways of reaching the others. */
+public record Links(Platform platform, Peers peers, Rpc rpc, Leaders leaders, ClusterClock clock, Consensus consensus) {
+    /** Connects a node that has its identity, and keeps the parts in step with it. Called on the main loop. */
+    public static Links open(Platform platform, Messenger messenger, Formation formation) {
+        ClusterClock clock = new ClusterClock(platform.clock());
+        Peers peers = new Peers(platform, messenger, clock);
+        Rpc rpc = new Rpc(platform, messenger, peers);
+        Consensus consensus = new Consensus(
+                platform,
+                peers.self(),
+                (node, lane, message) ->
+                        messenger.send(node, lane, Messenger.Kind.CONSENSUS, out -> out.putBytes(message)));
+        messenger.handle(Messenger.Kind.CONSENSUS, (from, message) -> consensus.receive(from, message.getBytes()));
+        Consumer<Identity> follow = identity -> {
+            peers.setMembers(identity.nodes());
+            consensus.setLost(new TreeSet<>(identity.removed()));
+        };
+        follow.accept(formation.identity());
+        formation.onChange(follow);
+        consensus.setMayLead(false);
+        peers.onCutOffChange(() -> consensus.setMayLead(!peers.cutOff()));
+        peers.start();
+        return new Links(platform, peers, rpc, new Leaders(platform, rpc, peers), clock, consensus);
+    }
+
+    public String self() {
+        return peers.self();
+    }
+}

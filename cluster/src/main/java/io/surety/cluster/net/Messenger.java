@@ -1,0 +1,118 @@
+package io.surety.cluster.net;
+
+import io.surety.cluster.api.NodeAddress;
+import io.surety.platform.Network;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Addresses messages by node id, and drops those meant for another node or cluster. Used on the main loop. */
+public final class Messenger {
+    private static final int WIRE_VERSION = 1;
+
+    /** Who handles a message. */
+    public enum Kind {
+        ASK_IDENTITY,
+        IDENTITY,
+        PING,
+        PONG,
+        CONSENSUS,
+        REQUEST,
+        REPLY
+    }
+
+    /** Takes the messages of one kind. */
+    public interface Handler {
+        void handle(String from, ByteReader message);
+    }
+
+    private static final Kind[] KINDS = Kind.values();
+
+    private final Network network;
+    private final NodeAddress self;
+    private final Map<Kind, Handler> handlers = new TreeMap<>();
+    private final Map<String, String> addresses = new HashMap<>();
+    private @Nullable Identity identity;
+    private Consumer<ByteReader> onInvitation = _ -> {};
+
+    public Messenger(Network network, NodeAddress self) {
+        this.network = network;
+        this.self = self;
+    }
+
+    public NodeAddress self() {
+        return self;
+    }
+
+    public void listen() {
+        network.listen(this::receive);
+    }
+
+    public void handle(Kind kind, Handler handler) {
+        handlers.put(kind, handler);
+    }
+
+    /** Takes the pings that reach this node while it has no identity: their sender counts it as a member. */
+    void onInvitation(Consumer<ByteReader> listener) {
+        onInvitation = listener;
+    }
+
+    void identify(Identity current) {
+        identity = current;
+        // A node's own pings are fresher than the stored membership.
+        current.nodes().forEach(node -> addresses.putIfAbsent(node.id(), node.peer()));
+    }
+
+    @Nullable
+    String addressOf(String node) {
+        return addresses.get(node);
+    }
+
+    void learn(String node, String address) {
+        addresses.put(node, address);
+    }
+
+    public void send(String node, Network.Lane lane, Kind kind, Consumer<ByteWriter> body) {
+        String address = addresses.get(node);
+        if (address != null) {
+            sendTo(address, node, lane, kind, body);
+        }
+    }
+
+    void sendTo(String address, String node, Network.Lane lane, Kind kind, Consumer<ByteWriter> body) {
+        ByteWriter out = new ByteWriter(128).putByte(WIRE_VERSION).putByte(kind.ordinal());
+        out.putLong(identity == null ? 0 : identity.clusterId())
+                .putString(self.id())
+                .putString(node);
+        body.accept(out);
+        network.send(address, lane, out.toBytes());
+    }
+
+    private void receive(byte[] message) {
+        ByteReader in = new ByteReader(message);
+        if (in.remaining() < 2 || in.getByte() != WIRE_VERSION) {
+            return;
+        }
+        Kind kind = KINDS[in.getByte()];
+        long clusterId = in.getLong();
+        String from = in.getString();
+        boolean forThisNode = in.getString().equals(self.id());
+        boolean forming = kind == Kind.ASK_IDENTITY || kind == Kind.IDENTITY;
+        Handler handler = handlers.get(kind);
+        if (identity == null && kind == Kind.PING && forThisNode) {
+            onInvitation.accept(in);
+        } else if (handler != null && (forming || (forThisNode && isMember(clusterId, from)))) {
+            handler.handle(from, in);
+        }
+    }
+
+    private boolean isMember(long clusterId, String node) {
+        return identity != null
+                && identity.clusterId() == clusterId
+                && !identity.removed().contains(node);
+    }
+}

@@ -1,0 +1,176 @@
+package io.surety.cluster.net;
+
+import io.surety.platform.Loop;
+import io.surety.platform.Network;
+import io.surety.platform.Platform;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.bytes.ByteReader;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Requests and replies between nodes, this one included. Any loop may call; handlers start on the main loop. */
+public final class Rpc {
+    private static final long TIMEOUT_MS = 10_000;
+    private static final int REMEMBERED_REQUESTS = 8_192;
+    private static final ErrorCode[] CODES = ErrorCode.values();
+
+    private final Loop loop;
+    private final Messenger messenger;
+    private final Peers peers;
+    private final Map<String, Service<?, ?>> services = new HashMap<>();
+    private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
+    private final LinkedHashSet<Long> recentRequests = new LinkedHashSet<>();
+    private long nextCallId;
+
+    private record Service<Q, A>(Method<Q, A> method, Function<Q, CompletableFuture<A>> handler) {}
+
+    private record Call<A>(String node, Codec<A> codec, CompletableFuture<A> result) {
+        void complete(ByteReader reply) {
+            if (reply.getBoolean()) {
+                result.complete(codec.read(reply));
+            } else {
+                result.completeExceptionally(new SuretyException(CODES[reply.getByte()], reply.getString()));
+            }
+        }
+    }
+
+    public Rpc(Platform platform, Messenger messenger, Peers peers) {
+        this.loop = platform.mainLoop();
+        this.messenger = messenger;
+        this.peers = peers;
+        // Ids start at random, so that no reply to another run or node is taken for this one's.
+        this.nextCallId = platform.random().nextLong();
+        messenger.handle(Messenger.Kind.REQUEST, this::onRequest);
+        messenger.handle(Messenger.Kind.REPLY, this::onReply);
+        peers.onUnreachable(this::abandonCallsTo);
+    }
+
+    public <Q, A> void serve(Method<Q, A> method, Function<Q, CompletableFuture<A>> handler) {
+        services.put(method.name(), new Service<>(method, handler));
+    }
+
+    /** Fails as soon as the node stops answering pings. The request may have run even so. */
+    public <Q, A> CompletableFuture<A> call(String node, Method<Q, A> method, Q request) {
+        return Async.call(
+                loop,
+                () -> Async.within(
+                        loop,
+                        TIMEOUT_MS,
+                        node,
+                        node.equals(peers.self()) ? callHere(method, request) : send(node, method, request)));
+    }
+
+    /**
+     * Asks replicas that would all give the same answer, and takes the first. The next one is asked when the last has
+     * failed, or has been silent for {@code patienceMs}; with 0 all are asked at once.
+     */
+    public <Q, A> CompletableFuture<Answer<A>> askAny(
+            List<String> replicas, long patienceMs, Method<Q, A> method, Q request) {
+        return askInTurn(nearestFirst(replicas), patienceMs, method, request);
+    }
+
+    /** Like {@link #askAny}, in the order given. */
+    public <Q, A> CompletableFuture<Answer<A>> askInTurn(
+            List<String> replicas, long patienceMs, Method<Q, A> method, Q request) {
+        Race<A> race = new Race<>(loop, replicas, patienceMs, node -> call(node, method, request));
+        loop.execute(race::askNext);
+        return race.result();
+    }
+
+    /** This node first. Otherwise nodes start at different replicas, which spreads the load and the risk. */
+    private List<String> nearestFirst(List<String> replicas) {
+        List<String> order = new ArrayList<>(replicas);
+        int own = order.indexOf(peers.self());
+        Collections.rotate(order, own >= 0 ? -own : peers.self().hashCode());
+        return order;
+    }
+
+    @SuppressWarnings("unchecked") // A name belongs to one method.
+    private <Q, A> CompletableFuture<A> callHere(Method<Q, A> method, Q request) {
+        Service<Q, A> service = (Service<Q, A>) services.get(method.name());
+        return service == null ? Async.unavailable("this node is starting") : service.handler.apply(request);
+    }
+
+    private <Q, A> CompletableFuture<A> send(String node, Method<Q, A> method, Q request) {
+        if (!peers.reachable(node)) {
+            return Async.unavailable("node " + node + " is unreachable");
+        }
+        long id = nextCallId++;
+        CompletableFuture<A> result = new CompletableFuture<>();
+        calls.put(id, new Call<>(node, method.reply(), result));
+        loop.when(result, _ -> {}, _ -> calls.remove(id));
+        messenger.send(
+                node,
+                method.lane(),
+                Messenger.Kind.REQUEST,
+                out -> method.request().write(out.putLong(id).putString(method.name()), request));
+        return result;
+    }
+
+    private void onRequest(String from, ByteReader message) {
+        long id = message.getLong();
+        if (!recentRequests.add(id)) {
+            return;
+        }
+        if (recentRequests.size() > REMEMBERED_REQUESTS) {
+            recentRequests.removeFirst();
+        }
+        String name = message.getString();
+        Service<?, ?> service = services.get(name);
+        if (service == null) {
+            refuse(from, id, SuretyException.unavailable("node " + peers.self() + " does not serve " + name));
+        } else {
+            answer(from, id, service, message);
+        }
+    }
+
+    private <Q, A> void answer(String from, long id, Service<Q, A> service, ByteReader message) {
+        Method<Q, A> method = service.method;
+        try {
+            loop.when(
+                    service.handler.apply(method.request().read(message)),
+                    reply -> messenger.send(
+                            from,
+                            method.lane(),
+                            Messenger.Kind.REPLY,
+                            out -> method.reply().write(out.putLong(id).putBoolean(true), reply)),
+                    failure -> refuse(from, id, Async.expected(failure)));
+        } catch (SuretyException refusal) {
+            refuse(from, id, refusal);
+        }
+    }
+
+    private void refuse(String node, long id, SuretyException refusal) {
+        messenger.send(
+                node,
+                Network.Lane.URGENT,
+                Messenger.Kind.REPLY,
+                out -> out.putLong(id)
+                        .putBoolean(false)
+                        .putByte(refusal.code().ordinal())
+                        .putString(refusal.detail()));
+    }
+
+    private void onReply(String from, ByteReader message) {
+        Call<?> call = calls.remove(message.getLong());
+        if (call != null) {
+            call.complete(message);
+        }
+    }
+
+    private void abandonCallsTo(String node) {
+        for (Call<?> call : List.copyOf(calls.values())) {
+            if (call.node.equals(node)) {
+                call.result.completeExceptionally(SuretyException.unavailable("node " + node + " stopped answering"));
+            }
+        }
+    }
+}

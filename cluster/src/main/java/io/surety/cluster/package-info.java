@@ -1,0 +1,2 @@
+/** Assembles a node. */
+package io.surety.cluster;

@@ -1,0 +1,76 @@
+package io.surety.cluster.root;
+
+import io.surety.cluster.api.ClusterStatus;
+import io.surety.cluster.catalog.ClusterMap;
+import io.surety.cluster.catalog.StreamEntry;
+import io.surety.cluster.catalog.TaskEntry;
+import io.surety.cluster.control.ControlReplica;
+import io.surety.cluster.dataflow.NodeServices;
+import io.surety.cluster.net.ClusterClock;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Keeps a root running for every started task, for as long as this node leads the control group. */
+public final class Roots implements ControlReplica.TaskRoots {
+    private final NodeServices services;
+    private final ControlReplica control;
+    private final Map<Long, StreamRoots> streams = new TreeMap<>();
+
+    public Roots(NodeServices services, ControlReplica control) {
+        this.services = services;
+        this.control = control;
+    }
+
+    @Override
+    public void stateChanged() {
+        ClusterMap map = control.state().map();
+        for (long id : List.copyOf(streams.keySet())) {
+            if (map.stream(id).isEmpty()
+                    || !Objects.requireNonNull(streams.get(id)).runs(map.tasksOf(id))) {
+                Objects.requireNonNull(streams.remove(id)).stop();
+            }
+        }
+        for (StreamEntry stream : map.startedStreams()) {
+            streams.computeIfAbsent(stream.id(), id -> new StreamRoots(services, control, stream, map.tasksOf(id)))
+                    .advance();
+        }
+    }
+
+    @Override
+    public List<ClusterStatus.TaskStatus> status() {
+        return control.state().map().tasks().stream().map(this::statusOf).toList();
+    }
+
+    @Override
+    public void stop() {
+        streams.values().forEach(StreamRoots::stop);
+        streams.clear();
+    }
+
+    private ClusterStatus.TaskStatus statusOf(TaskEntry task) {
+        StreamEntry stream = control.state().map().stream(task.streamId()).orElseThrow();
+        long clockMs = control.state().clockMs(stream, services.links().clock().nowMs());
+        StreamRoots roots = streams.get(stream.id());
+        if (roots == null || clockMs == ClusterClock.UNKNOWN) {
+            return new ClusterStatus.TaskStatus(
+                    task.name(), "waiting", task.first(), null, 0, "the clock of stream " + stream.name());
+        }
+        TaskRoot root = roots.rootOf(task);
+        long decided = root.resultsThrough();
+        long lagSeconds = Math.max(0, stream.schema().closedThrough(clockMs) - decided);
+        Long newest = decided > task.start() ? Long.valueOf(task.resultThrough(decided)) : null;
+        if (newest == null && lagSeconds == 0 && task.start() >= task.resultAfter(stream.origin())) {
+            return new ClusterStatus.TaskStatus(
+                    task.name(), "warming_up", task.first(), null, 0, "its first whole window");
+        }
+        boolean overdue = stream.definition().wallClock()
+                && clockMs
+                        > task.resultAfter(decided) * 1000
+                                + task.definition().contract().ceilingMs();
+        String waitingFor = lagSeconds > 0 ? root.waitingFor() : "slide " + task.resultAfter(decided) + " to close";
+        return new ClusterStatus.TaskStatus(
+                task.name(), overdue ? "delayed" : "running", task.first(), newest, lagSeconds, waitingFor);
+    }
+}

@@ -1,0 +1,68 @@
+package io.surety.cluster.root;
+
+import io.surety.cluster.catalog.CountsEntry;
+import io.surety.cluster.catalog.GlobalWindow;
+import io.surety.cluster.catalog.StreamEntry;
+import io.surety.cluster.catalog.TaskEntry;
+import io.surety.cluster.control.ControlReplica;
+import io.surety.cluster.dataflow.NodeServices;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** The roots of one stream's tasks, and the window series that they share. */
+final class StreamRoots {
+    private final List<Long> taskIds;
+    private final Map<GlobalWindow, WindowSeries> series = new LinkedHashMap<>();
+    private final Map<Long, TaskRoot> roots = new TreeMap<>();
+
+    StreamRoots(NodeServices services, ControlReplica control, StreamEntry stream, List<TaskEntry> tasks) {
+        this.taskIds = idsOf(tasks);
+        for (TaskEntry task : tasks) {
+            Map<GlobalWindow, WindowSeries> used = new LinkedHashMap<>();
+            for (GlobalWindow window : GlobalWindow.allOf(task.plan())) {
+                CountsEntry counts = stream.countsOf(window.measure()).orElseThrow();
+                used.put(
+                        window,
+                        series.computeIfAbsent(
+                                window,
+                                _ -> new WindowSeries(
+                                        services,
+                                        control.loop(),
+                                        counts,
+                                        window.seconds(),
+                                        window.quantilesFor(tasks),
+                                        this::advance)));
+            }
+            roots.put(task.id(), new TaskRoot(services, control, task, used, this::advance));
+        }
+    }
+
+    boolean runs(List<TaskEntry> tasks) {
+        return taskIds.equals(idsOf(tasks));
+    }
+
+    TaskRoot rootOf(TaskEntry task) {
+        return Objects.requireNonNull(roots.get(task.id()));
+    }
+
+    void advance() {
+        roots.values().forEach(TaskRoot::advance);
+        series.forEach((window, found) -> found.consumedThrough(roots.values().stream()
+                .filter(root -> root.uses(window))
+                .mapToLong(TaskRoot::globalsThrough)
+                .min()
+                .orElseThrow()));
+    }
+
+    void stop() {
+        roots.values().forEach(TaskRoot::stop);
+        series.values().forEach(WindowSeries::stop);
+    }
+
+    private static List<Long> idsOf(List<TaskEntry> tasks) {
+        return tasks.stream().map(TaskEntry::id).toList();
+    }
+}
