@@ -173,7 +173,7 @@ final class Controller {
         loop.when(
                 replica.group().propose(ControlMachine.update(update)),
                 taken -> finish.accept(taken ? refusal : SuretyException.unavailable("another change came first")),
-                finish::accept);
+                finish);
     }
 
     private void survey() {
