@@ -4,14 +4,22 @@ import io.surety.consensus.Group;
 import io.surety.consensus.ReplicatedMachine;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
+import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.MalformedBytesException;
 import io.surety.storage.SlideLog;
 import io.surety.storage.block.Block;
 import io.surety.storage.block.BlockSource;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +37,18 @@ public final class Partition {
         void restored();
     }
 
+    private final PartitionSpec spec;
+    private final PartitionContext context;
+    private final PartitionMachine machine;
+    private final Group<Object> group;
+    private final Proposer proposer;
+    private final Borrower borrower;
+    private final Intake intake;
+    private final Closer closer;
+    private final Map<Long, CompletableFuture<?>> unanswered = new LinkedHashMap<>();
+    private long requests;
+    private boolean stopped;
+
     /** Starts a replica. {@code blocks} is called only on the partition's loop, and gives the log for closed slides. */
     public Partition(
             Platform platform,
@@ -38,49 +58,110 @@ public final class Partition {
             Supplier<SlideLog> blocks,
             Listener listener,
             Function<ReplicatedMachine<Object>, Group<Object>> openGroup) {
-        throw new UnsupportedOperationException();
+        this.spec = spec;
+        this.context = context;
+        machine = new PartitionMachine(spec, blocks, listener, platform.random().nextLong());
+        group = openGroup.apply(machine);
+        proposer = new Proposer(loop, platform.clock(), group, context, machine.allowances());
+        borrower = new Borrower(loop, context, machine, proposer);
+        intake = new Intake(loop, machine, proposer, borrower);
+        closer = new Closer(loop, group, context, machine, proposer);
+        group.onLeaderChange(closer::leaderChanged);
+        loop.execute(closer::leaderChanged);
     }
 
     /** Safe on any loop. */
     public Group<?> group() {
-        throw new UnsupportedOperationException();
+        return group;
     }
 
     /** Gives every reading of an encoded {@link ReadingBatch} its verdict. The bytes come straight from a client. */
     public CompletableFuture<Verdicts> ingest(byte[] batch) {
-        throw new UnsupportedOperationException();
+        return withClock((reply, clockMs) -> intake.accept(batch, clockMs, reply));
     }
 
     /** Completes once the context's present clock and rate limits are committed. */
     public CompletableFuture<Void> sync() {
-        throw new UnsupportedOperationException();
+        return withClock((reply, _) ->
+                proposer.hurry(new Command.Sync(), _ -> reply.complete(null), reply::completeExceptionally));
     }
 
     /** Answers another partition's {@link PartitionContext#borrow}. */
     public CompletableFuture<byte[]> lend(byte[] request) {
-        throw new UnsupportedOperationException();
+        return withClock((reply, _) -> {
+            try {
+                proposer.hurry(
+                        borrower.lend(LoanRequest.read(new ByteReader(request))),
+                        result -> {
+                            ByteWriter out = new ByteWriter();
+                            ((LoanReply) result).write(out);
+                            reply.complete(out.toBytes());
+                        },
+                        reply::completeExceptionally);
+            } catch (MalformedBytesException malformed) {
+                reply.completeExceptionally(new SuretyException(
+                        ErrorCode.BAD_REQUEST, "the loan request is malformed: " + malformed.getMessage()));
+            }
+        });
     }
 
     public long closedThrough() {
-        throw new UnsupportedOperationException();
+        return machine.store().closedThrough();
     }
 
-    /** The committed floor: key ids in blocks up to it may have been reused. */
+    /** The committed floor: key ids in blocks up to it may have been reused. It trails the clock by {@code remember} or more. */
     public long floor() {
-        throw new UnsupportedOperationException();
+        return machine.store().floor();
     }
 
     public BlockSource blocks() {
-        throw new UnsupportedOperationException();
+        return machine.store();
     }
 
     /** The readings saved so far in an open slide, or null if it has none. */
     public @Nullable Block openSlide(long slide) {
-        throw new UnsupportedOperationException();
+        return machine.store().preview(slide);
     }
 
     /** Stops timers and fails what is waiting. The caller deletes the group and the block log. */
     public void stop() {
-        throw new UnsupportedOperationException();
+        stopped = true;
+        machine.stop();
+        proposer.stop();
+        borrower.stop();
+        closer.stop();
+        List.copyOf(unanswered.values())
+                .forEach(reply -> reply.completeExceptionally(unavailable("has stopped on this node")));
+    }
+
+    /** Starts a leader's work, unless this replica cannot do it now. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback cannot fail, and runs on this loop.
+    private <T> CompletableFuture<T> withClock(ObjLongConsumer<CompletableFuture<T>> work) {
+        if (stopped || !group.leads()) {
+            return CompletableFuture.failedFuture(unavailable("is not led by this node"));
+        }
+        long clockMs = context.clockMs();
+        if (clockMs == Long.MIN_VALUE) {
+            return CompletableFuture.failedFuture(unavailable("does not know the stream's time yet"));
+        }
+        CompletableFuture<T> reply = new CompletableFuture<>();
+        long number = requests++;
+        unanswered.put(number, reply);
+        // The caller gets another future, so that its time-out cannot complete this one on another thread.
+        CompletableFuture<T> answer = new CompletableFuture<>();
+        reply.whenComplete((value, failure) -> {
+            unanswered.remove(number);
+            if (failure == null) {
+                answer.complete(value);
+            } else {
+                answer.completeExceptionally(failure);
+            }
+        });
+        work.accept(reply, clockMs);
+        return answer;
+    }
+
+    private SuretyException unavailable(String why) {
+        return SuretyException.unavailable("partition " + spec.partition() + " " + why);
     }
 }

@@ -87,6 +87,11 @@ public final class ReadingBatch {
         return strings[column];
     }
 
+    /** A row's sequence, or 0 if the stream has none. */
+    public long sequenceOf(int row) {
+        return schema.sequenceColumn() < 0 ? 0 : longs[schema.sequenceColumn()][row];
+    }
+
     /** The partition that a row belongs to. */
     public int partitionOf(int row, int partitionCount) {
         return isText[routingColumn]

@@ -83,7 +83,7 @@ public final class BlockStore implements BlockSource {
             SlideReadings readings = openOrStart(StreamSchema.slideOf(timeMs));
             int id = keys.find(batch, row);
             id = id == HashKeyTable.ABSENT ? keys.add(batch, row, floor) : id;
-            keys.noteReading(id, timeMs, schema.sequenceColumn() < 0 ? 0 : batch.longs(schema.sequenceColumn())[row]);
+            keys.noteReading(id, timeMs, batch.sequenceOf(row));
             readings.add(id, batch, row);
         }
     }
@@ -106,8 +106,14 @@ public final class BlockStore implements BlockSource {
         return readings == null ? 0 : readings.size();
     }
 
+    /** The readings in all open slides. Visits each of those slides. */
     public long openRows() {
         return open.values().stream().mapToLong(SlideReadings::size).sum();
+    }
+
+    /** The size of the last slide with readings that this process closed: a hint, which replicas may not share. */
+    public int lastClosedRows() {
+        return lastClosedRows;
     }
 
     /** What an open slide would be if it closed now, or null if it has no readings. */

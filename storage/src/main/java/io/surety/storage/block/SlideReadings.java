@@ -77,7 +77,7 @@ public final class SlideReadings {
     /** DUPLICATE or CONFLICT if the slide holds the identity of a row, otherwise null. */
     public @Nullable Verdict compare(int keyId, ReadingBatch batch, int row) {
         int stamp = stampOf(keyId, batch.longs(layout.timeColumn())[row]);
-        long sequence = layout.sequenced() ? batch.longs(layout.stored()[layout.valueCount()])[row] : 0;
+        long sequence = batch.sequenceOf(row);
         int saved = scans < SCANS_BEFORE_INDEXING ? scan(stamp, sequence) : lookUp(stamp, sequence);
         if (saved < 0) {
             return null;

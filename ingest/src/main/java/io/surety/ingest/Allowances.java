@@ -1,0 +1,170 @@
+package io.surety.ingest;
+
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.storage.block.BlockStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * How many readings this partition may save in each open slide: an equal share of max_rate, plus what it has received,
+ * less what it has given. A gift is committed before anyone hears of it, so allowances never sum to more than the limit.
+ * Replicated.
+ */
+final class Allowances {
+    static final long UNLIMITED = Long.MAX_VALUE;
+
+    /** The dealings over one slide. Most slides have none. */
+    private static final class Account {
+        final Tally given = new Tally();
+        final Tally received = new Tally();
+        final Tally savedElsewhere = new Tally();
+        boolean askedAll;
+        boolean refusing;
+    }
+
+    private static final Account NO_DEALINGS = new Account();
+
+    private final PartitionSpec spec;
+    private final BlockStore store;
+    private final NavigableMap<Long, Account> accounts = new TreeMap<>();
+    private List<RateLimit> limits = List.of();
+
+    Allowances(PartitionSpec spec, BlockStore store) {
+        this.spec = spec;
+        this.store = store;
+    }
+
+    int limitCount() {
+        return limits.size();
+    }
+
+    void learnLimits(List<RateLimit> known) {
+        if (known.size() > limits.size()) {
+            limits = known;
+        }
+    }
+
+    /** The slide's max_rate, or 0 if it has none. */
+    long limit(long slide) {
+        for (RateLimit limit : limits.reversed()) {
+            if (limit.fromSlide() <= slide) {
+                return limit.readingsPerSlide();
+            }
+        }
+        return 0;
+    }
+
+    long share(long slide) {
+        long limit = limit(slide);
+        int partitions = spec.partitionCount();
+        return limit == 0 ? UNLIMITED : limit / partitions + (spec.partition() < limit % partitions ? 1 : 0);
+    }
+
+    long allowance(long slide) {
+        long share = share(slide);
+        Account account = view(slide);
+        return share == UNLIMITED ? UNLIMITED : share + account.received.sum() - account.given.sum();
+    }
+
+    long givenTo(long slide, int partition) {
+        return view(slide).given.get(partition);
+    }
+
+    long receivedFrom(long slide, int partition) {
+        return view(slide).received.get(partition);
+    }
+
+    /**
+     * Decides whether a reading past the allowance is refused, or waits for a loan. Refusal needs proof that the slide
+     * holds 80% of its limit. It then lasts, so that a delayed copy of a refused reading cannot be saved after all.
+     */
+    boolean refuses(long slide) {
+        long limit = limit(slide);
+        long saved = store.rowsIn(slide);
+        Account known = view(slide);
+        if (saved >= limit || (known.askedAll && saved + known.savedElsewhere.sum() >= limit - limit / 5)) {
+            account(slide).refusing = true;
+            return true;
+        }
+        return known.refusing;
+    }
+
+    LoanReply lend(Command.Lend command) {
+        LoanRequest request = command.request();
+        List<LoanReply.Statement> statements = new ArrayList<>();
+        for (int i = 0; i < request.asks().size(); i++) {
+            LoanRequest.Ask ask = request.asks().get(i);
+            long slide = ask.slide();
+            if (slide > store.closedThrough() && ask.limit() > 0 && ask.limit() == limit(slide)) {
+                Account account = account(slide);
+                account.received.merge(ask.credits());
+                long saved = store.rowsIn(slide);
+                long spare = allowance(slide) - Math.max(saved, command.keep().get(i));
+                account.given.raise(
+                        request.borrower(), Math.min(ask.total(), account.given.get(request.borrower()) + spare));
+                statements.add(new LoanReply.Statement(slide, saved, new Tally().merge(account.given)));
+            }
+        }
+        return new LoanReply(spec.partition(), statements);
+    }
+
+    void receive(LoanReply reply) {
+        for (LoanReply.Statement statement : reply.statements()) {
+            if (statement.slide() > store.closedThrough()) {
+                Account account = account(statement.slide());
+                account.received.raise(reply.lender(), statement.given().get(spec.partition()));
+                account.savedElsewhere.raise(reply.lender(), statement.saved());
+            }
+        }
+    }
+
+    void askedAll(long slide) {
+        if (slide > store.closedThrough()) {
+            account(slide).askedAll = true;
+        }
+    }
+
+    /** Whether the slide has refused a reading, and so takes no more, whatever allowance it gets later. */
+    boolean isRefusing(long slide) {
+        return view(slide).refusing;
+    }
+
+    void forgetClosed() {
+        accounts.headMap(store.closedThrough(), true).clear();
+    }
+
+    void write(ByteWriter out) {
+        Formats.writeLimits(out, limits);
+        out.putVarint(accounts.size());
+        accounts.forEach((slide, account) -> {
+            out.putSigned(slide).putBoolean(account.askedAll).putBoolean(account.refusing);
+            account.given.write(out);
+            account.received.write(out);
+            account.savedElsewhere.write(out);
+        });
+    }
+
+    void restore(ByteReader in) {
+        limits = Formats.readLimits(in);
+        accounts.clear();
+        for (int left = in.getCount(in.remaining()); left > 0; left--) {
+            Account account = account(in.getSigned());
+            account.askedAll = in.getBoolean();
+            account.refusing = in.getBoolean();
+            account.given.merge(Tally.read(in));
+            account.received.merge(Tally.read(in));
+            account.savedElsewhere.merge(Tally.read(in));
+        }
+    }
+
+    private Account view(long slide) {
+        return accounts.getOrDefault(slide, NO_DEALINGS);
+    }
+
+    private Account account(long slide) {
+        return accounts.computeIfAbsent(slide, _ -> new Account());
+    }
+}

@@ -1,0 +1,256 @@
+package io.surety.ingest;
+
+import io.surety.platform.Loop;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.storage.block.BlockStore;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's side of sharing max_rate. Rows past the allowance wait for a round of borrowing, and are then proposed
+ * again, in the same entry as the loans, so that nobody can borrow those back first. Nothing here is replicated, or
+ * needed for safety.
+ */
+final class Borrower {
+    /** How hard a round tries. Each of a request's attempts takes the next. */
+    private enum Effort {
+        /** A few lenders, for what they do not expect to need. */
+        POLITE,
+        /** Every lender, for a part of the need. */
+        WIDE,
+        /** Every lender, for the whole need. Rows may be refused after this. */
+        LAST
+    }
+
+    private static final int FEW_LENDERS = 3;
+    private static final int ROUND_TIMEOUT_MS = 250;
+    private static final int SLIDES_AHEAD = 2;
+
+    private record Waiter(Map<Long, Long> rowsBySlide, int attempt, Runnable retry) {}
+
+    private final Loop loop;
+    private final PartitionContext context;
+    private final PartitionMachine machine;
+    private final PartitionSpec spec;
+    private final BlockStore store;
+    private final Allowances allowances;
+    private final Proposer proposer;
+
+    /** By slide and receiver, the gifts that lenders have told of. A receiver whose reply was lost hears of it from us. */
+    private final NavigableMap<Long, Map<Integer, Tally>> gifts = new TreeMap<>();
+
+    private final NavigableMap<Long, Long> askedAhead = new TreeMap<>();
+    private List<Waiter> waiters = new ArrayList<>();
+    private boolean busy;
+    private int lenderOffset;
+    private boolean stopped;
+
+    Borrower(Loop loop, PartitionContext context, PartitionMachine machine, Proposer proposer) {
+        this.loop = loop;
+        this.context = context;
+        this.machine = machine;
+        this.proposer = proposer;
+        spec = machine.spec();
+        store = machine.store();
+        allowances = machine.allowances();
+    }
+
+    /** Runs {@code retry} after a round of borrowing for these rows, however it went. */
+    void borrow(Map<Long, Long> rowsBySlide, int attempt, Runnable retry) {
+        waiters.add(new Waiter(rowsBySlide, attempt, retry));
+        if (!busy) {
+            busy = true;
+            loop.execute(this::startRound);
+        }
+    }
+
+    /** If a slide has outgrown its share, the next ones probably will: asks for them before any row has to wait. */
+    void borrowAhead(long slide) {
+        if (slide <= store.closedThrough() || store.rowsIn(slide) <= allowances.share(slide)) {
+            return;
+        }
+        // A slide that takes no readings yet may still have its limit changed.
+        long last = Math.min(
+                slide + SLIDES_AHEAD,
+                StreamSchema.slideOf(machine.clockMs() + spec.schema().aheadMs()));
+        Map<Long, Long> amounts = new TreeMap<>();
+        for (long next = slide + 1; next <= last; next++) {
+            long expected = expectedRows(next);
+            if (expected > allowances.allowance(next) && expected > askedAhead.getOrDefault(next, 0L)) {
+                askedAhead.put(next, withMargin(expected));
+                amounts.put(next, withMargin(expected) - allowances.allowance(next));
+            }
+        }
+        if (!amounts.isEmpty()) {
+            ask(amounts, Effort.POLITE, this::commit);
+        }
+    }
+
+    /** The command that answers another partition's request. */
+    Command.Lend lend(LoanRequest request) {
+        List<Long> keep = request.asks().stream()
+                .map(ask -> request.urgent() ? 0 : withMargin(expectedRows(ask.slide())))
+                .toList();
+        return new Command.Lend(request, keep);
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    private long expectedRows(long slide) {
+        long recent = Math.max(store.rowsIn(slide - 1), Math.max(store.rowsIn(slide - 2), store.rowsIn(slide - 3)));
+        return Math.max(
+                store.rowsIn(slide),
+                slide - 3 <= store.closedThrough() ? Math.max(recent, store.lastClosedRows()) : recent);
+    }
+
+    private static long withMargin(long rows) {
+        return rows + rows / 8;
+    }
+
+    private void startRound() {
+        busy = !waiters.isEmpty() && !stopped;
+        if (busy) {
+            Round round = new Round(waiters);
+            waiters = new ArrayList<>();
+            round.start();
+        }
+    }
+
+    /** Returns how many lenders were asked. Each one's reply, or null, comes to the callback. */
+    private int ask(Map<Long, Long> amounts, Effort effort, Consumer<@Nullable LoanReply> onReply) {
+        gifts.headMap(store.closedThrough(), true).clear();
+        askedAhead.headMap(store.closedThrough(), true).clear();
+        int others = spec.partitionCount() - 1;
+        long shares = amounts.entrySet().stream()
+                .mapToLong(amount -> amount.getValue() / Math.max(1, allowances.share(amount.getKey())))
+                .max()
+                .orElse(0);
+        int lenders = effort == Effort.POLITE ? (int) Math.min(others, FEW_LENDERS + 2 * shares) : others;
+        for (int i = 0; i < lenders; i++) {
+            lenderOffset = lenderOffset % others + 1;
+            int lender = (spec.partition() + lenderOffset) % spec.partitionCount();
+            List<LoanRequest.Ask> asks = new ArrayList<>();
+            // Twice an even part, so that half of the lenders are enough.
+            amounts.forEach((slide, amount) -> asks.add(askOf(
+                    lender,
+                    slide,
+                    effort == Effort.LAST ? amount : Math.min(amount, Math.ceilDiv(2 * amount, lenders)))));
+            ByteWriter request = new ByteWriter();
+            new LoanRequest(spec.partition(), effort != Effort.POLITE, asks).write(request);
+            loop.when(
+                    context.borrow(lender, request.toBytes()),
+                    reply -> onReply.accept(noteGifts(LoanReply.read(new ByteReader(reply)))),
+                    _ -> onReply.accept(null));
+        }
+        return lenders;
+    }
+
+    private LoanRequest.Ask askOf(int lender, long slide, long amount) {
+        Tally credits = new Tally().merge(gifts.getOrDefault(slide, Map.of()).getOrDefault(lender, new Tally()));
+        credits.raise(spec.partition(), allowances.givenTo(slide, lender));
+        return new LoanRequest.Ask(
+                slide, allowances.limit(slide), allowances.receivedFrom(slide, lender) + amount, credits);
+    }
+
+    private LoanReply noteGifts(LoanReply reply) {
+        for (LoanReply.Statement statement : reply.statements()) {
+            statement
+                    .given()
+                    .forEach((receiver, amount) -> gifts.computeIfAbsent(statement.slide(), _ -> new HashMap<>())
+                            .computeIfAbsent(receiver, _ -> new Tally())
+                            .raise(reply.lender(), amount));
+        }
+        return reply;
+    }
+
+    /** A failure strands nothing: the lender's next reply states the same total. */
+    private void commit(@Nullable LoanReply reply) {
+        if (reply != null) {
+            proposer.hurry(new Command.Receive(reply), _ -> {}, _ -> {});
+        }
+    }
+
+    /** One request to each lender, for all the rows that were waiting when it began. */
+    private final class Round {
+        private final List<Waiter> served;
+        private final Effort effort;
+        private final Map<Long, Long> shortfalls = new TreeMap<>();
+        private final List<LoanReply> replies = new ArrayList<>();
+        private int unanswered;
+        private boolean over;
+
+        Round(List<Waiter> served) {
+            this.served = served;
+            int attempt = served.stream().mapToInt(Waiter::attempt).max().orElse(0);
+            effort = Effort.values()[Math.min(attempt, Effort.LAST.ordinal())];
+        }
+
+        void start() {
+            served.forEach(
+                    waiter -> waiter.rowsBySlide.forEach((slide, rows) -> shortfalls.merge(slide, rows, Long::sum)));
+            shortfalls.replaceAll((slide, rows) -> slide <= store.closedThrough() || allowances.isRefusing(slide)
+                    ? 0
+                    : rows - (allowances.allowance(slide) - store.rowsIn(slide)));
+            shortfalls.values().removeIf(rows -> rows <= 0);
+            if (!shortfalls.isEmpty()) {
+                Map<Long, Long> amounts = new TreeMap<>(shortfalls);
+                amounts.replaceAll(this::withHeadroom);
+                unanswered = ask(amounts, effort, this::answered);
+            }
+            if (unanswered == 0) {
+                finish();
+            } else {
+                loop.schedule(ROUND_TIMEOUT_MS, this::finish);
+            }
+        }
+
+        /** Growing by half each time keeps a slide's rounds few. */
+        private long withHeadroom(long slide, long shortfall) {
+            return effort == Effort.LAST
+                    ? shortfall
+                    : Math.max(
+                            shortfall + store.rowsIn(slide) / 2,
+                            withMargin(expectedRows(slide)) - allowances.allowance(slide));
+        }
+
+        private void answered(@Nullable LoanReply reply) {
+            if (over) {
+                commit(reply);
+                return;
+            }
+            if (reply != null) {
+                replies.add(reply);
+                for (LoanReply.Statement statement : reply.statements()) {
+                    long known = allowances.receivedFrom(statement.slide(), reply.lender());
+                    long gain = Math.max(0, statement.given().get(spec.partition()) - known);
+                    shortfalls.computeIfPresent(statement.slide(), (_, rows) -> rows > gain ? rows - gain : null);
+                }
+            }
+            if (--unanswered == 0 || shortfalls.isEmpty()) {
+                finish();
+            }
+        }
+
+        private void finish() {
+            if (over) {
+                return;
+            }
+            over = true;
+            replies.forEach(Borrower.this::commit);
+            List<Long> unmet = effort == Effort.LAST ? List.copyOf(shortfalls.keySet()) : List.of();
+            proposer.hurry(
+                    new Command.AskedAll(unmet), _ -> loop.execute(Borrower.this::startRound), _ -> startRound());
+            served.forEach(waiter -> waiter.retry.run());
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package io.surety.ingest;
+
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.MalformedBytesException;
+import java.util.List;
+
+/** One step of a log {@link Entry}. */
+sealed interface Command {
+    void write(ByteWriter out);
+
+    static Command read(ByteReader in) {
+        int tag = in.getByte();
+        return switch (tag) {
+            case Sync.TAG -> new Sync();
+            case Ingest.TAG -> new Ingest(in.getLong(), in.getBytes());
+            case Lend.TAG -> new Lend(LoanRequest.read(in), Formats.readList(in, ByteReader::getVarint));
+            case Receive.TAG -> new Receive(LoanReply.read(in));
+            case AskedAll.TAG -> new AskedAll(Formats.readList(in, ByteReader::getSigned));
+            default -> throw new MalformedBytesException("a partition's log has the unknown command " + tag);
+        };
+    }
+
+    /** Does nothing, but gets the entry's clock, limits and floor committed. */
+    record Sync() implements Command {
+        static final int TAG = 0;
+
+        @Override
+        public void write(ByteWriter out) {
+            out.putByte(TAG);
+        }
+    }
+
+    /** A client's unchecked bytes, with the stream's clock when they reached the leader. Yields a {@link Ruling}. */
+    record Ingest(long arrivalMs, byte[] batch) implements Command {
+        static final int TAG = 1;
+
+        @Override
+        public void write(ByteWriter out) {
+            out.putByte(TAG).putLong(arrivalMs).putBytes(batch);
+        }
+    }
+
+    /** Gives allowance away, but keeps so much for each slide asked about. Yields a {@link LoanReply}. */
+    record Lend(LoanRequest request, List<Long> keep) implements Command {
+        static final int TAG = 2;
+
+        @Override
+        public void write(ByteWriter out) {
+            request.write(out.putByte(TAG));
+            Formats.writeList(out, keep, out::putVarint);
+        }
+    }
+
+    /** Takes in what a lender has given. */
+    record Receive(LoanReply reply) implements Command {
+        static final int TAG = 3;
+
+        @Override
+        public void write(ByteWriter out) {
+            reply.write(out.putByte(TAG));
+        }
+    }
+
+    /** Notes that every other partition has been asked for all that it has left of these slides. */
+    record AskedAll(List<Long> slides) implements Command {
+        static final int TAG = 4;
+
+        @Override
+        public void write(ByteWriter out) {
+            Formats.writeList(out.putByte(TAG), slides, out::putSigned);
+        }
+    }
+}

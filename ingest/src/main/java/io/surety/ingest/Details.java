@@ -1,0 +1,59 @@
+package io.surety.ingest;
+
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import io.surety.storage.block.HashKeyTable;
+import java.time.Instant;
+import java.util.Objects;
+
+/** The words of a partition's refusals. Each is true of every row of its run, since runs get split among requests. */
+final class Details {
+    final String conflict;
+    final String late;
+    final String forgotten;
+    final String wrongPartition;
+    final String tooManyKeys;
+    private final StreamSchema schema;
+    private final RowChecks checks;
+
+    Details(PartitionSpec spec) {
+        schema = spec.schema();
+        checks = new RowChecks(schema);
+        String key = nameOf(schema.keyColumns().getFirst());
+        conflict = "a reading with this " + (schema.sequenceColumn() < 0 ? "key and time" : "key, time and sequence")
+                + " is already saved with other values";
+        late = "its second has closed; the stream's lateness is " + duration(schema.latenessMs());
+        forgotten = "its second closed longer ago than the stream remembers (" + duration(schema.rememberMs())
+                + "), so an earlier send may have counted";
+        wrongPartition =
+                key + ": the key does not belong to partition " + spec.partition() + " of " + spec.partitionCount();
+        tooManyKeys = key + ": the key is new, and its partition already has " + HashKeyTable.MAX_KEYS + " keys in use";
+    }
+
+    String badValue(ReadingBatch batch, int row) {
+        return Objects.requireNonNull(checks.problem(batch, row));
+    }
+
+    String overRate(long limit) {
+        return "its second would hold more than the stream's max_rate of " + limit + " readings";
+    }
+
+    String future(long earliestMs, long latestMs, long clockMs) {
+        String times = earliestMs == latestMs
+                ? Instant.ofEpochMilli(earliestMs) + " is"
+                : Instant.ofEpochMilli(earliestMs) + " to " + Instant.ofEpochMilli(latestMs) + " are";
+        return nameOf(schema.timeColumn()) + ": " + times + " more than " + duration(schema.aheadMs())
+                + " past the stream's clock, which shows " + Instant.ofEpochMilli(clockMs);
+    }
+
+    private String nameOf(int column) {
+        return schema.columns().get(column).name();
+    }
+
+    private static String duration(long ms) {
+        if (ms % 1000 != 0) {
+            return ms + "ms";
+        }
+        return ms == 0 || ms % 60_000 != 0 ? ms / 1000 + "s" : ms / 60_000 + "m";
+    }
+}

@@ -1,0 +1,167 @@
+package io.surety.ingest;
+
+import io.surety.ingest.Ruling.Finding;
+import io.surety.platform.Loop;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdicts;
+import io.surety.protocol.bytes.MalformedBytesException;
+import io.surety.storage.MissingSlidesException;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
+
+/** Takes a client's batch from its arrival at the leader to its verdicts. */
+final class Intake {
+    static final int MAX_BATCH_BYTES = 8 << 20;
+    static final int MAX_WAITING_ROWS = 1 << 20;
+    static final int MAX_WAITING_BYTES = 32 << 20;
+    static final int MAX_WAITING_BATCHES = 1 << 15;
+
+    private static final int MAX_BORROWING_ROUNDS = 6;
+
+    private final Loop loop;
+    private final PartitionMachine machine;
+    private final Proposer proposer;
+    private final Borrower borrower;
+    private final Details details;
+    private int waitingRows;
+    private int waitingBytes;
+    private int waitingBatches;
+
+    Intake(Loop loop, PartitionMachine machine, Proposer proposer, Borrower borrower) {
+        this.loop = loop;
+        this.machine = machine;
+        this.proposer = proposer;
+        this.borrower = borrower;
+        details = new Details(machine.spec());
+    }
+
+    /** Only the batch's header is read here. The rest is decoded, and so checked, once: as its entry applies. */
+    void accept(byte[] batch, long arrivalMs, CompletableFuture<Verdicts> reply) {
+        try {
+            Request request = new Request(admit(batch), batch.length, reply);
+            proposer.offer(new Command.Ingest(arrivalMs, batch), request.rows, request::ruled, request::fail);
+        } catch (SuretyException refusal) {
+            reply.completeExceptionally(refusal);
+        }
+    }
+
+    private int admit(byte[] batch) {
+        if (batch.length > MAX_BATCH_BYTES) {
+            throw new SuretyException(
+                    ErrorCode.TOO_LARGE,
+                    "a batch may have " + MAX_BATCH_BYTES + " bytes, but this has " + batch.length);
+        }
+        int rows;
+        try {
+            rows = ReadingBatch.rowCount(batch);
+        } catch (MalformedBytesException malformed) {
+            throw malformed(String.valueOf(malformed.getMessage()));
+        }
+        if (waitingRows + rows > MAX_WAITING_ROWS
+                || waitingBytes + batch.length > MAX_WAITING_BYTES
+                || waitingBatches == MAX_WAITING_BATCHES) {
+            throw new SuretyException(ErrorCode.OVERLOADED, name() + " has " + waitingRows + " readings waiting");
+        }
+        waitingRows += rows;
+        waitingBytes += batch.length;
+        waitingBatches++;
+        return rows;
+    }
+
+    private static SuretyException malformed(String problem) {
+        return new SuretyException(ErrorCode.BAD_REQUEST, "the batch is malformed: " + problem);
+    }
+
+    private String name() {
+        return "partition " + machine.spec().partition();
+    }
+
+    private final class Request {
+        private final int rows;
+        private final int bytes;
+        private final CompletableFuture<Verdicts> reply;
+        private final Verdicts.Builder verdicts = new Verdicts.Builder();
+
+        /** The request's row for each row that was proposed, which after borrowing are only some. */
+        private IntUnaryOperator requestRow = row -> row;
+
+        private int rounds;
+
+        Request(int rows, int bytes, CompletableFuture<Verdicts> reply) {
+            this.rows = rows;
+            this.bytes = bytes;
+            this.reply = reply;
+        }
+
+        void ruled(Object ruling) {
+            switch ((Ruling) ruling) {
+                case Ruling.Malformed(String problem) -> fail(malformed(problem));
+                case Ruling.Judged judged -> {
+                    borrower.borrowAhead(judged.lastSlide());
+                    if (judged.findings().contains(Finding.NO_ROOM)) {
+                        fail(new SuretyException(
+                                ErrorCode.OVERLOADED,
+                                name() + " holds its limit of " + Judge.MAX_OPEN_READINGS
+                                        + " readings in open seconds, until the clock closes some"));
+                    } else {
+                        lookUpClosed(new RulingReader(machine, details, judged, requestRow, verdicts));
+                    }
+                }
+            }
+        }
+
+        void fail(Throwable failure) {
+            release();
+            reply.completeExceptionally(failure);
+        }
+
+        private void release() {
+            waitingRows -= rows;
+            waitingBytes -= bytes;
+            waitingBatches--;
+        }
+
+        /** One slide at a time, so that reading many blocks does not hold up the loop. */
+        private void lookUpClosed(RulingReader reader) {
+            if (reply.isDone()) {
+                return;
+            }
+            try {
+                if (reader.lookUpNextSlide()) {
+                    loop.execute(() -> lookUpClosed(reader));
+                } else {
+                    finish(reader);
+                }
+            } catch (MissingSlidesException missing) {
+                fail(SuretyException.unavailable(name() + " is repairing its history: " + missing.getMessage()));
+            }
+        }
+
+        private void finish(RulingReader reader) {
+            int[] deferred = reader.deferredRows();
+            if (deferred.length == 0) {
+                release();
+                reply.complete(verdicts.build(rows));
+            } else if (rounds == MAX_BORROWING_ROUNDS) {
+                fail(SuretyException.unavailable(
+                        name() + " has used its share of max_rate, and cannot reach the partitions that have more"));
+            } else {
+                requestRow = row -> deferred[row];
+                ReadingBatch readings = reader.deferredReadings();
+                Map<Long, Long> rowsBySlide = Arrays.stream(
+                                readings.longs(readings.schema().timeColumn()))
+                        .mapToObj(StreamSchema::slideOf)
+                        .collect(Collectors.groupingBy(slide -> slide, TreeMap::new, Collectors.counting()));
+                Command again = new Command.Ingest(Long.MIN_VALUE, readings.encode());
+                borrower.borrow(rowsBySlide, rounds++, () -> proposer.hurry(again, this::ruled, this::fail));
+            }
+        }
+    }
+}

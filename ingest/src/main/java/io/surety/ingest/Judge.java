@@ -1,0 +1,167 @@
+package io.surety.ingest;
+
+import io.surety.ingest.Ruling.Finding;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.Verdict;
+import io.surety.protocol.bytes.MalformedBytesException;
+import io.surety.storage.block.BlockStore;
+import io.surety.storage.block.HashKeyTable;
+import io.surety.storage.block.SlideReadings;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Saves a batch's readings or finds why not. Runs on every replica, for every reading. */
+final class Judge {
+    /** The most readings in a partition's open slides, which are on the heap and in every snapshot. */
+    static final int MAX_OPEN_READINGS = 1 << 24;
+
+    private static final int CURSORS = 64;
+
+    /** What the current batch knows of one open slide, to spare each row two tree lookups. */
+    private static final class Cursor {
+        long batchNumber;
+        long slide;
+        long room;
+
+        @Nullable
+        SlideReadings readings;
+    }
+
+    private final PartitionSpec spec;
+    private final StreamSchema schema;
+    private final BlockStore store;
+    private final Allowances allowances;
+    private final RowChecks checks;
+    private final ReadingBatch batch;
+    private final int[] ids = new int[HashKeyTable.LOOKUP_ROWS];
+    private final Cursor[] cursors = new Cursor[CURSORS];
+    private long batchNumber;
+    private long openReadings;
+
+    Judge(PartitionSpec spec, BlockStore store, Allowances allowances) {
+        this.spec = spec;
+        this.store = store;
+        this.allowances = allowances;
+        schema = spec.schema();
+        checks = new RowChecks(schema);
+        batch = new ReadingBatch(schema, 0);
+        Arrays.setAll(cursors, _ -> new Cursor());
+    }
+
+    Ruling judge(byte[] encoded, long clockMs) {
+        try {
+            batch.load(encoded);
+        } catch (MalformedBytesException malformed) {
+            return new Ruling.Malformed(String.valueOf(malformed.getMessage()));
+        }
+        batchNumber++;
+        boolean allValid = checks.allValid(batch);
+        long lastTimeMs = clockMs + schema.aheadMs();
+        HashKeyTable keys = store.keys();
+        IntArrayList rows = new IntArrayList();
+        List<Finding> findings = new ArrayList<>();
+        for (int from = 0; from < batch.size(); from += ids.length) {
+            int count = Math.min(ids.length, batch.size() - from);
+            keys.findAll(batch, from, count, ids);
+            long reuses = keys.reuses();
+            for (int row = from; row < from + count; row++) {
+                int id = ids[row - from];
+                if (id == HashKeyTable.ABSENT || keys.reuses() != reuses) {
+                    id = keys.find(batch, row);
+                }
+                Finding finding = allValid || checks.problem(batch, row) == null
+                        ? judgeRow(keys, row, id, lastTimeMs)
+                        : Finding.BAD_VALUE;
+                if (finding != null) {
+                    rows.add(row);
+                    findings.add(finding);
+                }
+            }
+        }
+        int[] unsaved = rows.toIntArray();
+        long lastSlide = batch.size() == 0 ? Long.MIN_VALUE : StreamSchema.slideOf(timeOf(batch.size() - 1));
+        return new Ruling.Judged(unsaved, findings, batch.select(unsaved), clockMs, lastSlide);
+    }
+
+    void slidesClosed(long readings) {
+        openReadings -= readings;
+        releaseSlides();
+    }
+
+    void restored() {
+        openReadings = store.openRows();
+        releaseSlides();
+    }
+
+    private void releaseSlides() {
+        for (Cursor cursor : cursors) {
+            cursor.readings = null;
+        }
+    }
+
+    /** Null if the row was saved. */
+    private @Nullable Finding judgeRow(HashKeyTable keys, int row, int knownId, long lastTimeMs) {
+        long timeMs = timeOf(row);
+        long slide = StreamSchema.slideOf(timeMs);
+        if (knownId == HashKeyTable.ABSENT && batch.partitionOf(row, spec.partitionCount()) != spec.partition()) {
+            return Finding.WRONG_PARTITION;
+        }
+        if (timeMs > lastTimeMs) {
+            return Finding.FUTURE;
+        }
+        if (slide <= store.closedThrough()) {
+            return Finding.CLOSED;
+        }
+        Cursor cursor = cursorOf(slide);
+        SlideReadings readings = cursor.readings;
+        long sequence = batch.sequenceOf(row);
+        if (knownId != HashKeyTable.ABSENT && readings != null && !keys.isAfterNewest(knownId, timeMs, sequence)) {
+            Verdict earlier = readings.compare(knownId, batch, row);
+            if (earlier != null) {
+                return earlier == Verdict.DUPLICATE ? Finding.DUPLICATE : Finding.CONFLICT;
+            }
+        }
+        if (cursor.room <= 0) {
+            return allowances.refuses(slide) ? Finding.OVER_RATE : Finding.DEFERRED;
+        }
+        if (openReadings >= MAX_OPEN_READINGS) {
+            return Finding.NO_ROOM;
+        }
+        int id = knownId != HashKeyTable.ABSENT ? knownId : keys.add(batch, row, store.floor());
+        if (id == HashKeyTable.ABSENT) {
+            return Finding.TOO_MANY_KEYS;
+        }
+        if (readings == null) {
+            readings = store.openOrStart(slide);
+            cursor.readings = readings;
+        }
+        keys.noteReading(id, timeMs, sequence);
+        readings.add(id, batch, row);
+        cursor.room--;
+        openReadings++;
+        return null;
+    }
+
+    private long timeOf(int row) {
+        return batch.longs(schema.timeColumn())[row];
+    }
+
+    private Cursor cursorOf(long slide) {
+        Cursor cursor = cursors[(int) slide & (CURSORS - 1)];
+        if (cursor.slide != slide || cursor.batchNumber != batchNumber) {
+            aim(cursor, slide);
+        }
+        return cursor;
+    }
+
+    private void aim(Cursor cursor, long slide) {
+        cursor.batchNumber = batchNumber;
+        cursor.slide = slide;
+        cursor.readings = store.open(slide);
+        cursor.room = allowances.isRefusing(slide) ? 0 : allowances.allowance(slide) - store.rowsIn(slide);
+    }
+}

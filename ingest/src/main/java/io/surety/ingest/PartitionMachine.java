@@ -1,0 +1,144 @@
+package io.surety.ingest;
+
+import io.surety.consensus.ReplicatedMachine;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.storage.SlideLog;
+import io.surety.storage.block.BlockStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** A partition's replicated state: the clock, the readings and the allowances. Entries alone change it. */
+final class PartitionMachine implements ReplicatedMachine<Object> {
+    private static final int SNAPSHOT_VERSION = 1;
+
+    /** What applying an entry yields: a result for each command, which is the command itself if it has none. */
+    record Results(List<Object> byCommand) {}
+
+    private final PartitionSpec spec;
+    private final Supplier<SlideLog> log;
+    private final Partition.Listener listener;
+    private final BlockStore store;
+    private final Allowances allowances;
+    private final Judge judge;
+    private long clockMs;
+    private boolean stopped;
+
+    PartitionMachine(PartitionSpec spec, Supplier<SlideLog> log, Partition.Listener listener, long hashSeed) {
+        this.spec = spec;
+        this.log = log;
+        this.listener = listener;
+        store = new BlockStore(spec.schema(), log, spec.origin(), hashSeed);
+        allowances = new Allowances(spec, store);
+        judge = new Judge(spec, store, allowances);
+        clockMs = closeTimeMs(spec.origin());
+    }
+
+    PartitionSpec spec() {
+        return spec;
+    }
+
+    BlockStore store() {
+        return store;
+    }
+
+    Allowances allowances() {
+        return allowances;
+    }
+
+    long clockMs() {
+        return clockMs;
+    }
+
+    long closeTimeMs(long slide) {
+        return slide * 1000 + spec.schema().latenessMs();
+    }
+
+    /** The newest slide that closed at least {@code remember} before a time. */
+    long forgottenThrough(long atMs) {
+        return spec.schema().closedThrough(atMs - spec.schema().rememberMs());
+    }
+
+    /** Key ids must keep their meaning in every block that a resend can be checked against. */
+    long safeFloor(long floor) {
+        return Math.min(floor, forgottenThrough(clockMs));
+    }
+
+    /** The group is about to be deleted, and the block log may already be closed. */
+    void stop() {
+        stopped = true;
+    }
+
+    @Override
+    public Object apply(long index, byte[] encoded) {
+        List<Object> results = new ArrayList<>();
+        if (stopped) {
+            return new Results(results);
+        }
+        Entry entry = Entry.decode(encoded);
+        long closedBefore = store.closedThrough();
+        allowances.learnLimits(entry.limits());
+        for (Command command : entry.commands()) {
+            results.add(run(command));
+        }
+        advanceClock(entry.clockMs());
+        store.raiseFloor(safeFloor(entry.floor()));
+        if (store.closedThrough() > closedBefore) {
+            listener.slidesClosed();
+        }
+        return new Results(results);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> snapshot() {
+        if (stopped) {
+            return new CompletableFuture<>();
+        }
+        ByteWriter out = new ByteWriter().putByte(SNAPSHOT_VERSION).putSigned(clockMs);
+        allowances.write(out);
+        store.write(out);
+        byte[] snapshot = out.toBytes();
+        return log.get().force().thenApply(_ -> snapshot);
+    }
+
+    @Override
+    public void restore(byte[] snapshot) {
+        if (stopped) {
+            return;
+        }
+        ByteReader in = new ByteReader(snapshot);
+        Formats.requireVersion(in, SNAPSHOT_VERSION, "a partition's snapshot");
+        clockMs = in.getSigned();
+        allowances.restore(in);
+        store.restore(in);
+        judge.restored();
+        listener.restored();
+    }
+
+    private Object run(Command command) {
+        switch (command) {
+            case Command.Ingest(long arrivalMs, byte[] batch) -> {
+                advanceClock(arrivalMs);
+                return judge.judge(batch, clockMs);
+            }
+            case Command.Lend lend -> {
+                return allowances.lend(lend);
+            }
+            case Command.Receive(LoanReply reply) -> allowances.receive(reply);
+            case Command.AskedAll(List<Long> slides) -> slides.forEach(allowances::askedAll);
+            case Command.Sync _ -> {}
+        }
+        return command;
+    }
+
+    private void advanceClock(long stampMs) {
+        clockMs = Math.max(clockMs, stampMs);
+        long due = spec.schema().closedThrough(clockMs);
+        if (due > store.closedThrough()) {
+            judge.slidesClosed(store.closeThrough(due));
+            allowances.forgetClosed();
+        }
+    }
+}

@@ -1,0 +1,167 @@
+package io.surety.ingest;
+
+import io.surety.consensus.Group;
+import io.surety.platform.Clock;
+import io.surety.platform.Loop;
+import io.surety.protocol.ReadingBatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges a leader's commands into few entries, in order, since an entry costs far more than its bytes. Batches linger
+ * only while they come from several senders at once: a lone sender that waits for each reply would gain nothing.
+ */
+final class Proposer {
+    static final int LINGER_MS = 20;
+
+    /** A steady stream may never overlap by chance, so every so often a lone batch lingers to find out. */
+    private static final int PROBE_EVERY = 32;
+
+    /** An entry with this many rows is worth its cost. */
+    private static final int FULL_ROWS = 1 << 14;
+
+    private static final int MAX_ENTRY_ROWS = ReadingBatch.MAX_ROWS;
+    private static final int MAX_ENTRY_BYTES = 1 << 20;
+
+    /** While so many entries are uncommitted, batches gather instead. */
+    private static final int MAX_IN_FLIGHT = 4;
+
+    private record Pending(Command command, int rows, Consumer<Object> onResult, Consumer<Throwable> onFailure) {
+        int bytes() {
+            return command instanceof Command.Ingest ingest ? ingest.batch().length : 0;
+        }
+    }
+
+    private final Loop loop;
+    private final Clock clock;
+    private final Group<Object> group;
+    private final PartitionContext context;
+    private final Allowances allowances;
+    private List<Pending> queue = new ArrayList<>();
+    private int queuedRows;
+    private int queuedBatches;
+    private int entriesInFlight;
+    private int batchesInFlight;
+    private boolean crowded;
+    private int loneBatches;
+    private long lastBatchesMs;
+    private boolean flushQueued;
+    private Loop.@Nullable Timer linger;
+    private boolean stopped;
+
+    Proposer(Loop loop, Clock clock, Group<Object> group, PartitionContext context, Allowances allowances) {
+        this.loop = loop;
+        this.clock = clock;
+        this.group = group;
+        this.context = context;
+        this.allowances = allowances;
+        lastBatchesMs = clock.monotonicMs();
+    }
+
+    /** Proposes a client's batch, soon. The caller bounds how many are waiting. */
+    void offer(Command.Ingest batch, int rows, Consumer<Object> onResult, Consumer<Throwable> onFailure) {
+        queue.add(new Pending(batch, rows, onResult, onFailure));
+        queuedRows += rows;
+        queuedBatches++;
+        crowded |= batchesInFlight > 0;
+        plan();
+    }
+
+    /** Proposes a command, and all that wait before it, as soon as the loop's current task ends. */
+    void hurry(Command command, Consumer<Object> onResult, Consumer<Throwable> onFailure) {
+        queue.add(new Pending(command, 0, onResult, onFailure));
+        flushSoon();
+    }
+
+    /** No callback runs after this. */
+    void stop() {
+        stopped = true;
+    }
+
+    private void plan() {
+        if (queue.isEmpty() || flushQueued || entriesInFlight >= MAX_IN_FLIGHT) {
+            return;
+        }
+        if (queuedRows >= FULL_ROWS) {
+            flushSoon();
+        } else if (linger == null) {
+            long waitMs = lastBatchesMs + LINGER_MS - clock.monotonicMs();
+            if (waitMs > 0 && (crowded || ++loneBatches % PROBE_EVERY == 0)) {
+                linger = loop.schedule(waitMs, this::flush);
+            } else {
+                flushSoon();
+            }
+        }
+    }
+
+    private void flushSoon() {
+        if (!flushQueued) {
+            flushQueued = true;
+            loop.execute(() -> {
+                flushQueued = false;
+                flush();
+            });
+        }
+    }
+
+    private void flush() {
+        if (linger != null) {
+            linger.cancel();
+            linger = null;
+        }
+        List<Pending> waiting = queue;
+        queue = new ArrayList<>();
+        if (stopped || waiting.isEmpty()) {
+            return;
+        }
+        if (queuedBatches > 0) {
+            crowded = queuedBatches > 1;
+            lastBatchesMs = clock.monotonicMs();
+        }
+        queuedRows = 0;
+        queuedBatches = 0;
+        for (int start = 0, end = 0; start < waiting.size(); start = end) {
+            int rows = 0;
+            int bytes = 0;
+            do {
+                rows += waiting.get(end).rows;
+                bytes += waiting.get(end).bytes();
+                end++;
+            } while (end < waiting.size() && rows < MAX_ENTRY_ROWS && bytes < MAX_ENTRY_BYTES);
+            // The present time must not overtake batches that arrived earlier.
+            propose(waiting.subList(start, end), bytes, end == waiting.size() ? context.clockMs() : Long.MIN_VALUE);
+        }
+    }
+
+    private void propose(List<Pending> merged, int bytes, long clockMs) {
+        List<RateLimit> limits = context.rateLimits();
+        Entry entry = new Entry(
+                limits.size() > allowances.limitCount() ? limits : List.of(),
+                merged.stream().map(Pending::command).toList(),
+                clockMs,
+                context.floor());
+        int batches = bytes > 0 ? 1 : 0;
+        entriesInFlight++;
+        batchesInFlight += batches;
+        loop.when(
+                group.propose(entry.encode(bytes)),
+                results -> settle(batches, () -> {
+                    List<Object> byCommand = ((PartitionMachine.Results) results).byCommand();
+                    for (int i = 0; i < merged.size(); i++) {
+                        merged.get(i).onResult.accept(byCommand.get(i));
+                    }
+                }),
+                failure -> settle(batches, () -> merged.forEach(pending -> pending.onFailure.accept(failure))));
+    }
+
+    private void settle(int batches, Runnable callbacks) {
+        entriesInFlight--;
+        batchesInFlight -= batches;
+        if (!stopped) {
+            callbacks.run();
+            plan();
+        }
+    }
+}

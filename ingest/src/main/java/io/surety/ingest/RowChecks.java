@@ -1,0 +1,80 @@
+package io.surety.ingest;
+
+import io.surety.protocol.Column;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds values that their column's type cannot hold. */
+final class RowChecks {
+    /** Wide, so that a time sent in the wrong unit is refused with its date, yet leaving room for arithmetic. */
+    private static final long MAX_TIME_MS = 1L << 62;
+
+    private static final int MAX_LONG_DIGITS = 18;
+
+    /** A number must lie within ±max, and text within max bytes. */
+    private record Check(int column, boolean text, long max, String detail) {
+        boolean passes(ReadingBatch batch, int row) {
+            if (text) {
+                String value = batch.strings(column)[row];
+                return value.length() <= max / 3 || value.getBytes(StandardCharsets.UTF_8).length <= max;
+            }
+            long value = batch.longs(column)[row];
+            return value >= -max && value <= max;
+        }
+
+        boolean passesAll(ReadingBatch batch) {
+            for (int row = 0; row < batch.size(); row++) {
+                if (!passes(batch, row)) {
+                    return false;
+                }
+            }
+            return true;
+        }
+    }
+
+    private final List<Check> checks = new ArrayList<>();
+
+    RowChecks(StreamSchema schema) {
+        for (int index = 0; index < schema.columns().size(); index++) {
+            Column column = schema.columns().get(index);
+            String name = column.name();
+            int precision = column.type().precision();
+            switch (column.type().kind()) {
+                case TIMESTAMP -> checks.add(new Check(index, false, MAX_TIME_MS, name + ": the time is out of range"));
+                case VARCHAR ->
+                    checks.add(new Check(
+                            index,
+                            true,
+                            ReadingBatch.MAX_TEXT_BYTES,
+                            name + ": the text is longer than " + ReadingBatch.MAX_TEXT_BYTES + " bytes"));
+                case DECIMAL -> {
+                    if (precision <= MAX_LONG_DIGITS) {
+                        long max = BigInteger.TEN.pow(precision).longValueExact() - 1;
+                        checks.add(new Check(index, false, max, name + ": the value does not fit " + column.type()));
+                    }
+                }
+                case BIGINT, DOUBLE, BOOLEAN -> {}
+            }
+        }
+    }
+
+    boolean allValid(ReadingBatch batch) {
+        return checks.stream().allMatch(check -> check.passesAll(batch));
+    }
+
+    /** The first thing wrong with a row, or null. */
+    @Nullable
+    String problem(ReadingBatch batch, int row) {
+        for (Check check : checks) {
+            if (!check.passes(batch, row)) {
+                return check.detail;
+            }
+        }
+        return null;
+    }
+}

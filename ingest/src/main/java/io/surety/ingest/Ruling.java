@@ -1,0 +1,37 @@
+package io.surety.ingest;
+
+import io.surety.protocol.ReadingBatch;
+import java.util.List;
+
+/** What the state machine found in a batch. It has no text: only the leader that replies puts it into words. */
+sealed interface Ruling {
+    /** Why a row was not saved. */
+    enum Finding {
+        DUPLICATE,
+        CONFLICT,
+        /** Its slide has closed; the block tells whether it is a duplicate, a conflict or late. */
+        CLOSED,
+        FUTURE,
+        OVER_RATE,
+        /** No verdict yet: the partition must borrow allowance first. */
+        DEFERRED,
+        /** No verdict: the open slides are full. */
+        NO_ROOM,
+        BAD_VALUE,
+        WRONG_PARTITION,
+        TOO_MANY_KEYS
+    }
+
+    /** The bytes are not a batch, and changed nothing. */
+    record Malformed(String problem) implements Ruling {}
+
+    /**
+     * The rows that were not saved.
+     *
+     * @param rows their numbers in the batch, ascending
+     * @param unsaved a copy of them
+     * @param lastSlide the slide of the batch's last row, as a hint of where the traffic is
+     */
+    record Judged(int[] rows, List<Finding> findings, ReadingBatch unsaved, long clockMs, long lastSlide)
+            implements Ruling {}
+}

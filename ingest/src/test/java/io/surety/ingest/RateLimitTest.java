@@ -1,0 +1,140 @@
+package io.surety.ingest;
+
+import static io.surety.ingest.TestStream.PLUGS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdict;
+import io.surety.protocol.Verdicts;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class RateLimitTest {
+    private int nextPlug;
+
+    @Test
+    void aSlideNeverExceedsItsLimitAndRefusesOnlyPastFourFifths() {
+        for (int seed = 0; seed < 400; seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            int limit = 1 + random.nextInt(random.nextBoolean() ? 8 : 400);
+            TestStream stream = limited(seed, 1 + random.nextInt(10), limit);
+            stream.loanFaults = seed % 2 == 0 ? 0 : 0.2;
+            int homes = 1 << random.nextInt(5);
+            int[] offered = new int[2];
+            List<CompletableFuture<Void>> senders = new ArrayList<>();
+            for (int batches = 1 + random.nextInt(10); batches > 0; batches--) {
+                int second = random.nextInt(2);
+                ReadingBatch batch = readings(stream.clockMs() + second * 1000L, 1 + random.nextInt(limit + 1), homes);
+                offered[second] += batch.size();
+                senders.add(sendUntilJudged(stream, batch, limit));
+                stream.host.runFor(random.nextInt(10));
+            }
+            senders.forEach(stream.host::await);
+            for (int second = 0; second < 2; second++) {
+                assertThat(stream.readingsIn(StreamSchema.slideOf(stream.clockMs()) + second))
+                        .as("seed %d", seed)
+                        .isBetween(Math.min(offered[second], Math.ceilDiv(limit * 4L, 5)), (long)
+                                Math.min(offered[second], limit));
+            }
+            Replay.check(stream, 0);
+        }
+    }
+
+    @Test
+    void onePartitionCanTakeTheWholeLimitAndDuplicatesAreFree() {
+        TestStream stream = limited(1, 50, 1000);
+        ReadingBatch batch = readings(stream.clockMs(), 1200, 1);
+        assertThat(stream.send(batch).runs())
+                .containsExactly(new Verdicts.Run(
+                        1000,
+                        1199,
+                        Verdict.OVER_RATE,
+                        "its second would hold more than the stream's max_rate of 1000 readings"));
+        stream.loanRequests = 0;
+        assertThat(stream.send(batch).count(Verdict.DUPLICATE)).isEqualTo(1000);
+        assertThat(stream.loanRequests).isZero();
+    }
+
+    @Test
+    void unreachableLendersMeanSendAgain() {
+        TestStream stream = limited(1, 3, 300);
+        ReadingBatch batch = readings(stream.clockMs(), 200, 1);
+        stream.loanFaults = 1;
+        assertThatThrownBy(() -> stream.send(batch))
+                .isInstanceOfSatisfying(
+                        SuretyException.class,
+                        failure -> assertThat(failure.code().retryable()).isTrue());
+        stream.loanFaults = 0;
+        assertThat(stream.send(batch).runs()).containsExactly(new Verdicts.Run(0, 99, Verdict.DUPLICATE, ""));
+    }
+
+    @Test
+    void evenTrafficBorrowsNothingAndSteadySkewBorrowsAhead() {
+        TestStream stream = limited(1, 6, 6000);
+        stream.send(readings(stream.clockMs(), 4000, 1000));
+        assertThat(stream.loanRequests).isZero();
+        for (int second = 1; second <= 10; second++) {
+            stream.advance(1000);
+            stream.host.runFor(1000);
+            long startMs = stream.host.simulation().elapsedMs();
+            assertThat(stream.send(readings(stream.clockMs(), 3000, 1))).isEqualTo(Verdicts.allSaved(3000));
+            // At first the lenders keep what they used in the even second.
+            if (second > 3) {
+                assertThat(stream.host.simulation().elapsedMs() - startMs)
+                        .as("one commit")
+                        .isLessThan(2L * FakeGroup.COMMIT_MS);
+            }
+        }
+    }
+
+    @Test
+    void aChangedLimitHoldsFromItsSlide() {
+        TestStream stream = limited(1, 2, 10);
+        long slide = StreamSchema.slideOf(stream.clockMs());
+        stream.limits.add(new RateLimit(slide + 1, 0));
+        stream.limits.add(new RateLimit(slide + 2, 3));
+        int[] saved = new int[3];
+        for (int second = 0; second < 3; second++) {
+            saved[second] = stream.send(readings(stream.clockMs() + second * 1000L, 50, 1))
+                    .count(Verdict.SAVED);
+        }
+        assertThat(saved).containsExactly(10, 50, 3);
+    }
+
+    /** Checks the slide at the moment of each refusal. Without faults, nothing may need sending twice. */
+    private static CompletableFuture<Void> sendUntilJudged(TestStream stream, ReadingBatch batch, int limit) {
+        String seed = "seed " + stream.host.simulation().seed();
+        long slide = StreamSchema.slideOf(batch.longs(0)[0]);
+        return stream.start(batch)
+                .thenAccept(verdicts -> {
+                    if (verdicts.count(Verdict.OVER_RATE) > 0) {
+                        assertThat(stream.readingsIn(slide) * 5).as(seed).isGreaterThanOrEqualTo(limit * 4L);
+                    }
+                })
+                .exceptionallyCompose(failure -> {
+                    assertThat(failure).as(seed).hasCauseInstanceOf(SuretyException.class);
+                    assertThat(stream.loanFaults).as(seed + ": " + failure).isPositive();
+                    return sendUntilJudged(stream, batch, limit);
+                });
+    }
+
+    private static TestStream limited(long seed, int partitions, int limit) {
+        TestStream stream = new TestStream(seed, PLUGS, partitions);
+        stream.limits.add(new RateLimit(Long.MIN_VALUE, limit));
+        return stream;
+    }
+
+    private ReadingBatch readings(long timeMs, int count, int homes) {
+        long[][] rows = new long[count][];
+        for (int row = 0; row < count; row++, nextPlug++) {
+            rows[row] = new long[] {timeMs, nextPlug % homes, nextPlug, 0};
+        }
+        return TestStream.plugs(rows);
+    }
+}
