@@ -68,6 +68,11 @@ class HttpTest {
     }
 
     @Test
+    void reportsItsCpuTimeToPrometheus() throws IOException {
+        assertThat(call("GET /metrics", "")).contains(" 200 ", "text/plain", "\nprocess_cpu_seconds_total ");
+    }
+
+    @Test
     void givesEveryRowAVerdict() throws IOException {
         assertThat(call(READINGS, "ts,home,load\n1,1,1\n1,1,1\n\n-1,2,1\n-1,3,1\n1,4,NaN\n1,1,2\n", CSV))
                 .contains(" 200 ")

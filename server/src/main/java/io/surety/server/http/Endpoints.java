@@ -30,6 +30,7 @@ public final class Endpoints {
         ReadingsCall readings = new ReadingsCall(gateway, parsers);
         ManifestCalls manifests = new ManifestCalls(gateway, compiler);
         ControlCalls control = new ControlCalls(gateway);
+        MetricsCall metrics = new MetricsCall(compiler);
         table = List.of(
                 new Endpoint(
                         POST,
@@ -50,6 +51,7 @@ public final class Endpoints {
                         "empty"),
                 endpoint(POST, "/v1/streams/NAME/clock", control::advanceClock),
                 endpoint(GET, "/v1/status", _ -> control.status()),
+                endpoint(GET, "/metrics", _ -> metrics.get()),
                 endpoint(POST, "/v1/apply", manifests::apply, "dry_run"),
                 endpoint(GET, "/v1/manifest", _ -> manifests.show()),
                 endpoint(DELETE, "/v1/tasks/NAME", control::deleteTask),

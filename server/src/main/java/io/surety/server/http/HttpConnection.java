@@ -205,9 +205,9 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private static FullHttpResponse response(Reply.Whole reply) {
         FullHttpResponse response = new DefaultFullHttpResponse(
-                HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(reply.status()), Unpooled.wrappedBuffer(reply.json()));
-        response.headers().set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
-        HttpUtil.setContentLength(response, reply.json().length);
+                HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(reply.status()), Unpooled.wrappedBuffer(reply.body()));
+        response.headers().set(HttpHeaderNames.CONTENT_TYPE, reply.mediaType());
+        HttpUtil.setContentLength(response, reply.body().length);
         if (reply.status() == ErrorCode.OVERLOADED.httpStatus()
                 || reply.status() == ErrorCode.UNAVAILABLE.httpStatus()) {
             response.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);

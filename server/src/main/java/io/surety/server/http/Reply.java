@@ -9,8 +9,12 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** What an endpoint answers. */
 sealed interface Reply {
-    /** One JSON document. */
-    record Whole(int status, byte[] json) implements Reply {}
+    /** One document. */
+    record Whole(int status, String mediaType, byte[] body) implements Reply {
+        Whole(int status, byte[] json) {
+            this(status, "application/json", json);
+        }
+    }
 
     /** JSON lines, as they come. */
     record Lines(Subscription subscription) implements Reply {}

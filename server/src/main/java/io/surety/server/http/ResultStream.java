@@ -57,7 +57,7 @@ final class ResultStream {
             return;
         }
         if (thrown != null) {
-            write(Reply.error(Failures.explain(thrown)).json());
+            write(Reply.error(Failures.explain(thrown)).body());
         }
         close();
         onEnd.run();
