@@ -49,7 +49,7 @@ public final class Benchmark {
             site.localCluster().ifPresent(cluster -> report.put("disk_mb", cluster.diskBytes() / 1e6, 0));
             report.put("refused", session.tally().refused().values().stream().reduce(0L, Long::sum));
             report.put("refused_on_time", session.tally().refusedOnTime());
-            progress.accept("refused " + session.tally().refused() + "; not yet checked: " + report);
+            progress.accept("in all, " + session.tally() + "; not yet checked: " + report);
             site.close();
             Findings findings = session.check(lastEnd);
             findings.examples().forEach(example -> progress.accept("WRONG: " + example));

@@ -23,6 +23,8 @@ import picocli.CommandLine.ScopeType;
             ApplyCommand.class,
             ResultsCommand.class,
             StatusCommand.class,
+            GenerateCommand.class,
+            BenchCommand.class,
         })
 public final class Main {
     @Option(

@@ -57,4 +57,12 @@ public final class Tally implements Feeder.Listener {
         delaysMs.reset();
         return taken;
     }
+
+    @Override
+    public synchronized String toString() {
+        StringBuilder text = new StringBuilder("saved=").append(saved);
+        refused.forEach((verdict, rows) ->
+                text.append(' ').append(verdict.wireName()).append('=').append(rows));
+        return text.toString();
+    }
 }

@@ -62,7 +62,7 @@ final class NodeProcess {
         }
     }
 
-    private static List<String> javaCommand() throws IOException {
+    static List<String> javaCommand() throws IOException {
         List<String> java = new ArrayList<>();
         java.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         try (InputStream options = Objects.requireNonNull(NodeProcess.class.getResourceAsStream("node-jvm.options"))) {

@@ -54,6 +54,11 @@ public final class ProcessCluster implements AutoCloseable {
         Files.deleteIfExists(directory.resolve(DESCRIPTION_FILE));
     }
 
+    /** What runs this command line in another JVM. */
+    public static List<String> suretyCommand() throws IOException {
+        return NodeProcess.javaCommand();
+    }
+
     public static Optional<Layout> formedLayout(Path directory) {
         Path file = directory.resolve(LAYOUT_FILE);
         return Files.exists(file) ? Optional.of(Json.MAPPER.readValue(file, Layout.class)) : Optional.empty();

@@ -1,0 +1,141 @@
+package io.surety.cli;
+
+import io.surety.bench.Benchmark;
+import io.surety.bench.Report;
+import io.surety.bench.Scenario;
+import io.surety.bench.Settings;
+import io.surety.bench.Site;
+import io.surety.cli.local.ProcessCluster;
+import io.surety.client.Results;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Commits are timed against each other with this command: add options and figures, but change none. */
+@Command(
+        name = "bench",
+        sortOptions = false,
+        description = "Time a scenario of Voltline's job and check every answer. The figures come last, on one line.")
+final class BenchCommand implements Callable<Integer> {
+    private static final long READINGS_CHECKED_IN_FULL = 10_000_000_000L;
+
+    @Parameters(paramLabel = "SCENARIO", description = "One of ${COMPLETION-CANDIDATES}.")
+    private Scenario scenario = Scenario.STEADY;
+
+    @Mixin
+    private FleetOptions fleet = new FleetOptions();
+
+    @Option(names = "--seed", paramLabel = "N", description = "Default: a new one.")
+    private long seed = ThreadLocalRandom.current().nextLong(1_000_000_000);
+
+    @Option(
+            names = "--seconds",
+            paramLabel = "N",
+            description =
+                    "Seconds of event time to measure. Default: steady 300, flat-out 1800, burst 240, replay 90000.")
+    private @Nullable Integer seconds;
+
+    @Option(
+            names = "--window",
+            paramLabel = "SECONDS",
+            description = "In place of the hour; the day is 24 times as long. Default: ${DEFAULT-VALUE}.")
+    private int windowSeconds = 3600;
+
+    @Option(
+            names = "--faults",
+            paramLabel = "N",
+            description = "Single-node faults, in a live scenario. Default: 24 for faults, otherwise none.")
+    private @Nullable Integer faults;
+
+    @Option(names = "--protocol", paramLabel = "NAME", description = "native (the default) or http.")
+    private Settings.Protocol protocol = Settings.Protocol.NATIVE;
+
+    @Option(names = "--rows", paramLabel = "MODE", description = "changes (the default) or all.")
+    private Results.RowMode rows = Results.RowMode.CHANGES;
+
+    @Option(names = "--subscribers", paramLabel = "N", description = "For each task. Default: ${DEFAULT-VALUE}.")
+    private int subscribers = 1;
+
+    @Option(
+            names = "--connections",
+            paramLabel = "N",
+            description = "Nodes that a subscriber listens to at once. Default: 2 with faults, otherwise 1.")
+    private @Nullable Integer connections;
+
+    @Option(
+            names = "--check-homes",
+            paramLabel = "N",
+            description = "Check the rows of about this many homes. Default: all, up to 10 billion readings.")
+    private @Nullable Integer checkedHomes;
+
+    @Option(
+            names = "--nodes",
+            paramLabel = "URL",
+            split = ",",
+            description = "Use this running cluster instead of starting one. List every node.")
+    private @Nullable List<String> urls;
+
+    @Option(names = "--node-count", paramLabel = "N", description = "Nodes to start. Default: ${DEFAULT-VALUE}.")
+    private int nodeCount = 3;
+
+    @Option(names = "--node-cores", paramLabel = "N", description = "Pin each node to this many cores of its own.")
+    private int nodeCores = 0;
+
+    @Option(names = "--port", paramLabel = "P", description = "The nodes' first port. Default: ${DEFAULT-VALUE}.")
+    private int port = 7600;
+
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            description = "Where to make the nodes' directory. Default: ${DEFAULT-VALUE}.")
+    private Path dir = Path.of(System.getProperty("java.io.tmpdir"));
+
+    @Option(names = "--keep", description = "Leave the nodes' files and logs.")
+    private boolean keep;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Settings settings = settings();
+        Report report;
+        try (Site site = urls != null
+                ? Site.remote(urls, settings)
+                : Site.local(ProcessCluster.suretyCommand(), dir, nodeCount, port, nodeCores, keep)) {
+            report = Benchmark.run(
+                    settings, site, line -> System.err.printf("%tT %s%n", LocalTime.now(ZoneId.systemDefault()), line));
+        }
+        System.out.println(report);
+        return report.right() ? 0 : 1;
+    }
+
+    private Settings settings() {
+        int faultCount = Objects.requireNonNullElse(faults, scenario.defaultFaults());
+        int timedSeconds = Objects.requireNonNullElse(seconds, scenario.defaultSeconds());
+        double readings = fleet.plugs * ((double) windowSeconds + timedSeconds);
+        int affordableHomes = (int) Math.ceil(fleet.homes() * Math.min(1, READINGS_CHECKED_IN_FULL / readings));
+        return new Settings(
+                scenario,
+                seed,
+                fleet.profile,
+                fleet.homes(),
+                fleet.plugs,
+                windowSeconds,
+                timedSeconds,
+                faultCount,
+                protocol,
+                fleet.batchPlugs,
+                rows,
+                subscribers,
+                Objects.requireNonNullElse(connections, faultCount > 0 ? 2 : 1),
+                Objects.requireNonNullElse(checkedHomes, affordableHomes));
+    }
+}

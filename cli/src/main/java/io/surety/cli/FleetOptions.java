@@ -1,0 +1,33 @@
+package io.surety.cli;
+
+import io.surety.workload.Profile;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that describe a generated fleet. */
+final class FleetOptions {
+    private static final int VOLTLINE_PLUGS = 400_000;
+    private static final int VOLTLINE_HOMES = 60_000;
+
+    @Option(names = "--plugs", paramLabel = "N", description = "Plugs in the fleet. Default: ${DEFAULT-VALUE}.")
+    int plugs = VOLTLINE_PLUGS;
+
+    @Option(names = "--homes", paramLabel = "N", description = "Homes in the fleet. Default: 3 for every 20 plugs.")
+    private @Nullable Integer homes;
+
+    @Option(
+            names = "--profile",
+            paramLabel = "NAME",
+            description = "One of ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
+    Profile profile = Profile.MOVING;
+
+    @Option(
+            names = "--batch",
+            paramLabel = "N",
+            description = "Plugs whose readings are sent together. Default: ${DEFAULT-VALUE}.")
+    int batchPlugs = 2000;
+
+    int homes() {
+        return homes != null ? homes : (int) Math.ceilDiv((long) plugs * VOLTLINE_HOMES, VOLTLINE_PLUGS);
+    }
+}

@@ -1,0 +1,130 @@
+package io.surety.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.surety.bench.cluster.Admin;
+import io.surety.bench.feed.Feeder;
+import io.surety.bench.feed.NativeSink;
+import io.surety.bench.feed.Sink;
+import io.surety.bench.feed.Tally;
+import io.surety.protocol.ReadingBatch;
+import io.surety.workload.Parcel;
+import io.surety.workload.PlugStream;
+import io.surety.workload.Schedule;
+import io.surety.workload.TextFormat;
+import io.surety.workload.Trace;
+import io.surety.workload.TraceSpec;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "generate",
+        sortOptions = false,
+        description = "Write a seeded plug trace to standard output, or send it to the stream of Voltline's manifest.")
+final class GenerateCommand implements Callable<Integer> {
+    private static final long PROGRESS_EVERY_MS = 10_000;
+    /** Leaves room for the clock to close the last second before it reaches the wall. */
+    private static final long ACCELERATED_ENDS_AGO_SECONDS = 120;
+
+    @Mixin
+    private FleetOptions fleet = new FleetOptions();
+
+    @Option(names = "--seed", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+    private long seed = 1;
+
+    @Option(names = "--seconds", paramLabel = "N", description = "The trace's length. Default: no end.")
+    private @Nullable Long seconds;
+
+    @Option(
+            names = "--start",
+            paramLabel = "EPOCH_SECONDS",
+            description = "The trace's first second. Default: now; accelerated, so that it ends two minutes ago.")
+    private @Nullable Long start;
+
+    @Option(
+            names = "--accelerated",
+            description = "Go as fast as possible, driving the stream's manual clock. Needs --seconds.")
+    private boolean accelerated;
+
+    @Option(names = "--shard", paramLabel = "I", description = "Which part of the fleet, from 0.")
+    private int shard = 0;
+
+    @Option(names = "--shards", paramLabel = "N", description = "How many parts there are, up to 1000.")
+    private int shards = 1;
+
+    @Option(names = "--format", paramLabel = "NAME", description = "For standard output: csv (the default) or ndjson.")
+    private TextFormat format = TextFormat.CSV;
+
+    @Option(names = "--url", paramLabel = "URL", split = ",", description = "Send to this cluster.")
+    private @Nullable List<String> urls;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (seconds == null ? accelerated : seconds < 1) {
+            throw new IllegalArgumentException("give a positive --seconds");
+        }
+        if (accelerated && urls != null && shards > 1) {
+            throw new IllegalArgumentException("one shard cannot drive the clock: it would make the others late");
+        }
+        long now = System.currentTimeMillis() / 1000;
+        long first = Objects.requireNonNullElse(
+                start, accelerated && seconds != null ? now - seconds - ACCELERATED_ENDS_AGO_SECONDS : now + 1);
+        long end = seconds == null ? Long.MAX_VALUE : Math.addExact(first, seconds);
+        Trace trace = Trace.shard(new TraceSpec(seed, fleet.profile, fleet.homes(), fleet.plugs, first), shard, shards);
+        // A live shard that starts after the others joins their trace at the present.
+        long from = accelerated ? first : Math.max(first, now + 1);
+        Schedule schedule = new Schedule(trace, fleet.profile.delivery(), fleet.batchPlugs, from, end);
+        if (urls == null) {
+            print(trace, schedule);
+        } else if (accelerated && end > now) {
+            throw new IllegalArgumentException("an accelerated trace for a cluster must end in the past");
+        } else {
+            send(trace, schedule, urls);
+        }
+        return 0;
+    }
+
+    private void print(Trace trace, Schedule schedule) throws InterruptedException {
+        ReadingBatch batch = new ReadingBatch(PlugStream.SCHEMA, 1024);
+        System.out.print(format.header());
+        // An error means that the reader has gone, as `head` does.
+        while (schedule.hasNext() && !System.out.checkError()) {
+            Parcel parcel = schedule.next();
+            if (!accelerated) {
+                Thread.sleep(Math.max(0, parcel.dueMs() - System.currentTimeMillis()));
+            }
+            batch.truncate(0);
+            trace.addReadings(parcel.second(), parcel.fromPlug(), parcel.toPlug(), batch);
+            StringBuilder text = new StringBuilder();
+            format.appendRows(batch, text);
+            System.out.writeBytes(text.toString().getBytes(UTF_8));
+        }
+    }
+
+    private void send(Trace trace, Schedule schedule, List<String> nodes) throws IOException, InterruptedException {
+        try (Admin admin = new Admin(nodes);
+                Sink sink = new NativeSink(admin)) {
+            Tally tally = new Tally(sink.schema().latenessMs());
+            try (Feeder feeder = new Feeder(trace, schedule, sink, List.of(tally))) {
+                if (accelerated) {
+                    feeder.start(nowMs -> admin.advanceClock(PlugStream.NAME, nowMs));
+                } else {
+                    feeder.start();
+                }
+                for (long waitedMs = 100; !feeder.finished(); waitedMs += 100) {
+                    Thread.sleep(100);
+                    if (waitedMs % PROGRESS_EVERY_MS == 0) {
+                        System.err.println(tally);
+                    }
+                }
+            }
+            System.out.println(tally);
+        }
+    }
+}
