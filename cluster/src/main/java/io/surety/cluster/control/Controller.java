@@ -161,19 +161,19 @@ final class Controller {
 
     private void commit(ControlState.Update update, CompletableFuture<Long> reply, @Nullable SuretyException refusal) {
         committing = true;
-        Consumer<@Nullable Throwable> finish = failure -> {
-            committing = false;
-            if (failure == null) {
-                reply.complete(update.version());
-            } else {
-                reply.completeExceptionally(failure);
-            }
-            commitNext();
-        };
-        loop.when(
-                replica.group().propose(ControlMachine.update(update)),
-                taken -> finish.accept(taken ? refusal : SuretyException.unavailable("another change came first")),
-                finish);
+        loop.when(replica.group().propose(ControlMachine.update(update)),
+                taken -> finish(update, reply, taken ? refusal : SuretyException.unavailable("another change came first")),
+                failure -> finish(update, reply, failure));
+    }
+
+    private void finish(ControlState.Update update, CompletableFuture<Long> reply, @Nullable Throwable failure) {
+        committing = false;
+        if (failure == null) {
+            reply.complete(update.version());
+        } else {
+            reply.completeExceptionally(failure);
+        }
+        commitNext();
     }
 
     private void survey() {

@@ -42,7 +42,7 @@ final class Retention {
                         Long.MIN_VALUE,
                         survey.onTwoDisks(rings, counts.ranges().size()));
                 long safe = draft.markOf(rings).safe();
-                draft.advanceMark(rings, Math.min(safe, oldestInWindows(machine, tasks, counts)) - MARGIN_SLIDES, safe);
+                draft.advanceMark(rings, oldestInWindows(machine, tasks, counts, safe) - MARGIN_SLIDES, safe);
                 blocksFloor = Math.min(blocksFloor, safe);
             }
             draft.advanceMark(FeedId.blocks(stream.id(), 0), blocksFloor - MARGIN_SLIDES, Long.MIN_VALUE);
@@ -85,12 +85,13 @@ final class Retention {
         return blocksNeeded;
     }
 
-    private static long oldestInWindows(ControlMachine machine, List<TaskEntry> tasks, CountsEntry counts) {
-        long oldest = Long.MAX_VALUE;
+    /** A task that answers early, or is warming up, is ahead of the rings, whose trees must still get there. */
+    private static long oldestInWindows(ControlMachine machine, List<TaskEntry> tasks, CountsEntry counts, long safe) {
+        long oldest = safe;
         for (TaskEntry task : tasks) {
             for (GlobalWindow window : GlobalWindow.allOf(task.plan())) {
                 if (window.measure().equals(counts.measure())) {
-                    oldest = Math.min(oldest, machine.decidedThrough(FeedId.globals(task.id())) - window.seconds());
+                    oldest = Math.min(oldest, Math.min(safe, machine.decidedThrough(FeedId.globals(task.id()))) - window.seconds());
                 }
             }
         }
