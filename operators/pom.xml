@@ -26,6 +26,11 @@
     </dependency>
     <dependency>
       <groupId>io.surety</groupId>
+      <artifactId>surety-platform-host</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.surety</groupId>
       <artifactId>surety-platform-sim</artifactId>
       <scope>test</scope>
     </dependency>

@@ -1,7 +1,11 @@
 package io.surety.operators.keyed.threshold;
 
-/** How much memory a threshold's band may take, and how finely it is divided. */
-public record BandLimits(long minBytes, long maxBytes, int minCellPostings, int maxCellPostings) {
+/** How much memory a threshold's band may take, and how finely it is divided. With {@code fullScans}, it is rebuilt whole from whole blocks, for comparison. */
+public record BandLimits(long minBytes, long maxBytes, int minCellPostings, int maxCellPostings, boolean fullScans) {
+    public BandLimits(long minBytes, long maxBytes, int minCellPostings, int maxCellPostings) {
+        this(minBytes, maxBytes, minCellPostings, maxCellPostings, false);
+    }
+
     public static final BandLimits DEFAULT = new BandLimits(1 << 20, 20 << 20, 256, 16_384);
 
     /** A posting takes about 6 bytes, so this allows for 2% of the window. */

@@ -30,7 +30,7 @@ final class Pivot {
 
     Pivot(Sides sides, WindowReadings window, BandLimits limits) {
         this.sides = sides;
-        this.window = window;
+        this.window = limits.fullScans() ? new FullScans(window) : window;
         this.limits = limits;
     }
 
@@ -105,6 +105,11 @@ final class Pivot {
     }
 
     private void startExtension(int direction) {
+        if (limits.fullScans()) {
+            Band fresh = new Band(Long.MIN_VALUE, Long.MAX_VALUE);
+            load = new BandLoad(fresh, value, share(0.5), share(0.5), blockCount, null);
+            return;
+        }
         band.trim(value, -direction, share(BEHIND));
         Band fresh =
                 direction > 0 ? new Band(band.high() + 1, Long.MAX_VALUE) : new Band(Long.MIN_VALUE, band.low() - 1);
@@ -116,7 +121,9 @@ final class Pivot {
             return false;
         }
         Move jump = current.jump();
-        if (jump == null) {
+        if (jump == null && limits.fullScans()) {
+            band = current.band().covers(value) ? current.band() : band;
+        } else if (jump == null) {
             band.join(current.band());
         } else {
             band = current.band();
@@ -145,7 +152,9 @@ final class Pivot {
         long budget = share(1);
         band.trim(value, -1, Math.max(budget / 2, budget - above));
         band.trim(value, 1, Math.max(budget / 2, budget - below));
-        if (load != null && (load.band().low() > high ? band.high() != high : band.low() != low)) {
+        if (load != null
+                && !limits.fullScans()
+                && (load.band().low() > high ? band.high() != high : band.low() != low)) {
             load = null;
         }
         boolean shortAbove = above < share(MARGIN) && band.high() < Long.MAX_VALUE;

@@ -1,0 +1,183 @@
+package io.surety.operators.keyed;
+
+import static io.surety.protocol.ColumnType.BIGINT;
+
+import io.surety.operators.Globals;
+import io.surety.operators.keyed.threshold.BandLimits;
+import io.surety.platform.host.HostPlatform;
+import io.surety.protocol.ReadingBatch;
+import io.surety.query.plan.Expression;
+import io.surety.query.plan.GlobalAggregate;
+import io.surety.query.plan.KeyedPlan;
+import io.surety.query.plan.QueryPlan;
+import io.surety.query.plan.Stage;
+import io.surety.query.plan.WindowAggregate.Kind;
+import io.surety.storage.SlideLog;
+import io.surety.storage.Span;
+import io.surety.storage.block.Block;
+import io.surety.storage.block.BlockStore;
+import io.surety.workload.PlugStream;
+import io.surety.workload.Profile;
+import io.surety.workload.Trace;
+import io.surety.workload.TraceSpec;
+import java.lang.management.ManagementFactory;
+import java.math.BigDecimal;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntToLongFunction;
+
+/**
+ * Times one partition's operators on real block files: loading a full hour, then sliding it. Arguments: an empty
+ * directory, a free port, a profile, plugs, then cases (see {@link #run}).
+ */
+public final class KeyedBenchmark {
+    private static final int WINDOW = 3600;
+    private static final int TIMED_SLIDES = 600;
+    private static final int LAST = WINDOW + TIMED_SLIDES;
+
+    private final BlockStore blocks;
+    private final long[] medians = new long[LAST + 1];
+    private final long[] readingsThrough = new long[LAST + 1];
+    private final long[] histogram = new long[Trace.MAX_LOAD + 1];
+    private long longestCallNs;
+
+    private KeyedBenchmark(SlideLog log) {
+        blocks = new BlockStore(PlugStream.SCHEMA, () -> log, 0, 1);
+    }
+
+    public static void main(String[] args) {
+        InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), Integer.parseInt(args[1]));
+        try (HostPlatform platform = new HostPlatform(Path.of(args[0]), address);
+                SlideLog log = SlideLog.open(platform.disk(), "blocks", platform.mainLoop())) {
+            KeyedBenchmark benchmark = new KeyedBenchmark(log);
+            int plugs = Integer.parseInt(args[3]);
+            benchmark.fill(Trace.of(new TraceSpec(7, Profile.valueOf(args[2]), plugs * 3 / 20, plugs, 0)));
+            for (int i = 4; i < args.length; i++) {
+                System.out.printf("%-10s %-14s %s%n", args[2], args[i], benchmark.run(args[i]));
+            }
+        }
+    }
+
+    private String run(String name) {
+        BandLimits limits =
+                name.endsWith("-scan") ? new BandLimits(1 << 20, 20 << 20, 256, 16_384, true) : BandLimits.DEFAULT;
+        QueryPlan outliers = plan(Kind.QUANTILE_EXCEEDS, PlugStream.LOAD);
+        return switch (name.replace("-scan", "")) {
+            case "median" -> time(outliers, slide -> medians[slide], limits);
+            // A median's rank moves by at most one slide's readings in a slide.
+            case "drift" -> time(outliers, slide -> valueAt(0.6 + (slide - WINDOW) / (double) WINDOW), limits);
+            case "creep" -> time(outliers, slide -> valueAt(0.6 + 0.1 * (slide - WINDOW) / WINDOW), limits);
+            case "jump" -> time(outliers, slide -> valueAt(slide / 60 % 2 == 0 ? 0.6 : 0.7), limits);
+            case "flap" -> time(outliers, slide -> medians[LAST] - slide % 2, limits);
+            case "earliest" -> time(plan(Kind.MIN, PlugStream.TIME), _ -> 0, limits);
+            default -> time(plan(Kind.valueOf(name), PlugStream.LOAD), _ -> 0, limits);
+        };
+    }
+
+    /** An aggregate for each plug, summed by home. */
+    private static QueryPlan plan(Kind kind, int column) {
+        Expression input = new Expression.Input(column, BIGINT);
+        QueryPlan plain = Plans.of(1, List.of(Plans.byKey(WINDOW, kind, input)));
+        Stage byHome = new Stage.Regroup(
+                1, List.of(new Stage.Aggregate(GlobalAggregate.Kind.SUM, 2, -1, BigDecimal.ZERO, BIGINT)));
+        KeyedPlan.Feed feed = new KeyedPlan.Feed(0, List.of(byHome), List.of(BIGINT, BIGINT), 1);
+        KeyedPlan keyed = new KeyedPlan(plain.keyed().windows(), List.of(feed));
+        return new QueryPlan(1, plain.globals(), keyed, plain.gather(), List.of());
+    }
+
+    private void fill(Trace trace) {
+        ReadingBatch batch = new ReadingBatch(PlugStream.SCHEMA, trace.plugCount());
+        int median = 0;
+        long below = 0;
+        for (int slide = 1; slide <= LAST; slide++) {
+            batch.truncate(0);
+            trace.addReadings(slide - 1, 0, trace.plugCount(), batch);
+            blocks.addAll(batch);
+            readingsThrough[slide] = readingsThrough[slide - 1] + blocks.closeThrough(slide);
+            below += count(slide, 1, median) + (slide > WINDOW ? count(slide - WINDOW, -1, median) : 0);
+            long rank = Math.ceilDiv(readingsThrough[slide] - readingsThrough[Math.max(0, slide - WINDOW)], 2);
+            while (below >= rank) {
+                below -= histogram[--median];
+            }
+            while (below + histogram[median] < rank) {
+                below += histogram[median++];
+            }
+            medians[slide] = median;
+        }
+        Arrays.parallelPrefix(histogram, Long::sum);
+    }
+
+    /** Counts a block in or out, and returns the change in the readings below {@code median}. */
+    private long count(int slide, int delta, int median) {
+        Block block = blocks.read(slide);
+        long[] loads = block.column(PlugStream.LOAD);
+        long below = 0;
+        for (int i = 0; i < block.size(); i++) {
+            histogram[(int) loads[i]] += delta;
+            below += loads[i] < median ? delta : 0;
+        }
+        return below;
+    }
+
+    private long valueAt(double fraction) {
+        int found = Arrays.binarySearch(histogram, (long) (fraction * histogram[Trace.MAX_LOAD]));
+        return found >= 0 ? found : -found - 1;
+    }
+
+    private String time(QueryPlan plan, IntToLongFunction threshold, BandLimits limits) {
+        long heapBefore = usedHeap();
+        KeyedOperators operators =
+                new KeyedOperators(plan, blocks, 0, 1, WINDOW, globals(threshold, WINDOW), 600_000, limits);
+        long loadNs = repeat(operators::prepare);
+        longestCallNs = 0;
+        long prepareNs = 0;
+        long[] advanceNs = new long[TIMED_SLIDES];
+        for (int slide = WINDOW + 1; slide <= LAST; slide++) {
+            Span span = new Span(
+                    slide - 1,
+                    slide,
+                    List.of(new Span.Item(slide, globals(threshold, slide).encode())));
+            advanceNs[slide - WINDOW - 1] = repeat(() -> operators.advance(span).through() < span.through());
+            prepareNs += repeat(operators::prepare);
+        }
+        long heap = usedHeap() - heapBefore;
+        operators.prepare(); // Keeps them reachable while the heap is measured.
+        Arrays.sort(advanceNs);
+        return "load %.2f ns; slide %.1f ns; globals to rows p50 %.2f ms, p99 %.1f, max %.1f; longest call %.1f ms; %d MB"
+                .formatted(
+                        (double) loadNs / readingsThrough[WINDOW],
+                        (double) (prepareNs + Arrays.stream(advanceNs).sum())
+                                / (readingsThrough[LAST] - readingsThrough[WINDOW]),
+                        advanceNs[TIMED_SLIDES / 2] / 1e6,
+                        advanceNs[TIMED_SLIDES * 99 / 100] / 1e6,
+                        advanceNs[TIMED_SLIDES - 1] / 1e6,
+                        longestCallNs / 1e6,
+                        heap >> 20);
+    }
+
+    private static Globals globals(IntToLongFunction threshold, int slide) {
+        return new Globals(List.of(threshold.applyAsLong(slide)), 0, 0, null);
+    }
+
+    /** Calls until there is no more to do, and returns this thread's CPU time for that. */
+    private long repeat(BooleanSupplier call) {
+        long totalNs = 0;
+        for (boolean more = true; more; ) {
+            long startNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+            more = call.getAsBoolean();
+            long callNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNs;
+            longestCallNs = Math.max(longestCallNs, callNs);
+            totalNs += callNs;
+        }
+        return totalNs;
+    }
+
+    private static long usedHeap() {
+        System.gc();
+        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    }
+}
