@@ -147,7 +147,7 @@ final class AggregateColumns {
         Measure measure = aggregate.measure();
         Thresholds thresholds = register(
                 measure,
-                new Thresholds(Quantile.of(aggregate.quantile()), window.readingsOf(measure), touched, limits));
+                new Thresholds(Quantile.of(aggregate.quantile()), window.readingsOf(measure), limits));
         Comparison comparison = new Comparison(aggregate, thresholds);
         comparisons.add(comparison);
         return new Column(

@@ -1,16 +1,20 @@
 package io.surety.operators.keyed.threshold;
 
 import io.surety.operators.keyed.aggregate.GroupedValues;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** The window's readings in one range of values, as adjoining cells that split as they fill. Never without a cell. */
 final class Band {
-    private List<Cell> cells = new ArrayList<>();
+    private final List<Cell> cells = new ArrayList<>();
+// The cells' highs again, so that a search touches no cell.
+private final LongArrayList highs = new LongArrayList();
 
     /** Starts with no readings. */
     Band(long low, long high) {
-        cells.add(new PostingCell(low, high));
+        replace(0, 0, List.of(new PostingCell(low, high)));
     }
 
     long low() {
@@ -53,7 +57,8 @@ final class Band {
 
     /** Takes the cells of a band that adjoins this one. */
     void join(Band other) {
-        cells.addAll(other.low() > high() ? cells.size() : 0, other.cells);
+        int at = other.low() > high() ? cells.size() : 0;
+replace(at, at, other.cells);
     }
 
     /** The memory of the cells past the one nearest to {@code centre}, upwards for 1 and downwards for -1. */
@@ -71,7 +76,7 @@ final class Band {
         for (int i = indexOf(centre) + direction; i >= 0 && i < cells.size(); i += direction) {
             bytes += cells.get(i).memoryBytes();
             if (bytes > maxBytes) {
-                (direction > 0 ? cells.subList(i, cells.size()) : cells.subList(0, i + 1)).clear();
+                replace(direction > 0 ? i : 0, direction > 0 ? cells.size() : i + 1, List.of());
                 return;
             }
         }
@@ -88,8 +93,17 @@ final class Band {
                 merged.add(cell);
             }
         }
-        cells = merged;
-    }
+        replace(0, cells.size(), merged);
+}
+
+private void replace(int from, int to, List<Cell> with) {
+cells.subList(from, to).clear();
+cells.addAll(from, with);
+long[] newHighs = new long[with.size()];
+Arrays.setAll(newHighs, i -> with.get(i).high);
+highs.removeElements(from, to);
+highs.addElements(from, newHighs);
+}
 
     /** Takes readings[from, to), which all lie in the cell at {@code index}. */
     private interface RunConsumer {
@@ -126,8 +140,7 @@ final class Band {
         for (int at = index, last = index; at <= last; ) {
             if (cells.get(at) instanceof PostingCell cell && cell.isOverfull(maxPostings, groupLimit)) {
                 List<Cell> parts = cell.split(groupLimit);
-                cells.remove(at);
-                cells.addAll(at, parts);
+                replace(at, at + 1, parts);
                 last += parts.size() - 1;
             } else {
                 at++;
@@ -144,7 +157,7 @@ final class Band {
     private int indexFrom(int start, long value) {
         int from = start;
         int to = start;
-        for (int step = 1; cells.get(to).high < value; step *= 2) {
+        for (int step = 1; highs.getLong(to) < value; step *= 2) {
             from = to + 1;
             to = Math.min(to + step, cells.size() - 1);
         }
@@ -156,7 +169,7 @@ final class Band {
         int to = last;
         while (from < to) {
             int middle = (from + to) >>> 1;
-            if (cells.get(middle).high < value) {
+            if (highs.getLong(middle) < value) {
                 from = middle + 1;
             } else {
                 to = middle;

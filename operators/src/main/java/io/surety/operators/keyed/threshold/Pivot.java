@@ -10,11 +10,13 @@ import org.jspecify.annotations.Nullable;
  * near the pivot are in a {@link Band}, which is extended ahead of need. A move past the band reads them from the blocks.
  */
 final class Pivot {
-    // Shares of the band's memory. A side that falls under the margin is extended, and the other side makes room.
+    // Shares of the band's memory, for one side of the pivot. A side that falls under the margin is extended, and is then
+    // the side ahead. A pivot that stays put has none ahead.
     private static final double MARGIN = 1 / 8.0;
-    private static final double BEHIND = 3 / 16.0;
-    private static final double EXTENSION = 1 - MARGIN - BEHIND;
-    private static final double AFTER_JUMP = 1 / 2.0;
+    private static final double BEHIND = 1 / 4.0;
+ private static final double AHEAD = 1 - BEHIND;
+    private static final double EXTENSION = AHEAD - MARGIN;
+    
 
     private final Sides sides;
     private final WindowReadings window;
@@ -23,8 +25,10 @@ final class Pivot {
     // Always covers the value, except while a jump is being loaded.
     private Band band = new Band(Long.MIN_VALUE, Long.MAX_VALUE);
     private @Nullable BandLoad load;
-    private int shortDirection;
-    private long readingCount;
+    // Directions are 1 for up, -1 for down and 0 for neither.
+private int shortDirection;
+private int aheadDirection;
+    
     private long blockCount;
     private long workSinceTidying;
 
@@ -36,7 +40,7 @@ final class Pivot {
 
     void add(GroupedValues readings) {
         requireNoJump();
-        readingCount += readings.size();
+        
         blockCount++;
         sides.count(readings, value, 1);
         band.add(readings, cellPostings(), sides.groupLimit());
@@ -45,14 +49,14 @@ final class Pivot {
 
     void remove(long slide, GroupedValues readings) {
         requireNoJump();
-        readingCount -= readings.size();
+        
         blockCount--;
         sides.count(readings, value, -1);
         band.remove(readings);
         if (load != null) {
             load.remove(slide, readings);
         }
-        if (readingCount == 0) {
+        if (sides.readingCount() == 0) {
             band = new Band(Long.MIN_VALUE, Long.MAX_VALUE);
             load = null;
             shortDirection = 0;
@@ -97,11 +101,9 @@ final class Pivot {
 
     private void startJump(Move jump) {
         band = new Band(value, value);
-        long ahead = share(AFTER_JUMP);
-        long behind = share(BEHIND);
-        boolean up = jump.direction() > 0;
+        
         Band fresh = new Band(Long.MIN_VALUE, Long.MAX_VALUE);
-        load = new BandLoad(fresh, jump.to(), up ? behind : ahead, up ? ahead : behind, blockCount, jump);
+        load = new BandLoad(fresh, jump.to(), share(BEHIND), share(BEHIND), blockCount, jump);
     }
 
     private void startExtension(int direction) {
@@ -110,7 +112,8 @@ final class Pivot {
             load = new BandLoad(fresh, value, share(0.5), share(0.5), blockCount, null);
             return;
         }
-        band.trim(value, -direction, share(BEHIND));
+        aheadDirection = direction;
+band.trim(value, -direction, share(BEHIND));
         Band fresh =
                 direction > 0 ? new Band(band.high() + 1, Long.MAX_VALUE) : new Band(Long.MIN_VALUE, band.low() - 1);
         load = new BandLoad(fresh, value, share(EXTENSION), share(EXTENSION), blockCount, null);
@@ -147,11 +150,9 @@ final class Pivot {
         band.mergeEmptyCells();
         long low = band.low();
         long high = band.high();
-        long below = band.bytesBeyond(value, -1);
-        long above = band.bytesBeyond(value, 1);
-        long budget = share(1);
-        band.trim(value, -1, Math.max(budget / 2, budget - above));
-        band.trim(value, 1, Math.max(budget / 2, budget - below));
+        long below = band.bytesBeyond(value, -1); long above = band.bytesBeyond(value, 1);
+        band.trim(value, -1, share(limits.fullScans() ? 0.5 : aheadDirection < 0 ? AHEAD : BEHIND));
+        band.trim(value, 1, share(limits.fullScans() ? 0.5 : aheadDirection > 0 ? AHEAD : BEHIND));
         if (load != null
                 && !limits.fullScans()
                 && (load.band().low() > high ? band.high() != high : band.low() != low)) {
@@ -163,11 +164,11 @@ final class Pivot {
     }
 
     private long share(double share) {
-        return (long) (share * (double) limits.bytes(readingCount, sides.groupLimit()));
+        return (long) (share * (double) limits.bytes(sides.readingCount(), sides.groupLimit()));
     }
 
     private int cellPostings() {
-        return limits.cellPostings(readingCount / Math.max(1, blockCount));
+        return limits.cellPostings(sides.readingCount() / Math.max(1, blockCount));
     }
 
     private void requireNoJump() {

@@ -13,23 +13,25 @@ public final class Thresholds implements Accumulator {
     private static final byte EMPTY = 0;
     private static final byte AT_MOST = 1;
     private static final byte ABOVE = 2;
-    private static final long BILLION = 1_000_000_000;
+    
 
     private final Quantile quantile;
-    private final Sides sides;
+    private final GroupSet doubtful = new GroupSet();
+private final Sides sides;
     private final Pivot pivot;
     private byte[] verdicts = new byte[0];
 
-    /** @param touched told of the groups that a move of the threshold affects */
-    public Thresholds(Quantile quantile, WindowReadings window, GroupSet touched, BandLimits limits) {
+    
+    public Thresholds(Quantile quantile, WindowReadings window, BandLimits limits) {
         this.quantile = quantile;
-        this.sides = new Sides(touched);
+        this.sides = new Sides(quantile, doubtful);
         this.pivot = new Pivot(sides, window, limits);
     }
 
     @Override
     public void grow(int groupLimit) {
-        sides.grow(groupLimit);
+        doubtful.grow(groupLimit);
+sides.grow(groupLimit);
         verdicts = Arrays.copyOf(verdicts, groupLimit);
     }
 
@@ -65,23 +67,15 @@ public final class Thresholds implements Accumulator {
 
     @Override
     public void findChanged(GroupSet touched, GroupSet changed) {
-        for (int i = 0, size = touched.size(); i < size; i++) {
-            int group = touched.get(i);
+        for (int i = 0; i < doubtful.size(); i++) {
+            int group = doubtful.get(i);
             long total = sides.total(group);
-            int side = liesPast(sides.atMost(group), total) ? ABOVE : AT_MOST;
-            int verdict = total == 0 ? EMPTY : side;
+            int verdict = total == 0 ? EMPTY : sides.atMost(group) < quantile.rank(total) ? ABOVE : AT_MOST;
             if (verdict != verdicts[group]) {
                 verdicts[group] = (byte) verdict;
                 changed.add(group);
             }
         }
-    }
-
-    /** Whether {@code lowest < quantile.rank(total)}, without its divisions where the products fit. */
-    private boolean liesPast(long lowest, long total) {
-        if (total > Long.MAX_VALUE / BILLION) {
-            return lowest < quantile.rank(total);
-        }
-        return lowest * BILLION < Math.max(1, total * quantile.billionths());
+        doubtful.clear();
     }
 }
