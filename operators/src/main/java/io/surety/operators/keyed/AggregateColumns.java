@@ -146,8 +146,7 @@ final class AggregateColumns {
     private Column comparisonOf(WindowAggregate aggregate) {
         Measure measure = aggregate.measure();
         Thresholds thresholds = register(
-                measure,
-                new Thresholds(Quantile.of(aggregate.quantile()), window.readingsOf(measure), limits));
+                measure, new Thresholds(Quantile.of(aggregate.quantile()), window.readingsOf(measure), limits));
         Comparison comparison = new Comparison(aggregate, thresholds);
         comparisons.add(comparison);
         return new Column(

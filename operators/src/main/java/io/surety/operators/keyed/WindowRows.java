@@ -110,7 +110,7 @@ final class WindowRows {
             rows = Arrays.copyOf(rows, window.groupCapacity());
             changed.grow(rows.length);
         }
-        
+
         aggregates.findChanged(changed);
         return true;
     }

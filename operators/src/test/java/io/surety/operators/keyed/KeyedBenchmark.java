@@ -67,6 +67,7 @@ public final class KeyedBenchmark {
                 name.endsWith("-scan") ? new BandLimits(1 << 20, 20 << 20, 256, 16_384, true) : BandLimits.DEFAULT;
         QueryPlan outliers = plan(Kind.QUANTILE_EXCEEDS, PlugStream.LOAD);
         return switch (name.replace("-scan", "")) {
+            case "decode" -> timeDecoding();
             case "median" -> time(outliers, slide -> medians[slide], limits);
             // A median's rank moves by at most one slide's readings in a slide.
             case "drift" -> time(outliers, slide -> valueAt(0.6 + (slide - WINDOW) / (double) WINDOW), limits);
@@ -126,6 +127,19 @@ public final class KeyedBenchmark {
     private long valueAt(double fraction) {
         int found = Arrays.binarySearch(histogram, (long) (fraction * histogram[Trace.MAX_LOAD]));
         return found >= 0 ? found : -found - 1;
+    }
+
+    /** The part of every other case that is the blocks' own cost: once in a load, and twice in a slide. */
+    private String timeDecoding() {
+        long ns = repeat(() -> {
+            for (int slide = 1; slide <= WINDOW; slide++) {
+                Block block = blocks.read(slide);
+                block.keyIds();
+                block.column(PlugStream.LOAD);
+            }
+            return false;
+        });
+        return "%.2f ns".formatted((double) ns / readingsThrough[WINDOW]);
     }
 
     private String time(QueryPlan plan, IntToLongFunction threshold, BandLimits limits) {

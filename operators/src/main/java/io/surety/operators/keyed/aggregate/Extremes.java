@@ -16,6 +16,7 @@ public final class Extremes implements Accumulator {
     private final long periodSeconds;
     // Inverting every bit reverses the order of values.
     private final long flip;
+    private long heldSlides;
     private long rereadThrough = Long.MIN_VALUE;
     private long wantedThrough = Long.MIN_VALUE;
 
@@ -36,6 +37,10 @@ public final class Extremes implements Accumulator {
     @Override
     public void add(long slide, GroupedValues readings) {
         offer(whole, slide, startOfPeriod(slide, periodSeconds), readings);
+        if (heldSlides++ == 0 && periodSeconds > slideSeconds) {
+            // Otherwise the first expiry would have a whole period to read at once.
+            wantPeriodFrom(slide);
+        }
     }
 
     @Override
@@ -45,7 +50,8 @@ public final class Extremes implements Accumulator {
             whole.expire(groups[i], slide);
             oldest.expire(groups[i], slide);
         }
-        wantedThrough = startOfPeriod(slide, slideSeconds) + periodSeconds - 1;
+        heldSlides--;
+        wantPeriodFrom(slide);
     }
 
     @Override
@@ -73,6 +79,10 @@ public final class Extremes implements Accumulator {
 
     public long extreme(int group) {
         return Math.min(whole.least(group), oldest.least(group)) ^ flip;
+    }
+
+    private void wantPeriodFrom(long slide) {
+        wantedThrough = startOfPeriod(slide, slideSeconds) + periodSeconds - 1;
     }
 
     private void offer(CandidateQueues queues, long slide, long periodStart, GroupedValues readings) {

@@ -9,8 +9,8 @@ import java.util.List;
 /** The window's readings in one range of values, as adjoining cells that split as they fill. Never without a cell. */
 final class Band {
     private final List<Cell> cells = new ArrayList<>();
-// The cells' highs again, so that a search touches no cell.
-private final LongArrayList highs = new LongArrayList();
+    // The cells' highs again, so that a search touches no cell.
+    private final LongArrayList highs = new LongArrayList();
 
     /** Starts with no readings. */
     Band(long low, long high) {
@@ -58,7 +58,7 @@ private final LongArrayList highs = new LongArrayList();
     /** Takes the cells of a band that adjoins this one. */
     void join(Band other) {
         int at = other.low() > high() ? cells.size() : 0;
-replace(at, at, other.cells);
+        replace(at, at, other.cells);
     }
 
     /** The memory of the cells past the one nearest to {@code centre}, upwards for 1 and downwards for -1. */
@@ -94,16 +94,16 @@ replace(at, at, other.cells);
             }
         }
         replace(0, cells.size(), merged);
-}
+    }
 
-private void replace(int from, int to, List<Cell> with) {
-cells.subList(from, to).clear();
-cells.addAll(from, with);
-long[] newHighs = new long[with.size()];
-Arrays.setAll(newHighs, i -> with.get(i).high);
-highs.removeElements(from, to);
-highs.addElements(from, newHighs);
-}
+    private void replace(int from, int to, List<Cell> with) {
+        cells.subList(from, to).clear();
+        cells.addAll(from, with);
+        long[] newHighs = new long[with.size()];
+        Arrays.setAll(newHighs, i -> with.get(i).high);
+        highs.removeElements(from, to);
+        highs.addElements(from, newHighs);
+    }
 
     /** Takes readings[from, to), which all lie in the cell at {@code index}. */
     private interface RunConsumer {

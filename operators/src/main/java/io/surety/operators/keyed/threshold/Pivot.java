@@ -10,13 +10,13 @@ import org.jspecify.annotations.Nullable;
  * near the pivot are in a {@link Band}, which is extended ahead of need. A move past the band reads them from the blocks.
  */
 final class Pivot {
-    // Shares of the band's memory, for one side of the pivot. A side that falls under the margin is extended, and is then
+    // Shares of the band's memory, for one side of the pivot. A side that falls under the margin is extended, and is
+    // then
     // the side ahead. A pivot that stays put has none ahead.
     private static final double MARGIN = 1 / 8.0;
     private static final double BEHIND = 1 / 4.0;
- private static final double AHEAD = 1 - BEHIND;
+    private static final double AHEAD = 1 - BEHIND;
     private static final double EXTENSION = AHEAD - MARGIN;
-    
 
     private final Sides sides;
     private final WindowReadings window;
@@ -26,9 +26,9 @@ final class Pivot {
     private Band band = new Band(Long.MIN_VALUE, Long.MAX_VALUE);
     private @Nullable BandLoad load;
     // Directions are 1 for up, -1 for down and 0 for neither.
-private int shortDirection;
-private int aheadDirection;
-    
+    private int shortDirection;
+    private int aheadDirection;
+
     private long blockCount;
     private long workSinceTidying;
 
@@ -40,7 +40,7 @@ private int aheadDirection;
 
     void add(GroupedValues readings) {
         requireNoJump();
-        
+
         blockCount++;
         sides.count(readings, value, 1);
         band.add(readings, cellPostings(), sides.groupLimit());
@@ -49,7 +49,7 @@ private int aheadDirection;
 
     void remove(long slide, GroupedValues readings) {
         requireNoJump();
-        
+
         blockCount--;
         sides.count(readings, value, -1);
         band.remove(readings);
@@ -101,7 +101,7 @@ private int aheadDirection;
 
     private void startJump(Move jump) {
         band = new Band(value, value);
-        
+
         Band fresh = new Band(Long.MIN_VALUE, Long.MAX_VALUE);
         load = new BandLoad(fresh, jump.to(), share(BEHIND), share(BEHIND), blockCount, jump);
     }
@@ -113,7 +113,7 @@ private int aheadDirection;
             return;
         }
         aheadDirection = direction;
-band.trim(value, -direction, share(BEHIND));
+        band.trim(value, -direction, share(BEHIND));
         Band fresh =
                 direction > 0 ? new Band(band.high() + 1, Long.MAX_VALUE) : new Band(Long.MIN_VALUE, band.low() - 1);
         load = new BandLoad(fresh, value, share(EXTENSION), share(EXTENSION), blockCount, null);
@@ -150,7 +150,8 @@ band.trim(value, -direction, share(BEHIND));
         band.mergeEmptyCells();
         long low = band.low();
         long high = band.high();
-        long below = band.bytesBeyond(value, -1); long above = band.bytesBeyond(value, 1);
+        long below = band.bytesBeyond(value, -1);
+        long above = band.bytesBeyond(value, 1);
         band.trim(value, -1, share(limits.fullScans() ? 0.5 : aheadDirection < 0 ? AHEAD : BEHIND));
         band.trim(value, 1, share(limits.fullScans() ? 0.5 : aheadDirection > 0 ? AHEAD : BEHIND));
         if (load != null

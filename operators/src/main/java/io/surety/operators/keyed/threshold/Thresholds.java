@@ -13,15 +13,13 @@ public final class Thresholds implements Accumulator {
     private static final byte EMPTY = 0;
     private static final byte AT_MOST = 1;
     private static final byte ABOVE = 2;
-    
 
     private final Quantile quantile;
     private final GroupSet doubtful = new GroupSet();
-private final Sides sides;
+    private final Sides sides;
     private final Pivot pivot;
     private byte[] verdicts = new byte[0];
 
-    
     public Thresholds(Quantile quantile, WindowReadings window, BandLimits limits) {
         this.quantile = quantile;
         this.sides = new Sides(quantile, doubtful);
@@ -31,7 +29,7 @@ private final Sides sides;
     @Override
     public void grow(int groupLimit) {
         doubtful.grow(groupLimit);
-sides.grow(groupLimit);
+        sides.grow(groupLimit);
         verdicts = Arrays.copyOf(verdicts, groupLimit);
     }
 
