@@ -17,7 +17,9 @@ import picocli.CommandLine.ScopeType;
         sortOptions = false,
         scope = ScopeType.INHERIT,
         subcommands = {
+            DemoCommand.class,
             ClusterCommand.class,
+            NodeCommand.class,
             InitCommand.class,
             RemoveCommand.class,
             ApplyCommand.class,

@@ -44,6 +44,9 @@ class MainTest {
     @Test
     void aNodeIsNotStartedWithUnusableSettings(@TempDir Path directory) throws IOException {
         String dir = directory.toString();
+        assertRefused("--id takes", "node", "--id", "a/b", "--dir", dir);
+        assertRefused("needs --advertise", "node", "--id", "a", "--dir", dir, "--listen", "0.0.0.0");
+        assertRefused("a seed is a peer address", "node", "--id", "a", "--dir", dir, "--seeds", "http://localhost:1");
         assertRefused("at least 3 nodes", "cluster", "up", "--dir", dir, "--nodes", "2");
         Files.writeString(directory.resolve("layout.json"), "{\"nodes\": 3, \"port\": 8100}");
         assertRefused("made with --nodes 3 --port 8100", "cluster", "up", "--dir", dir, "--nodes", "5");

@@ -75,7 +75,7 @@ class ArchitectureTest {
             "java\\.lang\\.System\\.(currentTimeMillis|nanoTime|identityHashCode|getenv|exit)\\(.*",
             "java\\.lang\\.(Strict)?Math\\.random\\(\\)",
             "java\\.time\\.\\w+\\.now\\(.*",
-"java\\.time\\.(Clock|InstantSource)\\.(system|tick)\\w*\\(.*",
+            "java\\.time\\.(Clock|InstantSource)\\.(system|tick)\\w*\\(.*",
             "java\\.util\\.(Random|Date)\\.<init>\\(\\)",
             "java\\.util\\.UUID\\.randomUUID\\(\\)",
             "java\\.util\\.Collections\\.shuffle\\(java\\.util\\.List\\)",

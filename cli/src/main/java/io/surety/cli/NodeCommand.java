@@ -1,0 +1,92 @@
+package io.surety.cli;
+
+import io.surety.cli.local.NodePorts;
+import io.surety.cluster.Node;
+import io.surety.cluster.api.Gateway;
+import io.surety.cluster.api.NodeAddress;
+import io.surety.cluster.api.NodeSettings;
+import io.surety.platform.host.HostPlatform;
+import io.surety.server.Server;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "node", description = "Run one node. It waits for `surety init` unless it already has a cluster.")
+final class NodeCommand implements Callable<Integer> {
+    @Option(names = "--id", required = true, paramLabel = "ID", description = "This node's name, for good.")
+    String id = "";
+
+    @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Its data directory.")
+    Path directory = Path.of("");
+
+    @Option(
+            names = "--port",
+            paramLabel = "P",
+            description = "HTTP is on P, binary ingest on P+1 and peers on P+2. Default: ${DEFAULT-VALUE}.")
+    int port = NodePorts.DEFAULT;
+
+    @Option(
+            names = "--listen",
+            paramLabel = "HOST",
+            description = "The address to listen on. Default: ${DEFAULT-VALUE}.")
+    String listenHost = NodePorts.LOOPBACK;
+
+    @Option(names = "--advertise", paramLabel = "HOST", description = "How others reach it, if not as --listen.")
+    @Nullable
+    String advertisedHost;
+
+    @Option(
+            names = "--seeds",
+            paramLabel = "HOST:PORT",
+            split = ",",
+            description = "Other nodes' peer addresses, from which a node with an empty disk learns of its cluster.")
+    List<String> seeds = List.of();
+
+    @Override
+    public Integer call() throws UnknownHostException, InterruptedException {
+        InetAddress listenAddress = InetAddress.getByName(listenHost);
+        requireSound(listenAddress);
+        NodePorts ports = new NodePorts(port);
+        NodeAddress address = ports.address(id, advertisedHost == null ? listenHost : advertisedHost);
+        HostPlatform platform = new HostPlatform(directory, new InetSocketAddress(listenAddress, ports.peer()));
+        Server.start(start(platform, new NodeSettings(address, seeds)), listenHost, ports.http(), ports.ingest());
+        LoggerFactory.getLogger(NodeCommand.class)
+                .info("Node {} is at {}, with data in {}", id, address.url(), directory);
+        // A node has no orderly way to stop: every stop is a crash, so recovery is the one path and is always tested.
+        Thread.currentThread().join();
+        return 0;
+    }
+
+    private void requireSound(InetAddress listenAddress) {
+        if (!id.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,62}")) {
+            throw new IllegalArgumentException("--id takes up to 63 letters, digits, dots, dashes and underscores");
+        }
+        if (listenAddress.isAnyLocalAddress() && advertisedHost == null) {
+            throw new IllegalArgumentException("--listen " + listenHost + " needs --advertise, to tell others where");
+        }
+        for (String seed : seeds) {
+            if (!seed.matches("[^/]+:\\d{1,5}")) {
+                throw new IllegalArgumentException("a seed is a peer address such as 10.0.0.1:7402, not " + seed);
+            }
+        }
+    }
+
+    /** On the main loop, so that none of its tasks can run before the node is whole. */
+    private static Gateway start(HostPlatform platform, NodeSettings settings) {
+        try {
+            return CompletableFuture.supplyAsync(() -> Node.start(platform, settings), platform.mainLoop())
+                    .join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+}
