@@ -49,7 +49,7 @@ public final class PartitionRows {
     public void apply(int window, Changes changes, Scalars scalars) {
         for (int feed = 0; feed < pipelines.size(); feed++) {
             if (plan.feeds().get(feed).window() == window) {
-                tables.get(feed).apply(pipelines.get(feed).apply(changes, scalars));
+                tables.get(feed).apply(pipelines.get(feed).apply(changes, scalars), _ -> true);
             }
         }
     }

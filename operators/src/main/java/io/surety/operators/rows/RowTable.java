@@ -5,21 +5,23 @@ import io.surety.operators.stage.Row;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Rows by their key, which can tell their net change since it was last taken. */
 final class RowTable {
     private final int keyCount;
     private final Map<Row, Entry> entries = new HashMap<>();
-    private List<Entry> touched = new ArrayList<>();
+    private Set<Entry> touched = new LinkedHashSet<>();
     private int size;
 
     private static final class Entry {
         final Row key;
-        boolean touched;
 
         @Nullable
         Row row;
@@ -40,9 +42,12 @@ final class RowTable {
         return size;
     }
 
-    void apply(Changes changes) {
+    void apply(Changes changes, Predicate<Row> wanted) {
         for (int index = 0; index < changes.size(); index++) {
             Row row = changes.row(index);
+            if (!wanted.test(row)) {
+                continue;
+            }
             boolean enters = changes.sign(index) > 0;
             Entry entry = entries.computeIfAbsent(row.key(keyCount), Entry::new);
             if (enters ? entry.row != null : !row.equals(entry.row)) {
@@ -50,8 +55,11 @@ final class RowTable {
             }
             entry.row = enters ? row : null;
             size += changes.sign(index);
-            if (!entry.touched) {
-                entry.touched = true;
+            // A row that came and went between two takes leaves nothing, however rarely they come.
+            if (entry.row == null && entry.taken == null) {
+                entries.remove(entry.key);
+                touched.remove(entry);
+            } else {
                 touched.add(entry);
             }
         }
@@ -63,19 +71,25 @@ final class RowTable {
         for (Entry entry : touched) {
             if (entry.row == null) {
                 entries.remove(entry.key);
-                if (entry.taken != null) {
-                    removedKeys.add(entry.key);
-                }
+                removedKeys.add(entry.key);
             } else if (!Objects.equals(entry.row, entry.taken)) {
                 upserted.add(entry.row);
             }
             entry.taken = entry.row;
-            entry.touched = false;
         }
-        touched = new ArrayList<>();
+        touched = new LinkedHashSet<>();
         Collections.sort(upserted);
         Collections.sort(removedKeys);
         return new RowChanges.Delta(upserted, removedKeys);
+    }
+
+    /** The keys that had rows when the changes were last taken, in order. */
+    List<Row> takenKeys() {
+        return entries.values().stream()
+                .filter(entry -> entry.taken != null)
+                .map(entry -> entry.key)
+                .sorted()
+                .toList();
     }
 
     /** Every row, in key order. */

@@ -18,6 +18,9 @@ public record WindowAggregate(
         BigDecimal quantile,
         @Nullable Bound bound,
         ColumnType type) {
+    public static final WindowAggregate COUNT_ALL =
+            new WindowAggregate(Kind.COUNT, Measure.EVERY_READING, BigDecimal.ZERO, null, ColumnType.BIGINT);
+
     /** AVG is planned as SUM over COUNT. */
     public enum Kind {
         COUNT,

@@ -1,0 +1,76 @@
+package io.surety.operators.rows;
+
+import io.surety.operators.expression.Failure;
+import io.surety.operators.expression.Scalars;
+import io.surety.operators.expression.Vector;
+import io.surety.operators.stage.Changes;
+import io.surety.operators.stage.Pipeline;
+import io.surety.operators.stage.Row;
+import io.surety.query.plan.Expression;
+import io.surety.query.plan.Gather;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one branch of a gather. Its stages follow the feed even while the guard hides their rows. */
+final class BranchRows {
+    private final Gather.Branch branch;
+    private final Pipeline pipeline;
+    private final RowTable table;
+    private final Predicate<Row> wanted;
+    private boolean started;
+    private boolean open;
+    private boolean openWhenTaken;
+    private @Nullable Failure failure;
+
+    BranchRows(Gather.Branch branch, int keyCount, Predicate<Row> wanted) {
+        this.branch = branch;
+        this.pipeline = new Pipeline(branch.stages());
+        this.table = new RowTable(keyCount);
+        this.wanted = wanted;
+    }
+
+    int feed() {
+        return branch.feed();
+    }
+
+    /** Takes the changes of every feed, and the slide's scalars. */
+    void advance(List<Changes> feeds, Scalars scalars) {
+        Changes input = feed() == Gather.NO_FEED ? new Changes() : feeds.get(feed());
+        if (feed() == Gather.NO_FEED && !started) {
+            input.add(new Row(0), 1);
+        }
+        started = true;
+        table.apply(pipeline.apply(input, scalars), wanted);
+        Vector guard = scalars.evaluate(Objects.requireNonNullElse(branch.guard(), Expression.Literal.TRUE));
+        open = guard.isTrue(0);
+        failure = open ? pipeline.failure() : guard.failure(0);
+    }
+
+    boolean isOpen() {
+        return open;
+    }
+
+    @Nullable
+    Failure failure() {
+        return failure;
+    }
+
+    int size() {
+        return open ? table.size() : 0;
+    }
+
+    List<Row> rows() {
+        return open ? table.rows() : List.of();
+    }
+
+    /** The net change of the visible rows since the last call. */
+    RowChanges.Delta takeChanges() {
+        boolean wasOpen = openWhenTaken;
+        openWhenTaken = open;
+        List<Row> hiddenKeys = wasOpen && !open ? table.takenKeys() : List.of();
+        RowChanges.Delta changes = table.takeChanges();
+        return wasOpen && open ? changes : new RowChanges.Delta(rows(), hiddenKeys);
+    }
+}

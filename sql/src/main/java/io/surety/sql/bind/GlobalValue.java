@@ -1,0 +1,16 @@
+package io.surety.sql.bind;
+
+import io.surety.query.plan.Expression;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a bound {@link Expression.Global} stands for: one aggregate of a grouping that has no keys.
+ *
+ * @param guard the guard of the grouped relation
+ */
+public record GlobalValue(Source.Groups groups, @Nullable Expression guard, int aggregate) {
+    /** Whether value-range counts answer it. Otherwise it summarises rows, and only their reader knows it. */
+    public boolean overReadings() {
+        return groups.input() instanceof Source.Readings;
+    }
+}

@@ -1,0 +1,210 @@
+package io.surety.sql.bind;
+
+import io.surety.protocol.ColumnType;
+import io.surety.protocol.StreamSchema;
+import io.surety.query.plan.Expression;
+import io.surety.query.plan.Expression.Call;
+import io.surety.query.plan.Expression.Input;
+import io.surety.query.plan.Measure;
+import io.surety.query.plan.Operator;
+import io.surety.query.plan.WindowAggregate;
+import io.surety.query.plan.WindowAggregate.Kind;
+import io.surety.sql.bind.Relation.Field;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelect;
+import org.jspecify.annotations.Nullable;
+
+/** One GROUP BY. It collects the aggregates of the expressions that are bound through it. */
+final class Grouping {
+    private final Relation input;
+    private final ExpressionBinder inputBinder;
+    private final boolean overReadings;
+    private final List<Expression> keys = new ArrayList<>();
+    private final List<Field> keyFields = new ArrayList<>();
+    private final List<WindowAggregate> aggregates = new ArrayList<>();
+
+    /** The grouped rows, and the rule that makes an expression from {@link #binder} refer to them. */
+    record Result(Relation relation, UnaryOperator<Expression> adapt) {}
+
+    Grouping(SqlSelect select, Scope scope, StreamSchema schema) {
+        input = scope.relation();
+        inputBinder = scope.binder();
+        overReadings = input.source() instanceof Source.Readings;
+        if (input.source() instanceof Source.Readings(long windowSeconds) && windowSeconds == 0) {
+            throw new Refusal(Objects.requireNonNull(select.getFrom()), "a stream is read through HOP or TUMBLE");
+        }
+        boolean byWindowEnd = false;
+        for (SqlNode item : Objects.<List<SqlNode>>requireNonNullElse(select.getGroup(), List.of())) {
+            Expression key = inputBinder.bind(item);
+            byWindowEnd |= key instanceof Expression.WindowEnd;
+            if (!key.readsInput() || keys.contains(key)) {
+                continue;
+            }
+            if (overReadings
+                    && !(key instanceof Input column && schema.keyColumns().contains(column.index()))) {
+                throw new Refusal(item, "readings can be grouped only by window_end and the stream's key columns");
+            }
+            String name = item instanceof SqlIdentifier identifier ? identifier.names.getLast() : item.toString();
+            keyFields.add(new Field(name, new Input(keys.size(), key.type())));
+            keys.add(key);
+        }
+        if (!byWindowEnd) {
+            SqlNode place = select.getGroup() == null ? select : select.getGroup();
+            throw new Refusal(place, "aggregates must be grouped by window_end");
+        }
+        if (input.isGlobal()) {
+            throw new Refusal(select, "global aggregates are already one row a slide, and cannot be grouped again");
+        }
+        requireFixedForReading(input.filter(), Objects.requireNonNullElse(select.getWhere(), select));
+    }
+
+    /** Binds what follows the grouping: the select list, HAVING and ORDER BY. */
+    ExpressionBinder binder() {
+        return new ExpressionBinder(node -> {
+            if (AggregateCall.isAggregate(node)) {
+                return aggregate(AggregateCall.of((SqlCall) node), node);
+            }
+            return AggregateCall.occursIn(node) ? null : overKeys(inputBinder.bind(node));
+        });
+    }
+
+    /** Ends the grouping. With no keys, its aggregates are added to the query's globals. */
+    Result finish(List<GlobalValue> globals) {
+        if (!keys.isEmpty()) {
+            Source groups = new Source.Groups(input.source(), input.filter(), keys, aggregates);
+            return new Result(new Relation(groups, null, input.guard(), keyFields, List.of()), same -> same);
+        }
+        Expression present = presence();
+        Source.Groups groups = new Source.Groups(input.source(), input.filter(), keys, aggregates);
+        int first = globals.size();
+        for (int index = 0; index < aggregates.size(); index++) {
+            globals.add(new GlobalValue(groups, input.guard(), index));
+        }
+        UnaryOperator<Expression> adapt = expression -> expression.rewrite(part ->
+                part instanceof Input column ? new Expression.Global(first + column.index(), part.type()) : part);
+        Relation row = new Relation(new Source.OneRow(), null, input.guard(), List.of(), List.of());
+        return new Result(row.where(adapt.apply(present)), adapt);
+    }
+
+    /** Whether the one group has rows. Told from a quantile if possible, since only those can be answered early. */
+    private Expression presence() {
+        for (WindowAggregate aggregate : aggregates) {
+            Measure measure = aggregate.measure();
+            if (overReadings
+                    && aggregate.kind() != Kind.COUNT
+                    && measure.filter() == null
+                    && neverNull(measure.value())) {
+                return Terms.not(Terms.isNull(register(aggregate)));
+            }
+        }
+        Expression count = register(WindowAggregate.COUNT_ALL);
+        return overReadings
+                ? Terms.compare(Operator.GREATER, count, Expression.Literal.of(0, ColumnType.BIGINT))
+                : Terms.not(Terms.isNull(count));
+    }
+
+    private static boolean neverNull(@Nullable Expression overReadings) {
+        return overReadings != null
+                && !overReadings.contains(part -> part.equals(Expression.Literal.ofNull(part.type())));
+    }
+
+    private Expression overKeys(Expression value) {
+        if (keys.contains(value)) {
+            return new Input(keys.indexOf(value), value.type());
+        }
+        if (value instanceof Input) {
+            throw new Refusal("this column is not being grouped");
+        }
+        return value instanceof Call call
+                ? new Call(
+                        call.operator(),
+                        call.operands().stream().map(this::overKeys).toList(),
+                        call.type())
+                : value;
+    }
+
+    private Expression aggregate(AggregateCall call, SqlNode place) {
+        Expression filter = call.filter() == null ? null : inputBinder.condition(call.filter());
+        Expression value = call.argument() == null ? null : inputBinder.bind(call.argument());
+        requireFixedForReading(filter, place);
+        requireFixedForReading(value, place);
+        if (value == null || call.function().equals("COUNT")) {
+            return count(value, filter);
+        }
+        // Aggregating the exact numbers, and converting the answer, loses nothing and keeps expiry exact.
+        if (value instanceof Call cast
+                && cast.operator() == Operator.CAST
+                && cast.type().equals(ColumnType.DOUBLE)) {
+            return Terms.cast(aggregate(call, cast.operands().getFirst(), filter), ColumnType.DOUBLE);
+        }
+        return aggregate(call, value, filter);
+    }
+
+    private Expression aggregate(AggregateCall call, Expression value, @Nullable Expression filter) {
+        ColumnType type = value.type();
+        if (type.equals(ColumnType.VARCHAR) || type.equals(ColumnType.BOOLEAN)) {
+            throw new Refusal(call.function() + " of " + type + " is not supported");
+        }
+        if (overReadings && type.equals(ColumnType.DOUBLE)) {
+            throw new Refusal("readings are aggregated as exact numbers; CAST the argument to DECIMAL");
+        }
+        return switch (call.function()) {
+            case "SUM" -> register(Kind.SUM, value, filter, call, Terms.widen(Terms.numeric(type)));
+            case "AVG" ->
+                Terms.arithmetic(
+                        Operator.DIVIDE,
+                        Terms.cast(
+                                register(Kind.SUM, value, filter, call, Terms.widen(Terms.numeric(type))),
+                                ColumnType.DOUBLE),
+                        count(value, filter));
+            case "MIN" -> register(Kind.MIN, value, filter, call, type);
+            case "MAX" -> register(Kind.MAX, value, filter, call, type);
+            default ->
+                call.descending()
+                        ? Terms.negate(register(Kind.QUANTILE, Terms.negate(value), filter, call, Terms.widen(type)))
+                        : register(Kind.QUANTILE, value, filter, call, type);
+        };
+    }
+
+    private Expression count(@Nullable Expression value, @Nullable Expression filter) {
+        Measure measure;
+        if (value == null
+                || value.equals(Expression.Literal.of(1, ColumnType.BIGINT))
+                || (overReadings && value instanceof Input)) {
+            measure = new Measure(null, filter);
+        } else if (Terms.isExact(value.type())) {
+            measure = new Measure(value, filter);
+        } else {
+            measure = new Measure(null, Terms.andThen(filter, Terms.not(Terms.isNull(value))));
+        }
+        return register(new WindowAggregate(Kind.COUNT, measure, BigDecimal.ZERO, null, ColumnType.BIGINT));
+    }
+
+    private Expression register(
+            Kind kind, Expression value, @Nullable Expression filter, AggregateCall call, ColumnType type) {
+        return register(new WindowAggregate(kind, new Measure(value, filter), call.quantile(), null, type));
+    }
+
+    private Expression register(WindowAggregate aggregate) {
+        if (!aggregates.contains(aggregate)) {
+            aggregates.add(aggregate);
+        }
+        return new Input(keys.size() + aggregates.indexOf(aggregate), aggregate.type());
+    }
+
+    /** A reading is added once and subtracted once, so what it contributes cannot change from slide to slide. */
+    private void requireFixedForReading(@Nullable Expression expression, SqlNode place) {
+        if (overReadings && expression != null && expression.readsSlide()) {
+            throw new Refusal(
+                    place,
+                    "single readings cannot be combined with window_end or with global aggregates; aggregate them first");
+        }
+    }
+}

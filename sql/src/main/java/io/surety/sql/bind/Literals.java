@@ -1,0 +1,68 @@
+package io.surety.sql.bind;
+
+import io.surety.protocol.ColumnType;
+import io.surety.query.plan.Expression.Literal;
+import java.math.BigDecimal;
+import org.apache.calcite.sql.SqlIntervalLiteral;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNumericLiteral;
+import org.apache.calcite.sql.SqlUnknownLiteral;
+import org.apache.calcite.sql.type.SqlTypeFamily;
+import org.apache.calcite.sql.type.SqlTypeName;
+import org.apache.calcite.util.TimestampString;
+
+/** Reads SQL's constants. */
+final class Literals {
+    /** A bare NULL, which takes the type of whatever it meets. */
+    static final Literal NULL = Literal.ofNull(ColumnType.BOOLEAN);
+
+    private Literals() {}
+
+    static Literal of(SqlLiteral literal) {
+        if (literal.getValue() == null) {
+            return NULL;
+        }
+        if (literal instanceof SqlNumericLiteral number) {
+            BigDecimal value = number.getValueAs(BigDecimal.class);
+            if (number.isExact()) {
+                return Terms.exact(value, Math.max(0, value.scale()));
+            }
+            return Literal.of(Double.doubleToLongBits(value.doubleValue() + 0.0), ColumnType.DOUBLE);
+        }
+        if (literal instanceof SqlUnknownLiteral unknown && unknown.tag.equals("TIMESTAMP")) {
+            return of(unknown.resolve(SqlTypeName.TIMESTAMP));
+        }
+        return switch (literal.getTypeName()) {
+            case BOOLEAN -> Literal.of(literal.booleanValue() ? 1 : 0, ColumnType.BOOLEAN);
+            case CHAR -> new Literal(null, literal.getValueAs(String.class), ColumnType.VARCHAR);
+            case TIMESTAMP ->
+                Literal.of(literal.getValueAs(TimestampString.class).getMillisSinceEpoch(), ColumnType.TIMESTAMP);
+            default ->
+                throw new Refusal(
+                        literal instanceof SqlIntervalLiteral
+                                ? "an interval can only be added to or subtracted from a timestamp"
+                                : "this type of constant is not supported");
+        };
+    }
+
+    static long intervalMs(SqlNode node) {
+        if (!(node instanceof SqlIntervalLiteral interval)) {
+            throw new Refusal(node, "a constant such as INTERVAL '5' MINUTE is needed here");
+        }
+        if (interval.getTypeName().getFamily() != SqlTypeFamily.INTERVAL_DAY_TIME) {
+            throw new Refusal(node, "months and years have no fixed length; use days");
+        }
+        return interval.getValueAs(Long.class);
+    }
+
+    static int wholeNumber(SqlNode node, int max) {
+        if (node instanceof SqlNumericLiteral number && number.isInteger()) {
+            BigDecimal value = number.getValueAs(BigDecimal.class);
+            if (value.signum() >= 0 && value.compareTo(BigDecimal.valueOf(max)) <= 0) {
+                return value.intValueExact();
+            }
+        }
+        throw new Refusal(node, "a whole number from 0 to " + max + " is needed here");
+    }
+}

@@ -1,0 +1,191 @@
+package io.surety.sql.bind;
+
+import io.surety.query.manifest.StreamDefinition;
+import io.surety.query.plan.Expression;
+import io.surety.sql.bind.Relation.Field;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlWith;
+import org.apache.calcite.sql.SqlWithItem;
+import org.apache.calcite.sql.validate.SqlValidatorUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Walks a validated query, clause by clause, into a {@link Relation}. */
+final class QueryBinder {
+    private static final int MAX_LIMIT = 1_000_000;
+
+    private final ValidatedSql sql;
+    private final Windows windows;
+    private final List<GlobalValue> globals = new ArrayList<>();
+    private final List<Field> shown = new ArrayList<>();
+    private Map<String, Relation> namedQueries = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
+    QueryBinder(ValidatedSql sql, List<StreamDefinition> streams) {
+        this.sql = sql;
+        this.windows = new Windows(streams);
+    }
+
+    BoundQuery bind() {
+        Relation result = query(sql.root());
+        if (result.source() instanceof Source.Readings) {
+            throw new Refusal(sql.root(), "a task must aggregate its readings: GROUP BY window_end over HOP or TUMBLE");
+        }
+        if (shown.isEmpty()) {
+            show(result);
+        }
+        return new BoundQuery(windows.stream(), windows.slideSeconds(), result, globals, shown);
+    }
+
+    private Relation query(SqlNode node) {
+        return switch (node) {
+            case SqlSelect select -> select(select);
+            case SqlWith with -> with(with);
+            case SqlIdentifier name -> {
+                Relation named = namedQueries.get(name.names.getLast());
+                yield named == null ? windows.read(name) : named;
+            }
+            case SqlCall call
+            when call.getKind() == SqlKind.AS ->
+                renamed(query(call.operand(0)), call.getOperandList().subList(2, call.operandCount()));
+            case SqlCall call
+            when call.getKind() == SqlKind.COLLECTION_TABLE -> {
+                SqlCall function = call.operand(0);
+                Windows.check(function);
+                yield windows.window(function, query(function.operand(0)));
+            }
+            default -> throw new Refusal(node, node.getKind().name().replace('_', ' ') + " is not supported");
+        };
+    }
+
+    private Relation with(SqlWith with) {
+        Map<String, Relation> outer = namedQueries;
+        namedQueries = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        namedQueries.putAll(outer);
+        for (SqlNode node : with.withList) {
+            SqlWithItem item = (SqlWithItem) node;
+            List<SqlNode> names = Objects.<List<SqlNode>>requireNonNullElse(item.columnList, List.of());
+            namedQueries.put(item.name.getSimple(), renamed(query(item.query), names));
+        }
+        Relation result = query(with.body);
+        namedQueries = outer;
+        return result;
+    }
+
+    private Scope from(SqlNode node, @Nullable SqlNode where) {
+        if (node instanceof SqlJoin join) {
+            Scope left = from(join.getLeft(), where);
+            Scope right = from(join.getRight(), where);
+            for (Scope side : List.of(left, right)) {
+                side.tables().forEach(table -> show(side.relation().withFields(table.fields())));
+            }
+            return Joins.join(join, left, right, where);
+        }
+        return Scope.of(SqlValidatorUtil.alias(node, 0), query(node));
+    }
+
+    private Relation select(SqlSelect select) {
+        if (select.isDistinct()) {
+            throw new Refusal(select, "SELECT DISTINCT is not supported; use GROUP BY");
+        }
+        if (select.getFrom() == null) {
+            throw new Refusal(select, "a query needs a FROM clause");
+        }
+        if (select.getQualify() != null) {
+            throw new Refusal(select.getQualify(), "QUALIFY is not supported; use ORDER BY with LIMIT");
+        }
+        Scope scope = from(select.getFrom(), select.getWhere());
+        Relation relation = scope.relation().where(condition(scope.binder(), select.getWhere()));
+        scope = new Scope(relation, scope.tables());
+        boolean groups = select.getGroup() != null
+                || select.getHaving() != null
+                || select.getSelectList().stream().anyMatch(AggregateCall::occursIn);
+        Grouping grouping =
+                groups ? new Grouping(select, scope, windows.stream().schema()) : null;
+        ExpressionBinder binder = grouping == null ? scope.binder() : grouping.binder();
+
+        List<Field> fields = new ArrayList<>();
+        for (SqlNode item : select.getSelectList()) {
+            fields.add(new Field(SqlValidatorUtil.alias(item, fields.size()), binder.bind(item)));
+        }
+        Expression having = condition(binder, select.getHaving());
+        List<Source.SortKey> order = order(select, binder);
+        if (grouping != null) {
+            Grouping.Result grouped = grouping.finish(globals);
+            UnaryOperator<Expression> adapt = grouped.adapt();
+            relation = grouped.relation().where(having == null ? null : adapt.apply(having));
+            fields.replaceAll(field -> new Field(field.name(), adapt.apply(field.value())));
+        }
+        return limited(select, relation.withFields(fields), order);
+    }
+
+    private static @Nullable Expression condition(ExpressionBinder binder, @Nullable SqlNode node) {
+        return node == null ? null : binder.condition(node);
+    }
+
+    /** Rows come in any order, so an ORDER BY matters only to a LIMIT. */
+    private List<Source.SortKey> order(SqlSelect select, ExpressionBinder binder) {
+        List<Source.SortKey> order = new ArrayList<>();
+        if (select.getOrderList() != null && (select.getFetch() != null || select.getOffset() != null)) {
+            for (SqlNode node : select.getOrderList()) {
+                OrderItem item = OrderItem.of(node);
+                Expression value = binder.bind(sql.expandOrder(select, item.value()));
+                if (value.readsInput()) {
+                    order.add(new Source.SortKey(value, item.descending(), item.nullsFirst()));
+                }
+            }
+        }
+        return order;
+    }
+
+    private static Relation limited(SqlSelect select, Relation relation, List<Source.SortKey> order) {
+        if (select.getFetch() == null) {
+            if (select.getOffset() != null) {
+                throw new Refusal(select.getOffset(), "OFFSET needs a LIMIT");
+            }
+            return relation;
+        }
+        int limit = Literals.wholeNumber(select.getFetch(), MAX_LIMIT);
+        int offset = select.getOffset() == null ? 0 : Literals.wholeNumber(select.getOffset(), MAX_LIMIT);
+        if (relation.source() instanceof Source.Readings) {
+            throw new Refusal(select.getFetch(), "LIMIT applies to aggregated rows, not to readings");
+        }
+        if (relation.isGlobal()) {
+            return limit > 0 && offset == 0 ? relation : relation.where(Terms.not(Expression.Literal.TRUE));
+        }
+        Source first = new Source.First(relation.source(), relation.filter(), order, offset, limit);
+        return new Relation(first, null, relation.guard(), relation.keys(), relation.fields());
+    }
+
+    /** Notes a global relation's columns for the result's {@code globals}. */
+    private void show(Relation relation) {
+        for (Field field : relation.isGlobal() ? relation.fields() : List.<Field>of()) {
+            Expression value = field.value();
+            boolean isNew = shown.stream().noneMatch(other -> other.name().equals(field.name()));
+            if (isNew && value.contains(Expression.Global.class::isInstance)) {
+                shown.add(new Field(field.name(), Expression.when(relation.guard(), value)));
+            }
+        }
+    }
+
+    private static Relation renamed(Relation relation, List<SqlNode> names) {
+        List<Field> fields = new ArrayList<>(relation.fields());
+        for (int index = 0; index < names.size(); index++) {
+            fields.set(
+                    index,
+                    new Field(
+                            ((SqlIdentifier) names.get(index)).getSimple(),
+                            fields.get(index).value()));
+        }
+        return relation.withFields(fields);
+    }
+}

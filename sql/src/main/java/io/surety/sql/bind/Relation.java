@@ -1,0 +1,47 @@
+package io.surety.sql.bind;
+
+import io.surety.query.plan.Expression;
+import io.surety.query.plan.Operator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One slide's rows of a query or subquery. Projections, filters and joins with globals fold into its expressions, so
+ * only grouping and LIMIT make a new source.
+ *
+ * @param filter a condition on the source's rows
+ * @param guard a condition on the slide alone, without which there are no rows
+ * @param keys the GROUP BY columns without window_end
+ */
+public record Relation(
+        Source source,
+        @Nullable Expression filter,
+        @Nullable Expression guard,
+        List<Field> keys,
+        List<Field> fields) {
+    /** A named column. */
+    public record Field(String name, Expression value) {}
+
+    Relation withFields(List<Field> replacement) {
+        return new Relation(source, filter, guard, keys, replacement);
+    }
+
+    /** Keeps the rows that pass a further condition. */
+    Relation where(@Nullable Expression condition) {
+        if (condition == null || condition.equals(Expression.Literal.TRUE)) {
+            return this;
+        }
+        if (!condition.readsInput()) {
+            return new Relation(source, filter, Terms.andThen(guard, condition), keys, fields);
+        }
+        if (condition instanceof Expression.Call call && call.operator() == Operator.AND && !Terms.canFail(call)) {
+            return where(call.operands().getFirst()).where(call.operands().getLast());
+        }
+        return new Relation(source, Terms.andThen(filter, condition), guard, keys, fields);
+    }
+
+    /** Whether the relation has at most one row, made of globals. */
+    boolean isGlobal() {
+        return source instanceof Source.OneRow;
+    }
+}

@@ -1,0 +1,134 @@
+package io.surety.sql.bind;
+
+import io.surety.protocol.Column;
+import io.surety.protocol.ColumnType;
+import io.surety.query.manifest.StreamDefinition;
+import java.util.List;
+import java.util.Objects;
+import org.apache.calcite.avatica.util.Casing;
+import org.apache.calcite.config.CalciteConnectionConfig;
+import org.apache.calcite.config.CalciteConnectionProperty;
+import org.apache.calcite.jdbc.CalciteSchema;
+import org.apache.calcite.prepare.CalciteCatalogReader;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rel.type.RelDataTypeFactory;
+import org.apache.calcite.rel.type.RelDataTypeSystem;
+import org.apache.calcite.runtime.CalciteContextException;
+import org.apache.calcite.schema.impl.AbstractTable;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlOperatorTable;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.fun.SqlBasicAggFunction;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.parser.SqlParseException;
+import org.apache.calcite.sql.parser.SqlParser;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.parser.babel.SqlBabelParserImpl;
+import org.apache.calcite.sql.type.OperandTypes;
+import org.apache.calcite.sql.type.ReturnTypes;
+import org.apache.calcite.sql.type.SqlTypeFactoryImpl;
+import org.apache.calcite.sql.type.SqlTypeName;
+import org.apache.calcite.sql.util.SqlOperatorTables;
+import org.apache.calcite.sql.validate.SqlConformanceEnum;
+import org.apache.calcite.sql.validate.SqlValidator;
+import org.apache.calcite.sql.validate.SqlValidatorUtil;
+
+/** A query that Calcite has parsed and validated: every column is qualified, stars are expanded, grouping is legal. */
+final class ValidatedSql {
+    // The Babel parser reserves few words, so columns may have names such as value and power.
+    private static final SqlParser.Config PARSER = SqlParser.config()
+            .withParserFactory(SqlBabelParserImpl.FACTORY)
+            .withConformance(SqlConformanceEnum.LENIENT)
+            .withUnquotedCasing(Casing.UNCHANGED)
+            .withCaseSensitive(false);
+    private static final SqlValidator.Config VALIDATOR = SqlValidator.Config.DEFAULT
+            .withIdentifierExpansion(true)
+            .withCallRewrite(false)
+            .withTypeCoercionEnabled(false);
+    private static final SqlOperatorTable OPERATORS = SqlOperatorTables.chain(
+            SqlStdOperatorTable.instance(),
+            SqlOperatorTables.of(SqlBasicAggFunction.create(
+                    "MEDIAN", SqlKind.OTHER_FUNCTION, ReturnTypes.ARG0_FORCE_NULLABLE, OperandTypes.ANY)));
+
+    private final SqlValidator validator;
+    private final SqlNode root;
+
+    ValidatedSql(String sql, List<StreamDefinition> streams) {
+        SqlNode parsed = parse(sql);
+        RelDataTypeFactory types = new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT);
+        CalciteSchema schema = CalciteSchema.createRootSchema(false, false);
+        for (StreamDefinition stream : streams) {
+            schema.add(stream.name(), new StreamTable(stream.schema().columns()));
+        }
+        var connection = CalciteConnectionConfig.DEFAULT.set(CalciteConnectionProperty.CASE_SENSITIVE, "false");
+        validator = SqlValidatorUtil.newValidator(
+                OPERATORS, new CalciteCatalogReader(schema, List.of(), types, connection), types, VALIDATOR);
+        try {
+            root = validator.validate(parsed);
+        } catch (CalciteContextException invalid) {
+            Throwable cause = Objects.requireNonNullElse(invalid.getCause(), invalid);
+            throw new Refusal(invalid.getPosLine(), invalid.getPosColumn(), firstLine(cause));
+        } catch (RuntimeException | AssertionError unexplained) {
+            // Calcite's parser takes forms that its validator has no rule, and no message, for.
+            throw new Refusal(parsed, "this form of query is not supported");
+        }
+    }
+
+    SqlNode root() {
+        return root;
+    }
+
+    /** An ORDER BY item, with the select list's names and numbers replaced by what they stand for. */
+    SqlNode expandOrder(SqlSelect select, SqlNode item) {
+        return validator.expandOrderExpr(select, item);
+    }
+
+    private static SqlNode parse(String sql) {
+        SqlNodeList statements;
+        try {
+            statements = SqlParser.create(sql, PARSER).parseStmtList();
+        } catch (SqlParseException malformed) {
+            SqlParserPos position = Objects.requireNonNullElse(malformed.getPos(), SqlParserPos.ZERO);
+            String reason = malformed.getCause() instanceof StackOverflowError
+                    ? "the query is nested too deeply"
+                    : firstLine(malformed).replaceFirst("\\s+at line \\d+, column \\d+\\.?", "");
+            throw new Refusal(
+                    position.getLineNum(),
+                    position.getColumnNum(),
+                    "syntax error: " + reason + " (a name that is an SQL keyword needs double quotes)");
+        }
+        if (statements.size() != 1 || !statements.get(0).isA(SqlKind.QUERY)) {
+            throw new Refusal(statements.getLast(), "a task is one SELECT query");
+        }
+        return statements.get(0);
+    }
+
+    private static String firstLine(Throwable error) {
+        return String.valueOf(error.getMessage()).lines().findFirst().orElse("");
+    }
+
+    private static final class StreamTable extends AbstractTable {
+        private final List<Column> columns;
+
+        StreamTable(List<Column> columns) {
+            this.columns = columns;
+        }
+
+        @Override
+        public RelDataType getRowType(RelDataTypeFactory types) {
+            RelDataTypeFactory.Builder row = types.builder();
+            for (Column column : columns) {
+                ColumnType type = column.type();
+                switch (type.kind()) {
+                    case DECIMAL -> row.add(column.name(), SqlTypeName.DECIMAL, type.precision(), type.scale());
+                    case TIMESTAMP -> row.add(column.name(), SqlTypeName.TIMESTAMP, 3);
+                    default ->
+                        row.add(column.name(), SqlTypeName.valueOf(type.kind().name()));
+                }
+            }
+            return row.build();
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package io.surety.sql.manifest;
+
+import io.surety.query.manifest.Contract;
+import io.surety.query.manifest.StreamDefinition;
+import io.surety.query.manifest.TaskDefinition;
+import io.surety.query.plan.GlobalAggregate;
+import java.math.BigDecimal;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A task's contract and retention in a manifest. */
+public final class ContractFields {
+    private static final Duration LONGEST = Duration.ofDays(366);
+
+    private ContractFields() {}
+
+    public static long retainMs(Entry retain) {
+        return retain.durationMs(1000, LONGEST, Duration.ofHours(1));
+    }
+
+    public static Contract read(Entry contract) {
+        contract.withFields("quality", "ceiling", "fallback", "priority");
+        double rankError = rankError(contract.get("quality"));
+        Entry priority = contract.get("priority");
+        return new Contract(
+                rankError,
+                contract.get("ceiling").durationMs(1, LONGEST),
+                fallback(contract.get("fallback"), rankError),
+                priority.isPresent() ? (int) priority.wholeNumber(Integer.MIN_VALUE, Integer.MAX_VALUE) : 0);
+    }
+
+    public static void write(Contract contract, ObjectNode out) {
+        if (contract.rankError() == 0) {
+            out.put("quality", "exact");
+        } else {
+            out.putObject("quality").put("rank_error", contract.rankError());
+        }
+        out.put("ceiling", Durations.format(contract.ceilingMs()));
+        Contract.Fallback fallback = contract.fallback();
+        if (fallback != null) {
+            out.putObject("fallback")
+                    .put("rank_error", fallback.rankError())
+                    .put("min_coverage", fallback.minCoverage());
+        }
+        out.put("priority", contract.priority());
+    }
+
+    /** Refuses a ceiling that asks for an answer before the slide closes, unless such an answer can be proven. */
+    public static void checkCanBeMet(TaskDefinition task, StreamDefinition stream, Entry ceiling) {
+        Contract contract = task.contract();
+        if (contract.ceilingMs() > stream.schema().latenessMs()) {
+            return;
+        }
+        String need = null;
+        if (contract.rankError() == 0
+                && (contract.fallback() == null || contract.fallback().rankError() == 0)) {
+            need = "a rank_error";
+        } else if (task.plan().keyed() != null
+                || !task.plan().globals().stream().allMatch(ContractFields::mayBeApproximate)) {
+            need = "a query of global quantiles only";
+        } else if (stream.maxRate() == 0) {
+            need = "a max_rate on the stream";
+        }
+        if (need != null) {
+            throw ceiling.error("can never be met: " + Durations.format(contract.ceilingMs())
+                    + " is no longer than the lateness of stream " + stream.name() + " ("
+                    + Durations.format(stream.schema().latenessMs()) + "), and an answer before the slide closes needs "
+                    + need);
+        }
+    }
+
+    /** MIN and MAX are planned as the quantiles 0 and 1, but are never approximated. */
+    private static boolean mayBeApproximate(GlobalAggregate global) {
+        return global.kind() == GlobalAggregate.Kind.QUANTILE
+                && global.quantile().signum() > 0
+                && global.quantile().compareTo(BigDecimal.ONE) < 0;
+    }
+
+    private static double rankError(Entry quality) {
+        if (quality.node().isObject()) {
+            return quality.withFields("rank_error").get("rank_error").fraction();
+        }
+        if (quality.isPresent() && !quality.node().asString("").equals("exact")) {
+            throw quality.error("must be exact, or a mapping such as {rank_error: 0.001}");
+        }
+        return 0;
+    }
+
+    private static Contract.@Nullable Fallback fallback(Entry fallback, double declaredError) {
+        if (!fallback.isPresent()) {
+            return null;
+        }
+        Entry error = fallback.withFields("rank_error", "min_coverage").get("rank_error");
+        Entry coverage = fallback.get("min_coverage");
+        if (!error.isPresent() && !coverage.isPresent()) {
+            throw fallback.error("needs a rank_error, a min_coverage or both");
+        }
+        if (error.isPresent() && error.fraction() < declaredError) {
+            throw error.error("must be at least the quality's own rank_error");
+        }
+        return new Contract.Fallback(
+                error.isPresent() ? error.fraction() : declaredError, coverage.isPresent() ? coverage.fraction() : 1);
+    }
+}

@@ -1,0 +1,178 @@
+package io.surety.sql.manifest;
+
+import io.surety.protocol.Column;
+import io.surety.protocol.ColumnType;
+import io.surety.protocol.StreamSchema;
+import io.surety.query.manifest.StreamDefinition;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A stream's part of a manifest. */
+public final class StreamFields {
+    private static final int MAX_COLUMNS = 32;
+    private static final int MAX_KEY_COLUMNS = 8;
+    private static final int MAX_PRECISION = 18;
+    private static final long MAX_RATE = 1_000_000_000;
+    private static final Duration LONGEST = Duration.ofDays(7);
+    private static final Pattern COLUMN_NAME = Pattern.compile("\\P{Cntrl}{1,64}");
+    private static final Pattern DECIMAL = Pattern.compile("DECIMAL *\\( *(\\d{1,4}) *(?:, *(\\d{1,4}) *)?\\)");
+    private static final List<String> CLOCKS = List.of("wall", "manual");
+    private static final List<String> TIME_UNITS = List.of("s", "ms", "us", "ns");
+    private static final List<Long> TIME_UNIT_NANOS = List.of(1_000_000_000L, 1_000_000L, 1000L, 1L);
+
+    private final List<Column> columns = new ArrayList<>();
+    private final List<Integer> identity = new ArrayList<>();
+
+    private StreamFields() {}
+
+    public static StreamDefinition read(Entry stream) {
+        stream.withFields(
+                "columns",
+                "time",
+                "key",
+                "sequence",
+                "lateness",
+                "ahead",
+                "remember",
+                "max_rate",
+                "clock",
+                "time_unit",
+                "time_zone");
+        return new StreamDefinition(
+                stream.checkedName(),
+                new StreamFields().schema(stream),
+                !stream.get("clock").isPresent() || stream.get("clock").choice(CLOCKS) == 0,
+                stream.get("max_rate").isPresent() ? stream.get("max_rate").wholeNumber(1, MAX_RATE) : 0);
+    }
+
+    public static void write(StreamDefinition stream, ObjectNode out) {
+        StreamSchema schema = stream.schema();
+        ObjectNode columns = out.putObject("columns");
+        schema.columns()
+                .forEach(column -> columns.put(column.name(), column.type().toString()));
+        out.put("time", schema.columns().get(schema.timeColumn()).name());
+        ArrayNode key = out.putArray("key");
+        schema.keyColumns()
+                .forEach(column -> key.add(schema.columns().get(column).name()));
+        if (schema.sequenceColumn() >= 0) {
+            out.put("sequence", schema.columns().get(schema.sequenceColumn()).name());
+        }
+        out.put("lateness", Durations.format(schema.latenessMs()));
+        out.put("ahead", Durations.format(schema.aheadMs()));
+        out.put("remember", Durations.format(schema.rememberMs()));
+        if (stream.maxRate() > 0) {
+            out.put("max_rate", stream.maxRate());
+        }
+        out.put("clock", CLOCKS.get(stream.wallClock() ? 0 : 1));
+        out.put("time_unit", TIME_UNITS.get(TIME_UNIT_NANOS.indexOf(schema.timeUnitNanos())));
+        if (schema.timeZone() != null) {
+            out.put("time_zone", schema.timeZone());
+        }
+    }
+
+    private StreamSchema schema(Entry stream) {
+        readColumns(stream.get("columns"));
+        int time = role(stream.get("time"), ColumnType.TIMESTAMP);
+        List<Integer> key = stream.get("key").items().stream()
+                .map(item -> role(item, ColumnType.BIGINT, ColumnType.VARCHAR))
+                .toList();
+        if (key.isEmpty() || key.size() > MAX_KEY_COLUMNS) {
+            throw stream.get("key").error("must name 1 to " + MAX_KEY_COLUMNS + " columns");
+        }
+        Entry unit = stream.get("time_unit");
+        StreamSchema schema = new StreamSchema(
+                List.copyOf(columns),
+                time,
+                key,
+                stream.get("sequence").isPresent() ? role(stream.get("sequence"), ColumnType.BIGINT) : -1,
+                TIME_UNIT_NANOS.get(unit.isPresent() ? unit.choice(TIME_UNITS) : 0),
+                timeZone(stream.get("time_zone")),
+                stream.get("lateness").durationMs(0, LONGEST),
+                stream.get("ahead").durationMs(0, LONGEST, Duration.ofSeconds(10)),
+                stream.get("remember").durationMs(0, LONGEST, Duration.ofMinutes(10)));
+        for (int index : schema.valueColumns()) {
+            Column column = columns.get(index);
+            if (column.type().equals(ColumnType.VARCHAR) || column.type().equals(ColumnType.TIMESTAMP)) {
+                throw stream.get("columns")
+                        .get(column.name())
+                        .error("a column that is not the time or a key must be BIGINT or DECIMAL(p,s)");
+            }
+        }
+        return schema;
+    }
+
+    private void readColumns(Entry declared) {
+        if (declared.entries().isEmpty() || declared.entries().size() > MAX_COLUMNS) {
+            throw declared.error("must map 1 to " + MAX_COLUMNS + " column names to their types");
+        }
+        for (Entry column : declared.entries()) {
+            String name = column.name();
+            if (!COLUMN_NAME.matcher(name).matches()) {
+                throw column.error("a column's name is 1 to 64 printable characters");
+            }
+            if (name.equalsIgnoreCase("window_start") || name.equalsIgnoreCase("window_end")) {
+                throw column.error("this name is kept for the column that a window adds");
+            }
+            if (columns.stream().anyMatch(other -> other.name().equalsIgnoreCase(name))) {
+                throw column.error("SQL ignores case, so this name is already taken");
+            }
+            columns.add(new Column(name, type(column)));
+        }
+    }
+
+    private static ColumnType type(Entry column) {
+        String name = column.text().strip().toUpperCase(Locale.ROOT);
+        for (ColumnType type : List.of(ColumnType.TIMESTAMP, ColumnType.BIGINT, ColumnType.VARCHAR)) {
+            if (name.equals(type.toString())) {
+                return type;
+            }
+        }
+        Matcher decimal = DECIMAL.matcher(name);
+        if (!decimal.matches()) {
+            boolean cutAtComma = name.contains("(") && !name.contains(")");
+            throw column.error(
+                    "unknown type " + column.text() + "; the types are TIMESTAMP, BIGINT, DECIMAL(p,s) and VARCHAR"
+                            + (cutAtComma ? " (within YAML's braces, put DECIMAL(p,s) in quotes)" : ""));
+        }
+        int precision = Integer.parseInt(decimal.group(1));
+        int scale = decimal.group(2) == null ? 0 : Integer.parseInt(decimal.group(2));
+        if (precision < 1 || precision > MAX_PRECISION || scale > precision) {
+            throw column.error("DECIMAL(p,s) needs 1 <= p <= " + MAX_PRECISION + " and s <= p");
+        }
+        return ColumnType.decimal(precision, scale);
+    }
+
+    /** The column that an entry names as a part of a reading's identity. */
+    private int role(Entry entry, ColumnType... allowed) {
+        int index = entry.choice(columns.stream().map(Column::name).toList());
+        if (identity.contains(index)) {
+            throw entry.error("column " + entry.text() + " is already the time or a key");
+        }
+        if (!List.of(allowed).contains(columns.get(index).type())) {
+            throw entry.error("column " + entry.text() + " is "
+                    + columns.get(index).type() + ", but must be "
+                    + String.join(
+                            " or ",
+                            List.of(allowed).stream().map(ColumnType::toString).toList()));
+        }
+        identity.add(index);
+        return index;
+    }
+
+    private static @Nullable String timeZone(Entry zone) {
+        try {
+            return zone.isPresent() ? ZoneId.of(zone.text()).getId() : null;
+        } catch (DateTimeException unknown) {
+            throw zone.error("unknown time zone " + zone.text() + "; use a name such as Europe/Berlin or UTC");
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Reads, checks and writes a manifest's fields. */
+package io.surety.sql.manifest;
