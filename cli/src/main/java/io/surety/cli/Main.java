@@ -23,6 +23,7 @@ import picocli.CommandLine.ScopeType;
             InitCommand.class,
             RemoveCommand.class,
             ApplyCommand.class,
+            IngestCommand.class,
             ResultsCommand.class,
             StatusCommand.class,
             GenerateCommand.class,

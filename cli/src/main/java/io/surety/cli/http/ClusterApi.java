@@ -6,6 +6,7 @@ import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -67,6 +68,13 @@ public final class ClusterApi {
         change(
                 "/v1/nodes/" + URLEncoder.encode(id, StandardCharsets.UTF_8),
                 HttpRequest.newBuilder().DELETE());
+    }
+
+    public void advanceClock(String stream, long nowMs) throws InterruptedException {
+        byte[] body = Json.MAPPER.writeValueAsBytes(Map.of("now", BigDecimal.valueOf(nowMs, 3)));
+        change(
+                "/v1/streams/" + URLEncoder.encode(stream, StandardCharsets.UTF_8) + "/clock",
+                post("application/json", body));
     }
 
     /** The reply as it came, since a dry run adds each task's plan to it. */

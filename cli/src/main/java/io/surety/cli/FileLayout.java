@@ -1,0 +1,83 @@
+package io.surety.cli;
+
+import io.surety.server.text.TextOptions;
+import io.surety.server.text.TextReader;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that say how a file of readings is laid out. */
+final class FileLayout {
+    @Option(
+            names = "--format",
+            paramLabel = "NAME",
+            description = "csv or ndjson. Default: csv, unless the file's name ends in .ndjson or .jsonl.")
+    TextReader.@Nullable Format format;
+
+    @Option(
+            names = "--columns",
+            paramLabel = "NAME",
+            split = ",",
+            description = "The fields of a file with no header. Those that the stream lacks are ignored.")
+    List<String> columns = List.of();
+
+    @Option(
+            names = "--separator",
+            paramLabel = "CHAR",
+            description = "One character, or tab, semicolon or space (any number of spaces). Default: a comma.")
+    String separator = ",";
+
+    @Option(names = "--skip", paramLabel = "N", description = "Lines to pass over at the top, such as a title.")
+    int skipLines;
+
+    @Option(
+            names = "--encoding",
+            paramLabel = "NAME",
+            description = "Of a CSV with no byte-order mark. Default: UTF-8.")
+    Charset encoding = StandardCharsets.UTF_8;
+
+    @Option(names = "--decimal-comma", description = "Numbers are written as 1,5.")
+    boolean decimalComma;
+
+    @Option(
+            names = "--time-format",
+            paramLabel = "PATTERN",
+            description = "Such as 'dd/MM/yyyy HH:mm:ss'. Default: ISO 8601, or epoch numbers.")
+    @Nullable
+    String timeFormat;
+
+    @Option(
+            names = "--time-zone",
+            paramLabel = "ZONE",
+            description = "Of times with no offset, such as Europe/Berlin. Default: the stream's.")
+    @Nullable
+    ZoneId timeZone;
+
+    @Option(names = "--set", paramLabel = "COLUMN=VALUE", description = "A constant for a column that the file lacks.")
+    Map<String, String> constants = new LinkedHashMap<>();
+
+    @Option(names = "--auto-sequence", description = "Fill the stream's sequence column with the line number.")
+    boolean autoSequence;
+
+    TextOptions toOptions(boolean keepText) {
+        if (skipLines < 0) {
+            throw new IllegalArgumentException("--skip must not be negative");
+        }
+        return new TextOptions(
+                encoding,
+                columns,
+                TextOptions.separator(separator),
+                skipLines,
+                decimalComma,
+                timeFormat,
+                timeZone,
+                constants,
+                autoSequence,
+                keepText);
+    }
+}

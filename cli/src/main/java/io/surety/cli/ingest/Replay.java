@@ -1,0 +1,52 @@
+package io.surety.cli.ingest;
+
+import io.surety.protocol.StreamSchema;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides where a manual clock goes as readings pass. It is never put past the newest reading, so one that is within the
+ * stream's lateness of that is on time.
+ */
+public final class Replay {
+    private final StreamSchema schema;
+    private final long maxGapMs;
+    private @Nullable Long clockMs;
+    private @Nullable Long newestMs;
+    private long pastGap;
+
+    /** Takes the stream's clock, or null if it has not started. */
+    public Replay(StreamSchema schema, @Nullable Long clockMs, Duration maxGap) {
+        this.schema = schema;
+        this.clockMs = clockMs;
+        this.maxGapMs = maxGap.toMillis();
+    }
+
+    /** Whether the clock must move to this reading's time before it is sent. */
+    boolean movesClock(long timeMs) {
+        // A clock cannot be put back, so one mistyped year must not make every later reading late.
+        if (clockMs != null && timeMs > Math.max(clockMs, newestMs == null ? clockMs : newestMs) + maxGapMs) {
+            pastGap++;
+            return false;
+        }
+        newestMs = newestMs == null ? timeMs : Math.max(newestMs, timeMs);
+        if (clockMs != null && timeMs <= clockMs + schema.aheadMs()) {
+            return false;
+        }
+        clockMs = timeMs;
+        return true;
+    }
+
+    /** Moves the clock until the newest reading's second closes, so that the last results are made. */
+    public void closeLastSecond(Destination destination) throws InterruptedException {
+        if (newestMs != null && clockMs != null && schema.closedThrough(clockMs) < StreamSchema.slideOf(newestMs)) {
+            clockMs = StreamSchema.slideOf(newestMs) * 1000 + schema.latenessMs();
+            destination.advanceClock(clockMs);
+        }
+    }
+
+    /** How many readings lay so far ahead that the clock did not follow them. */
+    public long pastGap() {
+        return pastGap;
+    }
+}

@@ -1,0 +1,70 @@
+package io.surety.cli.ingest;
+
+import io.surety.server.text.TextReader;
+import java.io.BufferedInputStream;
+import java.io.Console;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.zip.GZIPInputStream;
+import me.tongfei.progressbar.ProgressBar;
+import me.tongfei.progressbar.ProgressBarBuilder;
+import me.tongfei.progressbar.ProgressBarStyle;
+
+/** A file to load, or {@code -} for standard input. */
+public record Source(String path) {
+    private static final int BUFFER_BYTES = 1 << 16;
+
+    public String name() {
+        return isStandardInput() ? "standard input" : path;
+    }
+
+    /** Whether its rows may come slowly, as from a pipe. */
+    public boolean live() {
+        return isStandardInput() || !Files.isRegularFile(Path.of(path));
+    }
+
+    public TextReader.Format formatByName() {
+        return path.toLowerCase(Locale.ROOT).matches(".*\\.(ndjson|jsonl)(\\.gz)?")
+                ? TextReader.Format.NDJSON
+                : TextReader.Format.CSV;
+    }
+
+    public void checkExists() throws NoSuchFileException {
+        if (!isStandardInput() && !Files.exists(Path.of(path))) {
+            throw new NoSuchFileException(path);
+        }
+    }
+
+    /** Its text, inflated if it is gzipped. A terminal shows how much of a file has been read. */
+    public InputStream open() throws IOException {
+        InputStream raw = isStandardInput() ? System.in : new FileInputStream(path);
+        if (!live()
+                && Optional.ofNullable(System.console())
+                        .filter(Console::isTerminal)
+                        .isPresent()) {
+            raw = ProgressBar.wrap(
+                    raw,
+                    new ProgressBarBuilder()
+                            .setTaskName(path)
+                            .setInitialMax(Files.size(Path.of(path)))
+                            .setStyle(ProgressBarStyle.ASCII)
+                            .setUnit(" KiB", 1024)
+                            .clearDisplayOnFinish());
+        }
+        InputStream in = new BufferedInputStream(raw, BUFFER_BYTES);
+        in.mark(2);
+        boolean gzipped = (in.read() | in.read() << 8) == GZIPInputStream.GZIP_MAGIC;
+        in.reset();
+        return gzipped ? new GZIPInputStream(in, BUFFER_BYTES) : in;
+    }
+
+    private boolean isStandardInput() {
+        return path.equals("-");
+    }
+}

@@ -1,0 +1,2 @@
+/** Loads files of readings into a stream. */
+package io.surety.cli.ingest;
