@@ -37,5 +37,10 @@
       <artifactId>surety-platform-sim</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.surety</groupId>
+      <artifactId>surety-platform-host</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

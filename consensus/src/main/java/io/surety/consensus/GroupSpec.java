@@ -8,5 +8,12 @@ import java.util.List;
  * @param name unique for all time, and safe as a file name
  * @param founders the node ids that the group began with. A replica added later is not among them.
  * @param brandNew true only if no earlier run of this node can have taken part, so that it has forgotten nothing
+ * @param holders the nodes that hold the group now, as far as the caller knows. If it has moved and its founders have
+ *     deleted their copies, only this stops them from founding it again when it moves back.
  */
-public record GroupSpec(String name, List<String> founders, boolean brandNew) {}
+public record GroupSpec(String name, List<String> founders, boolean brandNew, List<String> holders) {
+    /** For a group that at least one founder has held all along. */
+    public GroupSpec(String name, List<String> founders, boolean brandNew) {
+        this(name, founders, brandNew, founders);
+    }
+}

@@ -68,6 +68,7 @@ final class TestCluster {
     final Simulation sim;
     final List<String> founders;
     final List<Throwable> refusals = new ArrayList<>();
+    List<String> holders;
     int commandBytes = 200;
     int snapshotBytes = 100;
     long segmentBytes = 8 << 10;
@@ -93,6 +94,7 @@ final class TestCluster {
     TestCluster(long seed, List<String> founders) {
         this.sim = new Simulation(seed);
         this.founders = founders;
+        this.holders = founders;
     }
 
     /** Founds the group and starts the client. */
@@ -126,7 +128,8 @@ final class TestCluster {
 
     Node open(String id, Platform platform, Consensus consensus, boolean brandNew) {
         Chain chain = new Chain();
-        Group<Long> group = consensus.open(new GroupSpec("g", founders, brandNew), chain, platform.workerLoop(0));
+        Group<Long> group =
+                consensus.open(new GroupSpec("g", founders, brandNew, holders), chain, platform.workerLoop(0));
         group.onLeaderChange(() -> {
             GroupStatus status = group.status();
             if (id.equals(status.leader()) && !id.equals(leadersByTerm.computeIfAbsent(status.term(), _ -> id))) {
@@ -255,9 +258,10 @@ final class TestCluster {
     void assertConverges(List<String> ids) {
         awaitProgress();
         stopClient();
-        await("equal states", () -> ids.stream().allMatch(id -> node(id).chain().count == history.size()));
+
         awaitCurrent(ids);
         await("every proposal to end", () -> open.values().stream().noneMatch(running()::contains));
+        await("equal states", () -> ids.stream().allMatch(id -> node(id).chain().count == history.size()));
         for (String id : ids) {
             assertThat(node(id).chain().hash).as("seed %d", sim.seed()).isEqualTo(history.getLast());
         }

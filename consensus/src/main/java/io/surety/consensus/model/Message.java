@@ -4,7 +4,7 @@ import java.util.List;
 
 /** What one replica of a group says to another. */
 public sealed interface Message {
-    /** The sender's term, except that a pre-vote names the term that it is about. */
+    /** The sender's term, except that a pre-vote and its grant name the term that they are about. */
     int term();
 
     /**
@@ -26,8 +26,10 @@ public sealed interface Message {
      *
      * @param matched the last entry that the follower is known to hold
      * @param awaitedSequence the append that the follower has yet to answer, or 0
+     * @param diskStalled whether the leader's disk is slow, so that it wants to know if the follower's is any better
      */
-    record Beat(int term, Position matched, long commitIndex, long awaitedSequence) implements Message {}
+    record Beat(int term, Position matched, long commitIndex, long awaitedSequence, boolean diskStalled)
+            implements Message {}
 
     /**
      * Answers a beat at once, whatever the follower's disk is doing.

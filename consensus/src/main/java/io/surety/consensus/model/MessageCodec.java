@@ -41,7 +41,7 @@ public final class MessageCodec {
                         .putVarint(m.retryIndex());
             case Beat m -> {
                 m.matched().write(out.putByte(3));
-                out.putVarint(m.commitIndex()).putVarint(m.awaitedSequence());
+                out.putVarint(m.commitIndex()).putVarint(m.awaitedSequence()).putBoolean(m.diskStalled());
             }
             case Pulse m -> {
                 out.putByte(4).putVarint(m.awaitedSequence()).putBoolean(m.busy());
@@ -72,7 +72,7 @@ public final class MessageCodec {
             case 0 -> new Append(term, Position.read(in), in.getVarint(), in.getVarint(), readEntries(in));
             case 1 -> new Accepted(term, in.getVarint(), in.getVarint());
             case 2 -> new Rejected(term, in.getVarint(), in.getVarint(), in.getVarint());
-            case 3 -> new Beat(term, Position.read(in), in.getVarint(), in.getVarint());
+            case 3 -> new Beat(term, Position.read(in), in.getVarint(), in.getVarint(), in.getBoolean());
             case 4 ->
                 new Pulse(term, in.getVarint(), in.getBoolean(), in.getBoolean(), in.getBoolean(), in.getVarint());
             case 5 ->

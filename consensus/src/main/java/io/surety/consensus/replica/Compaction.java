@@ -42,6 +42,9 @@ final class Compaction {
 
     void committed(Entry entry) {
         unsavedBytes += entry.sizeBytes();
+        // Only a snapshot records that a change was committed, and so spares a restart from waiting for a former
+        // member.
+        wanted |= entry.content() instanceof Members;
     }
 
     boolean logIsFull() {

@@ -37,6 +37,10 @@ final class Durability {
         return durableIndex;
     }
 
+    boolean isIdle() {
+        return writes.isEmpty();
+    }
+
     void saveVote(Vote vote, long lastIndex) {
         log.saveVote(group, vote);
         track(lastIndex);

@@ -74,21 +74,30 @@ final class Elections {
         boolean wouldSplitOurVote =
                 request.ballot() == Ballot.PRE_VOTE && standing && !core.last().isBefore(request.last());
         if (!guard.mayVoteFor(request) || wouldSplitOurVote) {
+            send(from, new VoteReply(core.term(), request.ballot() == Ballot.PRE_VOTE, false));
             return;
         }
         if (leaderless) {
             core.expireLease();
         }
         core.receive(from, request);
-        // The asker cannot have our vote, so there is no point in waiting for our turn.
-        if (behindUs && (leaderless || core.leader() == null) && !campaigning && !core.isLeader() && !standing) {
+        // The asker cannot have our vote, so there is no point in waiting for our turn, unless we just resigned.
+        boolean fit = !seat.self().equals(lastLeader) && seat.lagMs() < LEASE_MS;
+        if (behindUs && fit && (leaderless || core.leader() == null) && !campaigning && !standing) {
             campaign();
         }
     }
 
     void receive(String from, VoteReply reply) {
-        if (campaigning && mayStand()) {
+        if (!campaigning || !mayStand()) {
+            return;
+        }
+        if (reply.granted()) {
             core.receive(from, reply);
+        } else if (reply.term() > core.term()) {
+            // MicroRaft learns no term from a refused pre-vote, so the only replica that could win might ask in vain
+            // for ever.
+            core.follow(reply.term());
         }
     }
 
@@ -109,17 +118,20 @@ final class Elections {
     }
 
     void send(String to, VoteReply reply) {
-        if (reply.granted() && !reply.preVote()) {
+        if (!reply.granted()) {
+            seat.send(to, new VoteReply(core.term(), reply.preVote(), false));
+        } else if (reply.preVote()) {
+            seat.send(to, reply);
+        } else {
             campaigning = false;
             sendWhenDurable(to, reply);
-        } else {
-            seat.send(to, reply);
         }
     }
 
     private void campaign() {
-        boolean logIsDurable = seat.durability().durableIndex() >= core.last().index();
-        if (mayStand() && unsavedVotes == 0 && logIsDurable) {
+        // A lone voter commits its whole log the moment that it leads.
+        boolean ready = core.members().voters().size() > 1 || seat.durability().isIdle();
+        if (mayStand() && unsavedVotes == 0 && ready) {
             campaigning = true;
             waitUntilMs = seat.nowMs() + random(TURN_MS);
             core.campaign();

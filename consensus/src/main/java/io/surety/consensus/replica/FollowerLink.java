@@ -17,6 +17,7 @@ final class FollowerLink {
     private static final int RESPONSIVE_MS = 120;
     private static final int GIVE_UP_MS = 10_000;
     private static final int MAX_BEHIND_MS = 250;
+    private static final int STALLED_DISK_MS = 50;
 
     private final Seat seat;
     private final RaftCore core;
@@ -96,9 +97,15 @@ final class FollowerLink {
 
     void beat() {
         long matchIndex = core.matchIndex(node);
+        boolean diskStalled = seat.host().log().stalledMs() >= STALLED_DISK_MS;
         seat.send(
                 node,
-                new Message.Beat(core.term(), core.positionOrStart(matchIndex), core.commitIndex(), awaitedSequence));
+                new Message.Beat(
+                        core.term(),
+                        core.positionOrStart(matchIndex),
+                        core.commitIndex(),
+                        awaitedSequence,
+                        diskStalled));
         long nowMs = seat.nowMs();
         if (matchIndex >= goalIndex) {
             goalIndex = core.last().index();

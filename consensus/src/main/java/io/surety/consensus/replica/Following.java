@@ -71,6 +71,10 @@ final class Following {
         match(from, new Append(beat.term(), beat.matched(), beat.commitIndex(), 0, List.of()));
         if (beat.term() == core.term()) {
             answerIfDurable();
+            if (beat.diskStalled() && seat.durability().isIdle()) {
+                // A stalled leader sends nothing to write, and an unused disk would look fast.
+                seat.durability().saveVote(core.vote(), core.last().index());
+            }
             boolean busy = held != null || installing || compaction.logIsFull();
             seat.send(
                     from,

@@ -27,6 +27,7 @@ final class Guard {
     }
 
     private final Seat seat;
+    private final List<String> holders;
     private final long nonce;
     private final Map<String, ProbeAnswer> answers = new TreeMap<>();
     /** The members may have changed entirely since this disk last saw them, so whoever writes is asked too. */
@@ -36,8 +37,9 @@ final class Guard {
     private int highestTerm;
     private long nextProbeMs;
 
-    Guard(Seat seat, boolean forgotNothing) {
+    Guard(Seat seat, List<String> holders, boolean forgotNothing) {
         this.seat = seat;
+        this.holders = holders;
         this.nonce = seat.host().platform().random().nextLong();
         this.stage = forgotNothing ? Stage.LIFTED : Stage.ASKING;
     }
@@ -131,6 +133,9 @@ final class Guard {
                 .anyMatch(it -> it != null && it.members().index() != members.index())) {
             nodes.addAll(freshest.committedMembers().voters());
         }
+        if (freshest.last().index() == 0) {
+            nodes.addAll(holders);
+        }
         nodes.remove(seat.self());
         nodes.removeIf(seat.host().isLost());
         return new ArrayList<>(nodes);
@@ -138,8 +143,10 @@ final class Guard {
 
     /** No decision rests on a replica that a majority has never counted, so a newcomer need not wait for the rest. */
     private boolean majoritySaysNeverVoted() {
-        Members members = freshest(false).members();
-        return members.voters().stream().filter(answers::containsKey).count() >= members.majority()
+        ProbeAnswer freshest = freshest(false);
+        Members members = freshest.members();
+        return freshest.last().index() > 0
+                && members.voters().stream().filter(answers::containsKey).count() >= members.majority()
                 && !members.voters().contains(seat.self())
                 && answers.values().stream()
                         .noneMatch(it -> it.members().voters().contains(seat.self()));

@@ -20,6 +20,7 @@ public final class WriteAheadLog {
     private static final int MAX_SEGMENT_AGE = 16;
 
     private static final int SLOW_WRITE_MEMORY_MS = 1000;
+    private static final int VOTE_BYTES = 16;
 
     private final Platform platform;
     private final SegmentFiles files;
@@ -132,7 +133,10 @@ public final class WriteAheadLog {
                 needed.lastEntry().getValue().put(group, entry.index());
                 bytesInSegment += entry.sizeBytes();
             }
-            case LogRecord.Voted(String group, Vote vote) -> votes.put(group, vote);
+            case LogRecord.Voted(String group, Vote vote) -> {
+                votes.put(group, vote);
+                bytesInSegment += group.length() + VOTE_BYTES;
+            }
             case LogRecord.Deleted(String group) -> {
                 votes.remove(group);
                 release(group, Long.MAX_VALUE);

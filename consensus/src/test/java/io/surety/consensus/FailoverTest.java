@@ -1,0 +1,148 @@
+package io.surety.consensus;
+
+import static io.surety.consensus.TestCluster.FOUNDERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** How long commits stall, in simulated time, which a seed fixes. Run more trials with -Dtrials. */
+class FailoverTest {
+    enum Fault {
+        KILL(300, (cluster, id) -> cluster.machine(id).kill()),
+        PAUSE(300, (cluster, id) -> cluster.machine(id).pause(2000)),
+        CUT(300, (cluster, id) -> cluster.sim.network().isolate(id)),
+        DEAF(
+                300,
+                (cluster, id) -> FOUNDERS.forEach(other -> cluster.sim.network().cut(other, id))),
+        MUTE(
+                300,
+                (cluster, id) -> FOUNDERS.forEach(other -> cluster.sim.network().cut(id, other))),
+        BRIDGED(50, (cluster, id) -> {
+            cluster.sim.network().cut(id, cluster.followers().getFirst());
+            cluster.sim.network().cut(cluster.followers().getFirst(), id);
+        }),
+        HUNG_DISK(300, (cluster, id) -> cluster.machine(id).disk().hangForces(2000)),
+        HUNG_MACHINE(600, (cluster, id) -> cluster.machine(id).stallWorker(0, 2000)),
+        MAY_NOT_LEAD(150, (cluster, id) -> cluster.node(id).consensus().setMayLead(false)),
+        FOLLOWER_PAUSE(
+                50,
+                (cluster, _) -> cluster.machine(cluster.followers().getFirst()).pause(2000));
+
+        private final int limitMs;
+
+        @SuppressWarnings("ImmutableEnumChecker") // The lambdas hold no state.
+        private final BiConsumer<TestCluster, String> strike;
+
+        Fault(int limitMs, BiConsumer<TestCluster, String> strike) {
+            this.limitMs = limitMs;
+            this.strike = strike;
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void commitsResumeQuicklyAndLeadershipReturns(Fault fault) {
+        long[] stallsMs = new long[Integer.getInteger("trials", 10)];
+        long[] rejoinStallsMs = new long[stallsMs.length];
+        for (int seed = 0; seed < stallsMs.length; seed++) {
+            TestCluster cluster = new TestCluster(seed);
+            cluster.snapshotAfterBytes = 1 << 20;
+            for (String id : FOUNDERS) {
+                cluster.machine(id).disk().slowForces(1, 8);
+                cluster.start(id, true);
+                cluster.run(cluster.sim.random().nextInt(20));
+            }
+            cluster.startClient(5);
+            String leader = cluster.leader();
+            cluster.steer(FOUNDERS, leader);
+            cluster.run(cluster.sim.random().nextInt(600, 700));
+            cluster.longestGapMs = 0;
+            fault.strike.accept(cluster, leader);
+            cluster.run(1900);
+            cluster.awaitProgress();
+            stallsMs[seed] = cluster.longestGapMs;
+
+            cluster.longestGapMs = 0;
+            cluster.sim.network().healAll();
+            if (!cluster.machine(leader).isUp()) {
+                cluster.start(leader, false);
+            }
+            cluster.node(leader).consensus().setMayLead(true);
+            cluster.steer(FOUNDERS, leader);
+            cluster.run(500);
+            cluster.await("leadership to return", () -> cluster.leader().equals(leader));
+            cluster.awaitProgress();
+            rejoinStallsMs[seed] = cluster.longestGapMs;
+            cluster.assertConverges(FOUNDERS);
+        }
+        System.out.printf("%s: stall %s; rejoin and handover %s%n", fault, summary(stallsMs), summary(rejoinStallsMs));
+        assertThat(Arrays.stream(stallsMs).max().orElseThrow()).isLessThanOrEqualTo(fault.limitMs);
+        assertThat(Arrays.stream(rejoinStallsMs).max().orElseThrow()).isLessThanOrEqualTo(100);
+    }
+
+    @Test
+    void aHandoverToANodeThatJustDiedIsAbandoned() {
+        TestCluster cluster = new TestCluster(1).found();
+        cluster.run(4000);
+        String leader = cluster.leader();
+        String successor = cluster.followers().getFirst();
+        cluster.longestGapMs = 0;
+        cluster.steer(FOUNDERS, successor);
+        cluster.machine(successor).kill();
+        cluster.run(5000);
+        assertThat(cluster.leader()).isEqualTo(leader);
+        assertThat(cluster.longestGapMs).isBetween(40L, 150L);
+        assertThat(cluster.refusals).isEmpty();
+    }
+
+    @Test
+    void slowDisksEverywhereCauseNoElectionAndDoNotPreventOne() {
+        for (int seed = 0; seed < 10; seed++) {
+            TestCluster cluster = new TestCluster(seed).found();
+            long term = cluster.term();
+            FOUNDERS.forEach(id -> cluster.machine(id).disk().slowForces(400, 600));
+            cluster.run(10_000);
+            assertThat(cluster.term()).as("seed %d", seed).isEqualTo(term);
+            List<String> survivors = cluster.followers();
+            cluster.machine(cluster.leader()).kill();
+            cluster.assertConverges(survivors);
+            assertThat(cluster.term()).as("seed %d", seed).isLessThanOrEqualTo(term + 2);
+        }
+    }
+
+    @Test
+    void theOnlyReplicaThatCanWinLearnsOfALaterTerm() {
+        TestCluster cluster = new TestCluster(1).found();
+        String best = cluster.leader();
+        String stale = cluster.followers().getFirst();
+        String third = cluster.followers().getLast();
+        // The other two go through several terms, in which no leader lives to add to their logs.
+        cluster.sim.network().isolate(best);
+        cluster.node(third).consensus().setMayLead(false);
+        long term = cluster.term();
+        while (cluster.node(stale).group().status().term() < term + 3) {
+            long before = cluster.node(stale).group().status().term();
+            assertThat(cluster.sim.runUntil(
+                            () -> cluster.node(stale).group().status().term() > before, 10_000))
+                    .isTrue();
+            cluster.sim.network().cut(stale, third);
+            cluster.run(30);
+            cluster.sim.network().heal(stale, third);
+        }
+        cluster.machine(third).kill();
+        cluster.sim.network().healAll();
+        cluster.assertConverges(List.of(best, stale));
+        assertThat(cluster.leader()).isEqualTo(best);
+    }
+
+    private static String summary(long[] valuesMs) {
+        long[] sorted = Arrays.stream(valuesMs).sorted().toArray();
+        return "median %d, p99 %d, worst %d ms"
+                .formatted(sorted[sorted.length / 2], sorted[sorted.length * 99 / 100], sorted[sorted.length - 1]);
+    }
+}

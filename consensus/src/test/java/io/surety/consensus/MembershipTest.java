@@ -1,0 +1,86 @@
+package io.surety.consensus;
+
+import static io.surety.consensus.TestCluster.FOUNDERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.platform.sim.SimulatedMachine;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class MembershipTest {
+    private final TestCluster cluster = new TestCluster(1).found();
+
+    @Test
+    void theRemainingTwoReplaceADeadMember() {
+        cluster.machine("a").kill();
+        cluster.start("d", false);
+        assertThat(cluster.node("d").group().status().waitingFor()).isNotNull();
+        moveTo(List.of("d", "b", "c"));
+        cluster.machine("b").kill();
+        cluster.assertConverges(List.of("c", "d"));
+    }
+
+    @Test
+    void aGroupMovesToNewNodesAndBackWithoutStalling() {
+        List<String> newcomers = List.of("d", "e", "f");
+        newcomers.forEach(id -> cluster.start(id, false));
+        cluster.longestGapMs = 0;
+        moveTo(newcomers);
+        cluster.holders = newcomers;
+        for (String id : FOUNDERS) {
+            TestCluster.Node node = cluster.node(id);
+            node.group().delete();
+            cluster.open(id, node.platform(), node.consensus(), false);
+        }
+        moveTo(FOUNDERS);
+        assertThat(cluster.longestGapMs).isLessThan(50);
+        cluster.assertConverges(FOUNDERS);
+    }
+
+    @Test
+    void theNewMembersRestartWithoutTheOneThatLeft() {
+        List<String> members = List.of("b", "c", "d");
+        cluster.start("d", false);
+        moveTo(members);
+        cluster.sim.machines().forEach(SimulatedMachine::powerLoss);
+        members.forEach(id -> cluster.start(id, false));
+        cluster.assertConverges(members);
+    }
+
+    @Test
+    void anEmptiedMemberFindsItsGroupAfterTheFoundersHaveGone() {
+        List<String> members = List.of("d", "e", "f");
+        members.forEach(id -> cluster.start(id, false));
+        moveTo(members);
+        cluster.sim.machines().forEach(SimulatedMachine::kill);
+        cluster.machine("d").disk().wipe();
+        members.forEach(id -> cluster.start(id, false));
+        cluster.assertConverges(members);
+    }
+
+    @Test
+    void aLoneFounderGrowsToThree() {
+        TestCluster growing = new TestCluster(1, List.of("a")).found();
+        growing.start("b", false);
+        growing.start("c", false);
+        growing.steer(FOUNDERS, "a");
+        growing.awaitCurrent(FOUNDERS);
+        growing.run(200);
+        growing.machine("a").kill();
+        growing.assertConverges(List.of("b", "c"));
+    }
+
+    private void moveTo(List<String> members) {
+        cluster.steer(members, members.getFirst());
+        cluster.await(
+                "the move to " + members,
+                () -> cluster.findLeader()
+                        .filter(node -> node.id().equals(members.getFirst()))
+                        .filter(node ->
+                                Set.copyOf(node.group().status().members()).equals(Set.copyOf(members)))
+                        .isPresent());
+        cluster.awaitCurrent(members);
+        cluster.run(100);
+    }
+}

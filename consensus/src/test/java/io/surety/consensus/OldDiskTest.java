@@ -1,0 +1,135 @@
+package io.surety.consensus;
+
+import static io.surety.consensus.TestCluster.FOUNDERS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.surety.platform.sim.SimulatedDisk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OldDiskTest {
+    private final TestCluster cluster = new TestCluster(1);
+    private String leader;
+    private String forgetful;
+    private String lagging;
+
+    @Test
+    void anOldDiskWaitsForTheNodeThatIsDownAndLosesNothing() {
+        leaveTheLeaderWithTheOnlyCopy();
+        cluster.start(forgetful, false);
+        cluster.run(10_000);
+        assertThat(cluster.findLeader()).isEmpty();
+        assertThat(cluster.node(forgetful).group().status().waitingFor())
+                .contains("from " + leader + ",", "surety remove NODE");
+        cluster.start(leader, false);
+        cluster.assertConverges(FOUNDERS);
+    }
+
+    /** Shows that the checks can fail: an emptied node that claims to be new skips the guard. */
+    @Test
+    void withoutTheGuardAcknowledgedCommandsAreLost() {
+        leaveTheLeaderWithTheOnlyCopy();
+        cluster.machine(forgetful).disk().wipe();
+        cluster.start(forgetful, true);
+        assertThatThrownBy(() -> cluster.run(10_000)).hasMessageContaining("replicas disagree");
+    }
+
+    @Test
+    void declaringTheMissingNodeLostEndsTheWait() {
+        cluster.found();
+        cluster.machine("a").kill();
+        cluster.machine("b").powerLoss();
+        cluster.start("b", false);
+        cluster.run(3000);
+        assertThat(cluster.findLeader()).isEmpty();
+        cluster.declareLost("a");
+        cluster.assertConverges(List.of("b", "c"));
+    }
+
+    @Test
+    void twoEmptyDisksAreRefilledFromTheThird() {
+        cluster.found().run(3000);
+        for (String id : cluster.followers()) {
+            cluster.machine(id).kill();
+            cluster.machine(id).disk().wipe();
+            cluster.start(id, false);
+        }
+        cluster.assertConverges(FOUNDERS);
+    }
+
+    @Test
+    void twoNewFoundersStartWithoutTheThird() {
+        cluster.start("b", true);
+        cluster.start("c", true);
+        cluster.startClient(10);
+        cluster.run(3000);
+        assertThat(cluster.acknowledged).isPositive();
+        cluster.start("a", false);
+        cluster.assertConverges(FOUNDERS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"raft/log/", "raft/snapshots/"})
+    void damagedFilesAreRepairedFromAPeer(String directory) {
+        cluster.found();
+        for (String id : FOUNDERS) {
+            cluster.run(2000);
+            cluster.machine(id).kill();
+            SimulatedDisk disk = cluster.machine(id).disk();
+            List<String> paths = disk.paths().stream()
+                    .filter(path -> path.startsWith(directory))
+                    .toList();
+            assertThat(paths).isNotEmpty();
+            paths.forEach(disk::flipByte);
+            cluster.start(id, false);
+            cluster.awaitCurrent(FOUNDERS);
+        }
+        cluster.assertConverges(FOUNDERS);
+    }
+
+    @Test
+    void aLeaderRetakesADamagedSnapshotInsteadOfSendingIt() {
+        cluster.found().run(3000);
+        cluster.stopClient();
+        cluster.run(8000);
+        String follower = cluster.followers().getFirst();
+        cluster.machine(cluster.leader()).disk().flipByte("raft/snapshots/g.snapshot");
+        cluster.machine(follower).kill();
+        cluster.machine(follower).disk().wipe();
+        cluster.start(follower, false);
+        cluster.awaitCurrent(FOUNDERS);
+        assertThat(cluster.node(follower).chain().count).isEqualTo(cluster.acknowledged);
+    }
+
+    @Test
+    void aLoneReplicaSurvivesPowerLossButRefusesDamage() {
+        TestCluster lone = new TestCluster(1, List.of("a")).found();
+        for (int round = 0; round < 20; round++) {
+            lone.run(lone.sim.random().nextInt(300));
+            lone.machine("a").powerLoss();
+            lone.start("a", false);
+        }
+        lone.assertConverges(List.of("a"));
+        lone.machine("a").kill();
+        lone.machine("a").disk().flipByte("raft/snapshots/g.snapshot");
+        assertThatThrownBy(() -> lone.start("a", false)).hasMessageContaining("only copy");
+    }
+
+    /** Commands are saved on two nodes. Then one stops, and the other goes back to a backup from before them. */
+    private void leaveTheLeaderWithTheOnlyCopy() {
+        cluster.found();
+        leader = cluster.leader();
+        forgetful = cluster.followers().getFirst();
+        lagging = cluster.followers().getLast();
+        SimulatedDisk.Copy backup = cluster.machine(forgetful).disk().copy();
+        cluster.sim.network().isolate(lagging);
+        cluster.run(1000);
+        cluster.machine(leader).kill();
+        cluster.machine(forgetful).kill();
+        cluster.machine(forgetful).disk().restore(backup);
+        cluster.sim.network().healAll();
+    }
+}

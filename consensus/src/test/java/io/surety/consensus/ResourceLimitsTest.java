@@ -1,0 +1,147 @@
+package io.surety.consensus;
+
+import static io.surety.consensus.TestCluster.FOUNDERS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ResourceLimitsTest {
+    private final TestCluster cluster = new TestCluster(1);
+
+    @Test
+    void aLongLogIsAppliedInOrderByOneLeaderAndKeepsLittleDisk() {
+        cluster.ordered = true;
+        cluster.commandBytes = 0;
+        cluster.snapshotAfterBytes = 1 << 20;
+        cluster.found();
+        long term = cluster.term();
+        while (cluster.acknowledged < 100_000) {
+            for (int i = 0; i < 50; i++) {
+                cluster.propose(cluster.node(cluster.leader()));
+            }
+            cluster.run(5);
+            assertThat(cluster.running()).allMatch(node -> node.group().status().waitingFor() == null);
+        }
+        cluster.assertConverges(FOUNDERS);
+        assertThat(cluster.refusals).isEmpty();
+        assertThat(cluster.term()).isEqualTo(term);
+        assertThat(cluster.machine("a").disk().usedBytes()).isLessThan(300_000);
+    }
+
+    @Test
+    void aPausedFollowerIsSentNothingTwiceAndCatchesUpFromTheLog() {
+        cluster.commandBytes = 50_000;
+        cluster.snapshotAfterBytes = 1 << 20;
+        cluster.found().run(1000);
+        String leader = cluster.leader();
+        String follower = cluster.followers().getFirst();
+        long sentBefore = cluster.machine(leader).sent().bytes();
+        long acknowledgedBefore = cluster.acknowledged;
+        cluster.machine(follower).pause(2000);
+        cluster.run(3000);
+        cluster.assertConverges(FOUNDERS);
+        assertThat(cluster.node(follower).chain().restores).isZero();
+        assertThat(cluster.machine(leader).sent().bytes() - sentBefore)
+                .isLessThan((cluster.acknowledged - acknowledgedBefore + 3) * 2 * 50_500);
+    }
+
+    @Test
+    void aSnapshotLargerThanAMessageIsSentOnce() {
+        cluster.found().run(8000);
+        cluster.snapshotBytes = 70 << 20;
+        cluster.run(1000);
+        cluster.stopClient();
+        String follower = cluster.followers().getFirst();
+        cluster.machine(follower).kill();
+        cluster.machine(follower).disk().wipe();
+        long receivedBefore = cluster.machine(follower).received().bytes();
+        cluster.start(follower, false);
+        cluster.awaitCurrent(FOUNDERS);
+        assertThat(cluster.node(follower).chain().count).isEqualTo(cluster.acknowledged);
+        assertThat(cluster.machine(follower).received().bytes() - receivedBefore)
+                .isBetween(70L << 20, 71L << 20);
+    }
+
+    @Test
+    void stalledMachinesPushBackOnProposals() {
+        cluster.commandBytes = 1 << 20;
+        cluster.found();
+        FOUNDERS.forEach(id -> cluster.machine(id).stallWorker(0, 1000));
+        cluster.run(900);
+        assertThat(cluster.refusals)
+                .isNotEmpty()
+                .allMatch(refusal -> ((SuretyException) refusal).code() == ErrorCode.OVERLOADED);
+        cluster.assertConverges(FOUNDERS);
+    }
+
+    @Test
+    void aFollowerWithAStalledMachineStopsTakingEntries() {
+        cluster.commandBytes = 0;
+        cluster.found();
+        String follower = cluster.followers().getFirst();
+        cluster.machine(follower).stallWorker(0, 10_000);
+        while (cluster.acknowledged < 60_000) {
+            for (int i = 0; i < 50; i++) {
+                cluster.propose(cluster.node(cluster.leader()));
+            }
+            cluster.run(5);
+        }
+        assertThat(cluster.machine(follower).received().bytes())
+                .isLessThan(cluster.machine(cluster.followers().getLast())
+                                .received()
+                                .bytes()
+                        / 2);
+        cluster.assertConverges(FOUNDERS);
+    }
+
+    @Test
+    void idleAndDeletedGroupsKeepNoOldSegments() {
+        cluster.found();
+        TestCluster.Node node = cluster.node("a");
+        Group<Long> idle = node.consensus()
+                .open(
+                        new GroupSpec("idle", List.of("a"), true),
+                        new Counter(),
+                        node.platform().workerLoop(0));
+        assertThat(cluster.sim.await(idle.propose(new byte[0]))).isEqualTo(1);
+        cluster.run(15_000);
+        assertThat(cluster.machine("a").disk().paths())
+                .doesNotContain("raft/log/000000000001")
+                .contains("raft/snapshots/idle.snapshot");
+
+        cluster.machine("a").kill();
+        node = cluster.start("a", false);
+        node.consensus().deleteUnopened();
+        cluster.run(100);
+        assertThat(cluster.machine("a").disk().paths()).doesNotContain("raft/snapshots/idle.snapshot");
+        idle = node.consensus()
+                .open(
+                        new GroupSpec("idle", List.of("a"), false),
+                        new Counter(),
+                        node.platform().workerLoop(0));
+        assertThat(cluster.sim.await(idle.propose(new byte[0]))).isEqualTo(1);
+    }
+
+    @Test
+    void badInputIsRefusedAndAFailingMachineHaltsTheNode() {
+        cluster.found();
+        TestCluster.Node leader = cluster.node(cluster.leader());
+        leader.consensus().receive("b", new byte[] {1, 9, 9});
+        assertThatThrownBy(() -> cluster.sim.await(leader.group().propose(new byte[33 << 20])))
+                .hasMessageContaining("is over");
+        Group<Long> follower = cluster.node(cluster.followers().getFirst()).group();
+        assertThatThrownBy(() -> cluster.sim.await(follower.propose(new byte[8])))
+                .hasMessageContaining("does not lead");
+        cluster.awaitProgress();
+
+        CompletableFuture<Long> tooShortForTheMachine = leader.group().propose(new byte[1]);
+        cluster.sim.runFor(100);
+        assertThat(cluster.machine(leader.id()).haltCause()).isNotNull();
+        assertThat(tooShortForTheMachine).isNotCompleted();
+    }
+}
