@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyedOperators {
     private static final long BASE_SECONDS = 300;
-    private static final long SLICE_READINGS = 600_000;
+    private static final long SLICE_READINGS = 400_000;
     private static final long WORK_PER_RESULT = 300;
 
     /** A result whose rows are being made. */

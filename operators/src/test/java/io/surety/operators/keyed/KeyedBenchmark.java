@@ -3,7 +3,6 @@ package io.surety.operators.keyed;
 import static io.surety.protocol.ColumnType.BIGINT;
 
 import io.surety.operators.Globals;
-import io.surety.operators.keyed.threshold.BandLimits;
 import io.surety.platform.host.HostPlatform;
 import io.surety.protocol.ReadingBatch;
 import io.surety.query.plan.Expression;
@@ -63,19 +62,17 @@ public final class KeyedBenchmark {
     }
 
     private String run(String name) {
-        BandLimits limits =
-                name.endsWith("-scan") ? new BandLimits(1 << 20, 20 << 20, 256, 16_384, true) : BandLimits.DEFAULT;
         QueryPlan outliers = plan(Kind.QUANTILE_EXCEEDS, PlugStream.LOAD);
-        return switch (name.replace("-scan", "")) {
+        return switch (name) {
             case "decode" -> timeDecoding();
-            case "median" -> time(outliers, slide -> medians[slide], limits);
+            case "median" -> time(outliers, slide -> medians[slide]);
             // A median's rank moves by at most one slide's readings in a slide.
-            case "drift" -> time(outliers, slide -> valueAt(0.6 + (slide - WINDOW) / (double) WINDOW), limits);
-            case "creep" -> time(outliers, slide -> valueAt(0.6 + 0.1 * (slide - WINDOW) / WINDOW), limits);
-            case "jump" -> time(outliers, slide -> valueAt(slide / 60 % 2 == 0 ? 0.6 : 0.7), limits);
-            case "flap" -> time(outliers, slide -> medians[LAST] - slide % 2, limits);
-            case "earliest" -> time(plan(Kind.MIN, PlugStream.TIME), _ -> 0, limits);
-            default -> time(plan(Kind.valueOf(name), PlugStream.LOAD), _ -> 0, limits);
+            case "drift" -> time(outliers, slide -> valueAt(0.6 + (slide - WINDOW) / (double) WINDOW));
+            case "creep" -> time(outliers, slide -> valueAt(0.6 + 0.1 * (slide - WINDOW) / WINDOW));
+            case "jump" -> time(outliers, slide -> valueAt(slide / 60 % 2 == 0 ? 0.6 : 0.7));
+            case "flap" -> time(outliers, slide -> medians[LAST] - slide % 2);
+            case "earliest" -> time(plan(Kind.MIN, PlugStream.TIME), _ -> 0);
+            default -> time(plan(Kind.valueOf(name), PlugStream.LOAD), _ -> 0);
         };
     }
 
@@ -142,10 +139,9 @@ public final class KeyedBenchmark {
         return "%.2f ns".formatted((double) ns / readingsThrough[WINDOW]);
     }
 
-    private String time(QueryPlan plan, IntToLongFunction threshold, BandLimits limits) {
+    private String time(QueryPlan plan, IntToLongFunction threshold) {
         long heapBefore = usedHeap();
-        KeyedOperators operators =
-                new KeyedOperators(plan, blocks, 0, 1, WINDOW, globals(threshold, WINDOW), 600_000, limits);
+        KeyedOperators operators = new KeyedOperators(plan, blocks, 0, 1, WINDOW, globals(threshold, WINDOW));
         long loadNs = repeat(operators::prepare);
         longestCallNs = 0;
         long prepareNs = 0;

@@ -23,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class KeyedOperatorsTest {
+    private static final int MAX_PREPARES = 500;
     private static final BandLimits TINY_BAND = new BandLimits(600, 600, 4, 8);
 
     static LongStream seeds() {
@@ -122,7 +123,7 @@ class KeyedOperatorsTest {
                 long through = Math.min(stop, position + Plans.pick(random, 1, 1, 1, 3, 30));
                 blocks.closeThrough(through);
                 try {
-                    while (random.nextInt(4) > 0 && operators.prepare()) {}
+                    prepare(operators, troubled ? random.nextInt(6) : MAX_PREPARES);
                     Span changes = operators.advance(scenario.span(plan, position, through));
                     assertThat(changes.after()).isEqualTo(position);
                     changes.items().forEach(item -> items.put(item.slide(), item.value()));
@@ -134,6 +135,14 @@ class KeyedOperatorsTest {
             }
         }
         return items;
+    }
+
+    private static void prepare(KeyedOperators operators, int maxCalls) {
+        int calls = 0;
+        while (calls < maxCalls && operators.prepare()) {
+            calls++;
+        }
+        assertThat(calls).as("preparing comes to an end").isLessThan(MAX_PREPARES);
     }
 
     private static void checkRows(QueryPlan plan, Scenario scenario, long firstResult, Map<Long, byte[]> items) {

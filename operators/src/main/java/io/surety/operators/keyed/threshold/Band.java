@@ -70,13 +70,16 @@ final class Band {
         return bytes;
     }
 
-    /** Drops the farthest cells in one direction, until {@link #bytesBeyond} is at most {@code maxBytes}. */
+    /**
+     * Drops the cells in one direction past the first that exceeds {@code maxBytes}. Keeping that one means that a
+     * trimmed side is never short, however large a cell is, so the two sides cannot take turns to be loaded for ever.
+     */
     void trim(long centre, int direction, long maxBytes) {
         long bytes = 0;
         for (int i = indexOf(centre) + direction; i >= 0 && i < cells.size(); i += direction) {
             bytes += cells.get(i).memoryBytes();
             if (bytes > maxBytes) {
-                replace(direction > 0 ? i : 0, direction > 0 ? cells.size() : i + 1, List.of());
+                replace(direction > 0 ? i + 1 : 0, direction > 0 ? cells.size() : i, List.of());
                 return;
             }
         }

@@ -1,18 +1,14 @@
 package io.surety.operators.keyed.threshold;
 
-/** How much memory a threshold's band may take, and how finely it is divided. With {@code fullScans}, it is rebuilt whole from whole blocks, for comparison. */
-public record BandLimits(long minBytes, long maxBytes, int minCellPostings, int maxCellPostings, boolean fullScans) {
-    public BandLimits(long minBytes, long maxBytes, int minCellPostings, int maxCellPostings) {
-        this(minBytes, maxBytes, minCellPostings, maxCellPostings, false);
-    }
-
+/** How much memory a threshold's band may take, and how finely it is divided. */
+public record BandLimits(long minBytes, long maxBytes, int minCellPostings, int maxCellPostings) {
     public static final BandLimits DEFAULT = new BandLimits(1 << 20, 20 << 20, 256, 16_384);
 
     /** A posting takes about 6 bytes, so this allows for 2% of the window. */
     private static final int READINGS_PER_BYTE = 8;
 
-    /** Room for a tie's counts on either side of the threshold, however the band is trimmed. */
-    private static final int BYTES_PER_GROUP = 48;
+    /** Room for the counts of a few ties. */
+    private static final int BYTES_PER_GROUP = 32;
 
     long bytes(long windowReadings, int groupLimit) {
         return Math.clamp(windowReadings / READINGS_PER_BYTE, minBytes, maxBytes) + (long) BYTES_PER_GROUP * groupLimit;

@@ -34,7 +34,7 @@ final class Pivot {
 
     Pivot(Sides sides, WindowReadings window, BandLimits limits) {
         this.sides = sides;
-        this.window = limits.fullScans() ? new FullScans(window) : window;
+        this.window = window;
         this.limits = limits;
     }
 
@@ -107,11 +107,6 @@ final class Pivot {
     }
 
     private void startExtension(int direction) {
-        if (limits.fullScans()) {
-            Band fresh = new Band(Long.MIN_VALUE, Long.MAX_VALUE);
-            load = new BandLoad(fresh, value, share(0.5), share(0.5), blockCount, null);
-            return;
-        }
         aheadDirection = direction;
         band.trim(value, -direction, share(BEHIND));
         Band fresh =
@@ -124,9 +119,7 @@ final class Pivot {
             return false;
         }
         Move jump = current.jump();
-        if (jump == null && limits.fullScans()) {
-            band = current.band().covers(value) ? current.band() : band;
-        } else if (jump == null) {
+        if (jump == null) {
             band.join(current.band());
         } else {
             band = current.band();
@@ -152,11 +145,10 @@ final class Pivot {
         long high = band.high();
         long below = band.bytesBeyond(value, -1);
         long above = band.bytesBeyond(value, 1);
-        band.trim(value, -1, share(limits.fullScans() ? 0.5 : aheadDirection < 0 ? AHEAD : BEHIND));
-        band.trim(value, 1, share(limits.fullScans() ? 0.5 : aheadDirection > 0 ? AHEAD : BEHIND));
-        if (load != null
-                && !limits.fullScans()
-                && (load.band().low() > high ? band.high() != high : band.low() != low)) {
+        band.trim(value, -1, share(aheadDirection < 0 ? AHEAD : BEHIND));
+        band.trim(value, 1, share(aheadDirection > 0 ? AHEAD : BEHIND));
+        if (load != null && (load.band().low() > high ? band.high() != high : band.low() != low)) {
+
             load = null;
         }
         boolean shortAbove = above < share(MARGIN) && band.high() < Long.MAX_VALUE;
