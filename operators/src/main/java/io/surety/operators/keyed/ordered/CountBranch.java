@@ -28,7 +28,7 @@ final class CountBranch implements CountNode {
     }
 
     @Override
-    public void add(long value, int delta, ByteWriter scratch) {
+    public void add(long value, long delta, ByteWriter scratch) {
         int found = Arrays.binarySearch(lowests, 1, size, value);
         int index = found >= 0 ? found : -found - 2;
         CountNode child = children[index];

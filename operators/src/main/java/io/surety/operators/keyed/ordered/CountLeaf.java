@@ -16,7 +16,7 @@ final class CountLeaf implements CountNode {
     private int length;
 
     @Override
-    public void add(long value, int delta, ByteWriter scratch) {
+    public void add(long value, long delta, ByteWriter scratch) {
         ByteReader in = new ByteReader(bytes, 0, length);
         long previous = 0;
         long found = 0;
@@ -31,11 +31,12 @@ final class CountLeaf implements CountNode {
             previous = found;
             start = positionOf(in);
         }
+        boolean present = start < length && found == value;
+        if ((present ? count : 0) + delta < 0) {
+            throw new IllegalStateException("the value " + value + " expired more often than it entered");
+        }
         scratch.resize(0);
-        if (start == length || found > value) {
-            if (delta < 0) {
-                throw new IllegalStateException("the value " + value + " expired, but never entered");
-            }
+        if (!present) {
             write(scratch, value - previous, delta);
             if (start < length) {
                 write(scratch, found - value, count);

@@ -7,7 +7,7 @@ sealed interface CountNode permits CountBranch, CountLeaf {
     /** A node's upper half, whose values are all at least {@code lowest}. */
     record Half(CountNode node, long lowest, long total) {}
 
-    void add(long value, int delta, ByteWriter scratch);
+    void add(long value, long delta, ByteWriter scratch);
 
     /** The value at a rank, from 1. */
     long valueAtRank(long rank);

@@ -31,6 +31,7 @@ class OrderedCountsTest {
                 counts.remove(slide - 8, window.removeFirst());
                 assertThat(counts.digest(new Slice(Long.MAX_VALUE))).isTrue();
             }
+            assertThat(counts.catchUp(new Slice(Long.MAX_VALUE))).isTrue();
             long[] sorted = window.stream()
                     .flatMapToLong(readings -> Arrays.stream(readings.values()))
                     .sorted()
