@@ -29,5 +29,10 @@
       <artifactId>surety-platform-sim</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.surety</groupId>
+      <artifactId>surety-workload</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

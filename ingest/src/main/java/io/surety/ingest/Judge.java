@@ -79,6 +79,8 @@ final class Judge {
                 if (finding != null) {
                     rows.add(row);
                     findings.add(finding);
+                } else if (allValid && keys.reuses() == reuses) {
+                    row = saveFollowing(row, from, from + count, lastTimeMs);
                 }
             }
         }
@@ -144,6 +146,27 @@ final class Judge {
         cursor.room--;
         openReadings++;
         return null;
+    }
+
+    /**
+     * The fast path, column by column: saves the rows after a saved one for as long as they are in its slide and plainly
+     * new, and returns the last row saved.
+     */
+    private int saveFollowing(int saved, int firstRow, int end, long lastTimeMs) {
+        long slide = StreamSchema.slideOf(timeOf(saved));
+        Cursor cursor = cursorOf(slide);
+        if (cursor.readings == null || slide * 1000 - 1 > lastTimeMs) {
+            return saved;
+        }
+        int from = saved + 1;
+        int most = (int) Math.min(end - from, Math.min(cursor.room, MAX_OPEN_READINGS - openReadings));
+        int to = store.keys().noteWhileNewest(batch, from, from + most, slide, ids, firstRow);
+        if (to > from) {
+            cursor.readings.addAll(batch, from, to, ids, firstRow);
+            cursor.room -= to - from;
+            openReadings += to - from;
+        }
+        return to - 1;
     }
 
     private long timeOf(int row) {

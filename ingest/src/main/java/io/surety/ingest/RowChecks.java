@@ -7,6 +7,7 @@ import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds values that their column's type cannot hold. */
@@ -28,12 +29,17 @@ final class RowChecks {
         }
 
         boolean passesAll(ReadingBatch batch) {
-            for (int row = 0; row < batch.size(); row++) {
-                if (!passes(batch, row)) {
-                    return false;
-                }
+            if (text) {
+                return IntStream.range(0, batch.size()).allMatch(row -> passes(batch, row));
             }
-            return true;
+            long[] values = batch.longs(column);
+            long least = 0;
+            long greatest = 0;
+            for (int row = 0; row < batch.size(); row++) {
+                least = Math.min(least, values[row]);
+                greatest = Math.max(greatest, values[row]);
+            }
+            return least >= -max && greatest <= max;
         }
     }
 

@@ -1,5 +1,7 @@
 package io.surety.protocol.bytes;
 
+import java.util.Arrays;
+
 /**
  * Bit-packs a column of numbers. The one column codec of batches, blocks, counts and rows. Equal values give equal bytes.
  *
@@ -134,12 +136,30 @@ public final class PackedLongs {
         }
         readDense(in, in.getByte(), values, from, count, previous);
         // Spreading backwards overwrites only values that have been moved already.
-        long always = tag == RUNS ? -1 : 0;
-        int source = from + count;
+        int middle = from + Long.bitCount(low);
+        if (tag == COMMON) {
+            Arrays.fill(values, from + count, from + size, common);
+            moveMarked(values, high, middle, from + Long.SIZE, common);
+            moveMarked(values, low, from, from, common);
+        } else {
+            spreadRuns(values, high, middle, from + Long.SIZE, size - Long.SIZE);
+            spreadRuns(values, low, from, from, Math.min(size, Long.SIZE));
+        }
+    }
+
+    /** Moves one bitmap word's values, which start at {@code source}, to their places, leaving the common value. */
+    private static void moveMarked(long[] values, long bitmap, int source, int target, long common) {
+        long reversed = Long.reverse(bitmap);
+        for (int i = source + Long.bitCount(bitmap) - 1; i >= source; i--, reversed &= reversed - 1) {
+            long value = values[i];
+            values[i] = common;
+            values[target + Long.SIZE - 1 - Long.numberOfTrailingZeros(reversed)] = value;
+        }
+    }
+
+    private static void spreadRuns(long[] values, long bitmap, int source, int target, int size) {
         for (int i = size - 1; i >= 0; i--) {
-            int mark = (int) ((i < Long.SIZE ? low : high) >>> i) & 1;
-            source -= mark;
-            values[from + i] = common ^ ((values[source] ^ common) & (-mark | always));
+            values[target + i] = values[source + Long.bitCount(bitmap & ((1L << i) - 1))];
         }
     }
 

@@ -159,10 +159,33 @@ public final class HashKeyTable implements KeyTable {
     /** Must be told of every reading that is saved. */
     public void noteReading(int id, long timeMs, long sequence) {
         if (isAfterNewest(id, timeMs, sequence)) {
-            records[id * stride + parts] = timeMs;
-            if (sequenced) {
-                records[id * stride + parts + 1] = sequence;
+            setNewest(id, timeMs, sequence);
+        }
+    }
+
+    /**
+     * Notes rows from {@code from} on for as long as each is in the slide and after its known key's newest reading, and
+     * returns the first that is not. Row r has the id {@code ids[r - firstRow]}.
+     */
+    public int noteWhileNewest(ReadingBatch batch, int from, int to, long slide, int[] ids, int firstRow) {
+        long[] timesMs = batch.longs(batch.schema().timeColumn());
+        long startMs = BlockColumns.startMs(slide);
+        for (int row = from; row < to; row++) {
+            int id = ids[row - firstRow];
+            long timeMs = timesMs[row];
+            long sequence = sequenced ? batch.sequenceOf(row) : 0;
+            if (id == ABSENT || timeMs < startMs || timeMs >= startMs + 1000 || !isAfterNewest(id, timeMs, sequence)) {
+                return row;
             }
+            setNewest(id, timeMs, sequence);
+        }
+        return to;
+    }
+
+    private void setNewest(int id, long timeMs, long sequence) {
+        records[id * stride + parts] = timeMs;
+        if (sequenced) {
+            records[id * stride + parts + 1] = sequence;
         }
     }
 

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 final class RowSorter {
     private static final int MAX_DIGIT_BITS = 11;
     private static final int MIN_DIGIT_BITS = 4;
+    private static final int MAX_IDS_A_ROW = 4;
 
     private final int[] offsets = new int[1 << MAX_DIGIT_BITS];
 
@@ -15,6 +16,7 @@ final class RowSorter {
 
     private long[] spare = new long[0];
     private int[] order = new int[0];
+    private int[] rowByKey = new int[0];
 
     /** The rows in order, in an array that the next call reuses. */
     int[] sort(int[] stamps, long @Nullable [] values, int size) {
@@ -32,18 +34,34 @@ final class RowSorter {
     }
 
     private void sortByKey(int[] stamps, int size) {
-        int allBits = 0;
-        int descents = 0;
-        for (int row = 0, previous = 0; row < size; row++) {
-            int keyId = stamps[row] >>> SlideReadings.MILLISECOND_BITS;
-            entries[row] = (long) keyId << Integer.SIZE | row;
-            allBits |= keyId;
-            descents |= keyId - previous;
-            previous = keyId;
+        int maxId = 0;
+        for (int row = 0; row < size; row++) {
+            maxId = Math.max(maxId, stamps[row] >>> SlideReadings.MILLISECOND_BITS);
         }
-        if (descents < 0) {
-            sortEntries(size, Integer.SIZE - Integer.numberOfLeadingZeros(allBits));
+        if (size > maxId + 1 || maxId / MAX_IDS_A_ROW > size || !placeByKey(stamps, size, maxId + 1)) {
+            for (int row = 0; row < size; row++) {
+                entries[row] = (long) (stamps[row] >>> SlideReadings.MILLISECOND_BITS) << Integer.SIZE | row;
+            }
+            sortEntries(size, Integer.SIZE - Integer.numberOfLeadingZeros(maxId));
         }
+    }
+
+    /** Sorts in one step, by putting each row at its key's place. Says whether that worked: no key had two rows. */
+    private boolean placeByKey(int[] stamps, int size, int idLimit) {
+        if (rowByKey.length < idLimit) {
+            rowByKey = new int[idLimit + idLimit / 8];
+        }
+        Arrays.fill(rowByKey, 0, idLimit, -1);
+        for (int row = 0; row < size; row++) {
+            rowByKey[stamps[row] >>> SlideReadings.MILLISECOND_BITS] = row;
+        }
+        int found = 0;
+        for (int id = 0; id < idLimit; id++) {
+            // The last id has a row, so this never writes past the rows.
+            entries[found] = rowByKey[id];
+            found += ~rowByKey[id] >>> 31;
+        }
+        return found == size;
     }
 
     /**

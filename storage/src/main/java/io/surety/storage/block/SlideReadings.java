@@ -74,6 +74,21 @@ public final class SlideReadings {
         size++;
     }
 
+    /** Like {@link #add}, for rows [from, to). Row r has the id {@code keyIds[r - firstRow]}. */
+    public void addAll(ReadingBatch batch, int from, int to, int[] keyIds, int firstRow) {
+        while (size + to - from > stamps.length) {
+            grow();
+        }
+        long[] timesMs = batch.longs(layout.timeColumn());
+        for (int row = from; row < to; row++) {
+            stamps[size + row - from] = stampOf(keyIds[row - firstRow], timesMs[row]);
+        }
+        for (int position = 0; position < columns.length; position++) {
+            System.arraycopy(batch.longs(layout.stored()[position]), from, columns[position], size, to - from);
+        }
+        size += to - from;
+    }
+
     /** DUPLICATE or CONFLICT if the slide holds the identity of a row, otherwise null. */
     public @Nullable Verdict compare(int keyId, ReadingBatch batch, int row) {
         int stamp = stampOf(keyId, batch.longs(layout.timeColumn())[row]);
@@ -177,8 +192,12 @@ public final class SlideReadings {
 
     /** Jumps to the expected size only once an eighth of it has come, so memory stays in proportion to readings. */
     private void grow() {
-        boolean jump = size < expectedRows && size >= expectedRows / 8;
-        resize(jump ? expectedRows : size < expectedRows ? size * 2 + 4 : size + size / 2 + 4);
+        int capacity = stamps.length;
+        if (capacity >= expectedRows) {
+            resize(capacity + capacity / 2 + 4);
+        } else {
+            resize(capacity >= expectedRows / 8 ? expectedRows : capacity * 2 + 4);
+        }
     }
 
     private void resize(int rows) {

@@ -1,0 +1,140 @@
+package io.surety.ingest;
+
+import io.surety.platform.sim.SingleMachine;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import io.surety.storage.SlideLog;
+import io.surety.storage.block.Block;
+import io.surety.workload.PlugStream;
+import io.surety.workload.Profile;
+import io.surety.workload.Trace;
+import io.surety.workload.TraceSpec;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/** Times one node's replicas of six partitions, on one thread and a disk in memory. docs/ingest.md says how to run it. */
+final class IngestBenchmark implements Partition.Listener {
+    private static final StreamSchema SCHEMA = PlugStream.SCHEMA;
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private static final int PARTITIONS = 6;
+    private static final int ENTRIES_A_SECOND = 50;
+    private static final int SECONDS = 100;
+    private static final long START = 1_800_000_000;
+
+    private final List<PartitionMachine> machines = new ArrayList<>();
+    private final List<SlideLog> logs = new ArrayList<>();
+    private final Trace trace;
+    private final String order;
+    private long batchBytes;
+
+    private IngestBenchmark(Profile profile, String order, int plugs) {
+        this.order = order;
+        trace = Trace.of(new TraceSpec(1, profile, plugs * 3 / 20, plugs, START));
+        SingleMachine host = new SingleMachine(1);
+        for (int partition = 0; partition < PARTITIONS; partition++) {
+            SlideLog log = SlideLog.open(host.disk(), "blocks-" + partition, host.loop());
+            logs.add(log);
+            machines.add(new PartitionMachine(
+                    new PartitionSpec(SCHEMA, partition, PARTITIONS, START - 10), () -> log, this, 12345));
+        }
+    }
+
+    /** Arguments: a profile; ordered, shuffled or resent (shuffled, with the last batch of each second sent twice); the plug count. */
+    public static void main(String[] args) {
+        new IngestBenchmark(Profile.valueOf(args[0].toUpperCase(Locale.ROOT)), args[1], Integer.parseInt(args[2]))
+                .run();
+    }
+
+    private void run() {
+        double[][] samples = new double[4][SECONDS];
+        long readings = 0;
+        for (int second = 0; second < SECONDS; second++) {
+            ReadingBatch fleet = new ReadingBatch(SCHEMA, trace.plugCount());
+            trace.addReadings(START + second, 0, trace.plugCount(), fleet);
+            readings += fleet.size();
+            samples[0][second] = (double) applyAll(entries(fleet, second)) / fleet.size();
+            byte[] close = new Entry(List.of(), List.of(), (START + second + 1) * 1000, Long.MIN_VALUE).encode(0);
+            samples[1][second] =
+                    (double) applyAll(List.of(machines.stream().map(_ -> close).toList())) / fleet.size();
+            if (second > 20) {
+                samples[2][second] = (double) read(START + second - 15, Long.MIN_VALUE, Long.MAX_VALUE) / fleet.size();
+                samples[3][second] = read(START + second - 20, 20_000, 22_000) / 1000.0 / PARTITIONS;
+            }
+        }
+        long last = START + SECONDS - 10;
+        System.out.printf(
+                "judge %.1f ns, close %.1f ns, read %.1f ns, batch %.2f B, block %.2f B a reading; a range %.1f us%n",
+                median(samples[0]),
+                median(samples[1]),
+                median(samples[2]),
+                (double) batchBytes / readings,
+                logs.stream().mapToDouble(log -> log.get(last).length).sum()
+                        / machines.stream()
+                                .mapToInt(machine -> machine.store().read(last).size())
+                                .sum(),
+                median(samples[3]));
+    }
+
+    /** Each round has one entry for each partition, so that they take turns in the caches as they do on a node. */
+    private List<List<byte[]>> entries(ReadingBatch fleet, int second) {
+        Random random = new Random(second);
+        int[] rows = IntStream.range(0, fleet.size()).toArray();
+        if (!order.equals("ordered")) {
+            IntArrays.shuffle(rows, random);
+        }
+        List<List<byte[]>> rounds = new ArrayList<>();
+        for (int round = 0; round < ENTRIES_A_SECOND; round++) {
+            int[] some = Arrays.copyOfRange(
+                    rows, round * rows.length / ENTRIES_A_SECOND, (round + 1) * rows.length / ENTRIES_A_SECOND);
+            List<byte[]> entries = new ArrayList<>();
+            for (ReadingBatch.Part part : fleet.select(some).split(PARTITIONS)) {
+                byte[] batch = part.readings().encode();
+                batchBytes += batch.length;
+                Command ingest = new Command.Ingest((START + second) * 1000, batch);
+                boolean twice = order.equals("resent") && round == ENTRIES_A_SECOND - 1;
+                entries.add(new Entry(List.of(), twice ? List.of(ingest, ingest) : List.of(ingest), 0, 0).encode(0));
+            }
+            rounds.add(entries);
+        }
+        return rounds;
+    }
+
+    private long applyAll(List<List<byte[]>> rounds) {
+        long startNs = THREADS.getCurrentThreadCpuTime();
+        for (List<byte[]> round : rounds) {
+            for (int partition = 0; partition < PARTITIONS; partition++) {
+                machines.get(partition).apply(0, round.get(partition));
+            }
+        }
+        return THREADS.getCurrentThreadCpuTime() - startNs;
+    }
+
+    private long read(long slide, long low, long high) {
+        long startNs = THREADS.getCurrentThreadCpuTime();
+        for (PartitionMachine machine : machines) {
+            Block block = machine.store().readBetween(slide, low, high);
+            if (block.keyIds().length != block.column(PlugStream.LOAD).length) {
+                throw new IllegalStateException("columns differ in length");
+            }
+        }
+        return THREADS.getCurrentThreadCpuTime() - startNs;
+    }
+
+    /** Of the second half, when the code is compiled. */
+    private static double median(double[] samples) {
+        return Arrays.stream(samples, SECONDS / 2, SECONDS).sorted().toArray()[SECONDS / 4];
+    }
+
+    @Override
+    public void slidesClosed() {}
+
+    @Override
+    public void restored() {}
+}
