@@ -122,27 +122,6 @@ public final class HashKeyTable implements KeyTable {
         }
     }
 
-    /** A rival to {@link #findAll} that expects keys in the order of their ids, and hashes only when that fails. */
-    public void findAllByGuessing(ReadingBatch batch, int from, int count, int[] ids) {
-        int guess = 0;
-        int misses = 1;
-        for (int i = 0; i < count; i++) {
-            if (guess < idLimit && matches(guess, batch, from + i)) {
-                ids[i] = guess++;
-                misses = 0;
-            } else if (guess + 1 < idLimit && matches(guess + 1, batch, from + i)) {
-                ids[i] = guess + 1;
-                guess += 2;
-                misses = 0;
-            } else {
-                ids[i] = find(batch, from + i);
-                if (++misses > 1) {
-                    guess = ids[i] + 1;
-                }
-            }
-        }
-    }
-
     /** Adds a key that is absent, perhaps under the id of one with no reading past {@code floor}. ABSENT if full. */
     public int add(ReadingBatch batch, int row, long floor) {
         int id = reclaim(floor);
