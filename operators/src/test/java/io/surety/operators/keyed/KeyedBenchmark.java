@@ -5,12 +5,14 @@ import static io.surety.protocol.ColumnType.BIGINT;
 import io.surety.operators.Globals;
 import io.surety.platform.host.HostPlatform;
 import io.surety.protocol.ReadingBatch;
+import io.surety.query.manifest.Manifest;
 import io.surety.query.plan.Expression;
 import io.surety.query.plan.GlobalAggregate;
 import io.surety.query.plan.KeyedPlan;
 import io.surety.query.plan.QueryPlan;
 import io.surety.query.plan.Stage;
 import io.surety.query.plan.WindowAggregate.Kind;
+import io.surety.sql.ManifestCompiler;
 import io.surety.storage.SlideLog;
 import io.surety.storage.Span;
 import io.surety.storage.block.Block;
@@ -19,10 +21,12 @@ import io.surety.workload.PlugStream;
 import io.surety.workload.Profile;
 import io.surety.workload.Trace;
 import io.surety.workload.TraceSpec;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -30,10 +34,11 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntToLongFunction;
 
 /**
- * Times one partition's operators on real block files: loading a full hour, then sliding it. Arguments: an empty
+ * Times one partition's operators on real block files: loading a full hour, then sliding it. Run it in the repository's root. Arguments: an empty
  * directory, a free port, a profile, plugs, then cases (see {@link #run}).
  */
 public final class KeyedBenchmark {
+    private static final Path MANIFEST = Path.of("examples", "voltline.yaml");
     private static final int WINDOW = 3600;
     private static final int TIMED_SLIDES = 600;
     private static final int LAST = WINDOW + TIMED_SLIDES;
@@ -48,7 +53,7 @@ public final class KeyedBenchmark {
         blocks = new BlockStore(PlugStream.SCHEMA, () -> log, 0, 1);
     }
 
-    public static void main(String[] args) {
+    public static void main(String[] args) throws IOException {
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), Integer.parseInt(args[1]));
         try (HostPlatform platform = new HostPlatform(Path.of(args[0]), address);
                 SlideLog log = SlideLog.open(platform.disk(), "blocks", platform.mainLoop())) {
@@ -61,8 +66,15 @@ public final class KeyedBenchmark {
         }
     }
 
-    private String run(String name) {
-        QueryPlan outliers = plan(Kind.QUANTILE_EXCEEDS, PlugStream.LOAD);
+    private String run(String name) throws IOException {
+        QueryPlan outliers =
+                ManifestCompiler.compile(Files.readString(MANIFEST), new Manifest(List.of(), List.of()))
+                        .tasks()
+                        .stream()
+                        .filter(task -> task.name().equals("outliers_1h"))
+                        .findFirst()
+                        .orElseThrow()
+                        .plan();
         return switch (name) {
             case "decode" -> timeDecoding();
             case "median" -> time(outliers, slide -> medians[slide]);
