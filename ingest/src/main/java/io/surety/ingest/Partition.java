@@ -123,6 +123,10 @@ public final class Partition {
         return machine.store().preview(slide);
     }
 
+    public int readingsIn(long openSlide) {
+        return machine.store().rowsIn(openSlide);
+    }
+
     /** Stops timers and fails what is waiting. The caller deletes the group and the block log. */
     public void stop() {
         stopped = true;

@@ -8,7 +8,6 @@ import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.api.ResultsGoneException;
-import io.surety.cluster.api.Subscription;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
@@ -16,14 +15,11 @@ import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
-import io.surety.query.Json;
 import io.surety.query.manifest.Manifest;
 import io.surety.reference.Reading;
 import io.surety.reference.StreamModel;
 import io.surety.reference.Window;
 import io.surety.sql.ManifestCompiler;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +63,8 @@ class ClusterTest {
         long later = T + 100_000_000;
         replay(later, 5);
         assertExact(results(1, "outliers", T + 50_000_000, T + 50_000_002), T + 50_000_000, T + 50_000_002, 10);
-        List<JsonNode> full = read(
+        List<JsonNode> full = Results.read(
+                cluster,
                 2,
                 "outliers",
                 new ResultQuery(0L, later + 3, ResultQuery.Rows.ALL, Long.MAX_VALUE, 1, List.of(), true));
@@ -245,19 +242,11 @@ class ClusterTest {
     }
 
     private List<JsonNode> results(int node, String task, long from, long until) {
-        return read(
-                node, task, new ResultQuery(from, until, ResultQuery.Rows.ALL, Long.MAX_VALUE, 1, List.of(), false));
-    }
-
-    private List<JsonNode> read(int node, String task, ResultQuery query) {
-        Subscription subscription = simulation.await(cluster.gateway(node).subscribe(task, query));
-        List<JsonNode> results = new ArrayList<>();
-        for (byte[] lines = simulation.await(subscription.next());
-                lines.length > 0;
-                lines = simulation.await(subscription.next())) {
-            new String(lines, StandardCharsets.UTF_8).lines().forEach(line -> results.add(Json.MAPPER.readTree(line)));
-        }
-        return results;
+        return Results.read(
+                cluster,
+                node,
+                task,
+                new ResultQuery(from, until, ResultQuery.Rows.ALL, Long.MAX_VALUE, 1, List.of(), false));
     }
 
     private void assertExact(List<JsonNode> results, long first, long last, int seconds) {

@@ -4,9 +4,11 @@ import io.surety.ingest.RateLimit;
 import io.surety.protocol.StreamSchema;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.plan.Measure;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,25 @@ public record StreamEntry(
 
     public Optional<CountsEntry> countsOf(Measure measure) {
         return counts.stream().filter(entry -> entry.measure().equals(measure)).findFirst();
+    }
+
+    /** The most readings that the slides (after, through] can ever hold; empty if ingest enforces no limit on some. */
+    public OptionalLong maxReadings(long after, long through) {
+        BigInteger readings = BigInteger.ZERO;
+        long end = through;
+        for (RateLimit limit : rateLimits.reversed()) {
+            long start = Math.max(Math.max(after, origin()) + 1, limit.fromSlide());
+            if (start <= end) {
+                if (limit.readingsPerSlide() == 0) {
+                    return OptionalLong.empty();
+                }
+                readings = readings.add(
+                        BigInteger.valueOf(end - start + 1).multiply(BigInteger.valueOf(limit.readingsPerSlide())));
+                end = start - 1;
+            }
+        }
+        // Far beyond any useful bound, and small enough to add to.
+        return readings.bitLength() < 60 ? OptionalLong.of(readings.longValue()) : OptionalLong.empty();
     }
 
     /** The name of a partition's consensus group. */

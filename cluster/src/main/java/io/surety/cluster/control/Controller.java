@@ -161,8 +161,10 @@ final class Controller {
 
     private void commit(ControlState.Update update, CompletableFuture<Long> reply, @Nullable SuretyException refusal) {
         committing = true;
-        loop.when(replica.group().propose(ControlMachine.update(update)),
-                taken -> finish(update, reply, taken ? refusal : SuretyException.unavailable("another change came first")),
+        loop.when(
+                replica.group().propose(ControlMachine.update(update)),
+                taken -> finish(
+                        update, reply, taken ? refusal : SuretyException.unavailable("another change came first")),
                 failure -> finish(update, reply, failure));
     }
 

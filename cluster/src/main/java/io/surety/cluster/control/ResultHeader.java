@@ -1,29 +1,71 @@
 package io.surety.cluster.control;
 
+import io.surety.cluster.net.Codec;
+import io.surety.operators.Globals;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
+import java.util.List;
 
 /**
- * The label of a run of results. In a task's results feed it stands at the run's last slide, so a jump of years has one.
+ * What was decided about a run of results. In a task's results feed it stands at the run's last slide, so a jump of
+ * years has one.
  *
  * @param ceilingMs 0 where ceilings do not apply
- * @param cause why results of the run are delayed, if any are
+ * @param declaredError the rank error that needs no fallback
+ * @param cause why results of the run are delayed or degraded, if any are
  */
-public record ResultHeader(long decidedAtMs, long ceilingMs, String cause) {
+public record ResultHeader(long decidedAtMs, long ceilingMs, double declaredError, String cause, Coverage coverage) {
+    private static final Codec<List<Long>> NUMBERS = Codec.LONG.list();
+
+    /**
+     * Which partitions' rows a result has.
+     *
+     * @param rowCounts each partition's rows, or its last known ones if withheld; empty for a task that never withholds
+     */
+    public record Coverage(List<Long> withheld, List<Long> rowCounts) {
+        public boolean complete() {
+            return withheld.isEmpty();
+        }
+
+        public boolean withholds(int partition) {
+            return withheld.contains((long) partition);
+        }
+
+        public double share() {
+            long all = rowCounts.stream().mapToLong(Long::longValue).sum();
+            long missing = withheld.stream()
+                    .mapToLong(partition -> rowCounts.get(partition.intValue()))
+                    .sum();
+            if (complete()) {
+                return 1;
+            }
+            return all == 0 ? 0 : (double) (all - missing) / all;
+        }
+    }
+
     public boolean delayed(long windowEnd) {
         return ceilingMs > 0 && decidedAtMs > windowEnd * 1000 + ceilingMs;
     }
 
+    public boolean degraded(Globals globals) {
+        return globals.rankError() > declaredError || !coverage.complete();
+    }
+
     public byte[] encode() {
-        return new ByteWriter()
-                .putSigned(decidedAtMs)
-                .putVarint(ceilingMs)
-                .putString(cause)
-                .toBytes();
+        ByteWriter out = new ByteWriter().putSigned(decidedAtMs).putVarint(ceilingMs);
+        out.putVarint(Double.doubleToLongBits(declaredError)).putString(cause);
+        NUMBERS.write(out, coverage.withheld);
+        NUMBERS.write(out, coverage.rowCounts);
+        return out.toBytes();
     }
 
     public static ResultHeader decode(byte[] encoded) {
         ByteReader in = new ByteReader(encoded);
-        return new ResultHeader(in.getSigned(), in.getVarint(), in.getString());
+        return new ResultHeader(
+                in.getSigned(),
+                in.getVarint(),
+                Double.longBitsToDouble(in.getVarint()),
+                in.getString(),
+                new Coverage(NUMBERS.read(in), NUMBERS.read(in)));
     }
 }

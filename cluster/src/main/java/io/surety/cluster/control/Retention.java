@@ -91,7 +91,9 @@ final class Retention {
         for (TaskEntry task : tasks) {
             for (GlobalWindow window : GlobalWindow.allOf(task.plan())) {
                 if (window.measure().equals(counts.measure())) {
-                    oldest = Math.min(oldest, Math.min(safe, machine.decidedThrough(FeedId.globals(task.id()))) - window.seconds());
+                    oldest = Math.min(
+                            oldest,
+                            Math.min(safe, machine.decidedThrough(FeedId.globals(task.id()))) - window.seconds());
                 }
             }
         }

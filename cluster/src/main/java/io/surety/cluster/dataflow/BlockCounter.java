@@ -12,6 +12,7 @@ import io.surety.storage.block.BlockSource;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class BlockCounter {
     private static final int MAX_READINGS_PER_REPLY = 1 << 19;
     private static final int MAX_SLIDES_PER_REPLY = 1_024;
+    private static final int RECOUNT_AT_ONE_IN = 64;
     private static final int CACHE_BYTES = 2 << 20;
     private static final int ENTRY_OVERHEAD_BYTES = 128;
 
@@ -27,9 +29,13 @@ final class BlockCounter {
     private final LinkedHashMap<Key, Counted> cache = new LinkedHashMap<>();
     private long cachedBytes;
 
-    private record Key(long countsId, long slide) {}
+    private record Key(long countsId, long slide, boolean open) {}
 
     private record Counted(int readings, byte @Nullable [] counts) {
+        byte @Nullable [] slice(ValueRange range) {
+            return counts == null ? null : SlideCounts.slice(counts, range);
+        }
+
         int bytes() {
             return ENTRY_OVERHEAD_BYTES + (counts == null ? 0 : counts.length);
         }
@@ -51,6 +57,34 @@ final class BlockCounter {
         });
     }
 
+    /** The slides past {@code after} that hold notably more than the asker knows of, oldest first. */
+    List<PartitionCalls.Piece> changedPieces(
+            CountsEntry counts, ValueRange range, long after, List<Long> knownVersions) {
+        List<PartitionCalls.Piece> pieces = new ArrayList<>();
+        int readings = 0;
+        for (int index = 0; index < knownVersions.size() && readings < MAX_READINGS_PER_REPLY; index++) {
+            long slide = after + 1 + index;
+            long known = knownVersions.get(index);
+            boolean open = slide > partition.closedThrough();
+            if (open ? hasOutgrown(slide, known) : known != PartitionCalls.Piece.CLOSED && slide > partition.floor()) {
+                Counted counted = countedAt(counts, slide, open);
+                byte[] slice = counted.slice(range);
+                pieces.add(new PartitionCalls.Piece(
+                        slide,
+                        open ? counted.readings : PartitionCalls.Piece.CLOSED,
+                        slice == null ? new byte[0] : slice));
+                readings += counted.readings;
+            }
+        }
+        return pieces;
+    }
+
+    /** Counting an open slide means sorting it, which a few stragglers are not worth. */
+    private boolean hasOutgrown(long openSlide, long countedReadings) {
+        int readings = partition.readingsIn(openSlide);
+        return readings - readings / RECOUNT_AT_ONE_IN > countedReadings;
+    }
+
     private Span count(CountsEntry counts, ValueRange range, long after, long through) {
         List<Span.Item> items = new ArrayList<>();
         int readings = 0;
@@ -58,8 +92,8 @@ final class BlockCounter {
         for (long slide = blocks.log().nextItem(after);
                 slide <= through;
                 slide = blocks.log().nextItem(slide)) {
-            Counted counted = countedAt(counts, slide);
-            byte[] slice = counted.counts == null ? null : SlideCounts.slice(counted.counts, range);
+            Counted counted = countedAt(counts, slide, false);
+            byte[] slice = counted.slice(range);
             if (slice != null) {
                 items.add(new Span.Item(slide, slice));
             }
@@ -71,12 +105,17 @@ final class BlockCounter {
         return new Span(after, through, items);
     }
 
-    private Counted countedAt(CountsEntry counts, long slide) {
-        Key key = new Key(counts.id(), slide);
+    private Counted countedAt(CountsEntry counts, long slide, boolean open) {
+        Key key = new Key(counts.id(), slide, open);
         Counted counted = cache.get(key);
+        if (counted != null && open && hasOutgrown(slide, counted.readings)) {
+            cache.remove(key);
+            cachedBytes -= counted.bytes();
+            counted = null;
+        }
         if (counted == null) {
             BlockSource source = partition.blocks();
-            Block block = source.read(slide);
+            Block block = open ? Objects.requireNonNull(partition.openSlide(slide)) : source.read(slide);
             counted =
                     new Counted(block.size(), SlideCounts.of(counts.measure(), source.schema(), block, source.keys()));
             while (cachedBytes > CACHE_BYTES) {

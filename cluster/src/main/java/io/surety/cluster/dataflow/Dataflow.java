@@ -37,11 +37,30 @@ public final class Dataflow {
                 PartitionCalls.COUNTS,
                 request -> on(request.blocks(), PartitionHost.class, host -> host.counts(request)));
         rpc.serve(
+                PartitionCalls.OPEN_COUNTS,
+                request -> on(request.counts().blocks(), PartitionHost.class, host -> host.openCounts(request)));
+        rpc.serve(
+                PartitionCalls.ROWS_REACHED,
+                request -> on(request.blocks(), PartitionHost.class, host -> host.rowsReached(request)));
+        rpc.serve(
+                RangeCalls.OVERLAY,
+                request -> on(
+                        request.window().ring(),
+                        RangeHost.class,
+                        host -> host.overlay(request.window(), request.slide())));
+        rpc.serve(
+                RangeCalls.OVERLAY_RANK,
+                request -> on(
+                        request.window().ring(),
+                        RangeHost.class,
+                        host -> CompletableFuture.completedFuture(
+                                host.window(request.window()).overlays().ranked(request.token(), request.rank()))));
+        rpc.serve(
                 RangeCalls.TOTALS,
                 request -> on(
                         request.window().ring(),
                         RangeHost.class,
-                        host -> host.window(request.window()).totals(request.after())));
+                        host -> host.window(request.window()).totals(request.slide())));
         rpc.serve(
                 RangeCalls.RANKS,
                 request -> on(

@@ -7,11 +7,30 @@ import io.surety.operators.counts.ValueRange;
 import io.surety.platform.Network;
 import io.surety.protocol.Verdicts;
 import io.surety.storage.Span;
+import java.util.List;
 
 /** What is asked of a partition. */
 public final class PartitionCalls {
     /** Asks for the counts of one measure and value range in the closed slides past {@code after}. */
     record CountsRequest(FeedId blocks, long countsId, ValueRange range, long after) {}
+
+    /** Asks what has changed in the slides that follow, open or not, given the version known of each. */
+    record OpenRequest(CountsRequest counts, List<Long> knownVersions) {}
+
+    /**
+     * The counts of some of a slide's saved readings, sliced to a range.
+     *
+     * @param version how many readings were counted, or {@link #CLOSED}
+     */
+    record Piece(long slide, long version, byte[] counts) {
+        static final long CLOSED = Long.MAX_VALUE;
+    }
+
+    /** Asks how far past {@code after} a task's rows are, up to a limit. */
+    public record RowsRequest(FeedId blocks, long taskId, long after, long limit) {}
+
+    /** The slide that a partition's rows have reached, and how many it has there. */
+    public record RowsReached(long through, long rowCount) {}
 
     public static final Method<byte[], Verdicts> INGEST = new Method<>(
             "ingest",
@@ -41,6 +60,37 @@ public final class PartitionCalls {
                             new ValueRange(in.getCount(Integer.MAX_VALUE), in.getCount(Integer.MAX_VALUE)),
                             in.getSigned())),
             Codec.SPAN);
+
+    static final Method<OpenRequest, List<Piece>> OPEN_COUNTS = new Method<>(
+            "partition.open-counts",
+            Network.Lane.URGENT,
+            new Codec<>(
+                    (out, request) -> {
+                        COUNTS.request().write(out, request.counts);
+                        Codec.LONG.list().write(out, request.knownVersions);
+                    },
+                    in -> new OpenRequest(
+                            COUNTS.request().read(in), Codec.LONG.list().read(in))),
+            new Codec<Piece>(
+                            (out, piece) -> out.putSigned(piece.slide)
+                                    .putVarint(piece.version)
+                                    .putBytes(piece.counts),
+                            in -> new Piece(in.getSigned(), in.getVarint(), in.getBytes()))
+                    .list());
+
+    public static final Method<RowsRequest, RowsReached> ROWS_REACHED = new Method<>(
+            "partition.rows-reached",
+            Network.Lane.URGENT,
+            new Codec<>(
+                    (out, request) -> request.blocks
+                            .write(out)
+                            .putVarint(request.taskId)
+                            .putSigned(request.after)
+                            .putSigned(request.limit),
+                    in -> new RowsRequest(FeedId.read(in), in.getVarint(), in.getSigned(), in.getSigned())),
+            new Codec<>(
+                    (out, reached) -> out.putSigned(reached.through).putVarint(reached.rowCount),
+                    in -> new RowsReached(in.getSigned(), in.getVarint())));
 
     private PartitionCalls() {}
 }

@@ -35,6 +35,7 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
     private final Partition partition;
     private final BlockCounter counter;
     private final Map<Long, RowProducer> producers = new TreeMap<>();
+    private boolean hasCaughtUp;
     private boolean deleted;
 
     /** Called on the main loop. */
@@ -104,15 +105,40 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
     }
 
     CompletableFuture<Span> counts(PartitionCalls.CountsRequest request) {
-        CountsEntry counts = context.stream().counts().stream()
-                .filter(entry -> entry.id() == request.countsId())
+        return counter.counts(countsEntry(request.countsId()), request.range(), request.after());
+    }
+
+    CompletableFuture<List<PartitionCalls.Piece>> openCounts(PartitionCalls.OpenRequest request) {
+        // A replica that is still catching up would answer with next to nothing, and be believed. One that has only
+        // lost
+        // its leader has all there is.
+        String obstacle = partition.group().status().waitingFor();
+        hasCaughtUp |= obstacle == null;
+        if (!hasCaughtUp) {
+            throw SuretyException.unavailable(groupName + ": " + obstacle);
+        }
+        PartitionCalls.CountsRequest wanted = request.counts();
+        return CompletableFuture.completedFuture(counter.changedPieces(
+                countsEntry(wanted.countsId()), wanted.range(), wanted.after(), request.knownVersions()));
+    }
+
+    CompletableFuture<PartitionCalls.RowsReached> rowsReached(PartitionCalls.RowsRequest request) {
+        RowProducer producer = producers.get(request.taskId());
+        return producer == null
+                ? Async.unavailable("task " + request.taskId() + " is not known here")
+                : producer.reached(request.after(), request.limit());
+    }
+
+    private CountsEntry countsEntry(long id) {
+        return context.stream().counts().stream()
+                .filter(entry -> entry.id() == id)
                 .findFirst()
-                .orElseThrow(() -> SuretyException.unavailable("counts " + request.countsId() + " are not known here"));
-        return counter.counts(counts, request.range(), request.after());
+                .orElseThrow(() -> SuretyException.unavailable("counts " + id + " are not known here"));
     }
 
     @Override
     public void slidesClosed() {
+        hasCaughtUp = hasCaughtUp || partition.group().status().waitingFor() == null;
         blocks.grown();
         producers.values().forEach(RowProducer::wake);
     }

@@ -8,6 +8,7 @@ import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.Mark;
+import io.surety.cluster.net.Async;
 import io.surety.platform.Loop;
 import io.surety.protocol.SuretyException;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** One owner of a value range: its ring of per-slide counts, and a prefix-count tree for each window over it. */
@@ -26,6 +28,7 @@ final class RangeHost implements Hosted, Feed.Owner {
     private final CountsEntry counts;
     private final Feed ring;
     private final CountsCollector collector;
+    private final OpenCounts open;
     private final Map<Long, WindowOperator> windows = new TreeMap<>();
 
     /** Called on the main loop. */
@@ -36,6 +39,8 @@ final class RangeHost implements Hosted, Feed.Owner {
         this.counts = counts;
         this.ring = services.feeds().open(FeedId.counts(counts.id(), range), loop, this);
         this.collector = new CountsCollector(services, loop, stream, counts, ring, this::ringGrew);
+        this.open = new OpenCounts(
+                services, loop, stream, counts.id(), counts.ranges().get(range).values());
     }
 
     @Override
@@ -75,6 +80,16 @@ final class RangeHost implements Hosted, Feed.Owner {
         }
         unwanted.forEach(
                 seconds -> Objects.requireNonNull(windows.remove(seconds)).stop());
+    }
+
+    CompletableFuture<RangeCalls.Overlay> overlay(RangeCalls.Window window, long slide) {
+        if (!window(window).isLoaded() || slide - collector.position() > OpenCounts.MAX_SLIDES) {
+            throw SuretyException.unavailable(ring.id() + " is too far behind");
+        }
+        return Async.then(
+                loop,
+                open.refresh(collector.position(), slide),
+                _ -> window(window).overlay(slide, open));
     }
 
     WindowOperator window(RangeCalls.Window window) {
@@ -120,6 +135,7 @@ final class RangeHost implements Hosted, Feed.Owner {
     }
 
     private void ringGrew() {
+        open.dropThrough(collector.position());
         windows.values().forEach(WindowOperator::wake);
     }
 }

@@ -10,11 +10,14 @@ import io.surety.cluster.net.Async;
 import io.surety.ingest.Partition;
 import io.surety.operators.Globals;
 import io.surety.operators.keyed.KeyedOperators;
+import io.surety.operators.rows.RowChanges;
 import io.surety.platform.Loop;
+import io.surety.protocol.SuretyException;
 import io.surety.storage.MissingSlidesException;
 import io.surety.storage.Span;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +72,25 @@ final class RowProducer implements Feed.Owner {
     void restart() {
         run = new Run(resumePoint());
         wake();
+    }
+
+    CompletableFuture<PartitionCalls.RowsReached> reached(long after, long limit) {
+        return rows.whenPast(after, held -> {
+            long through = Math.min(held, limit);
+            return new PartitionCalls.RowsReached(through, rowCountAt(task.resultThrough(through)));
+        });
+    }
+
+    private long rowCountAt(long windowEnd) {
+        if (windowEnd <= task.start()) {
+            return 0;
+        }
+        long base = KeyedOperators.baseOf(task.plan(), task.start() + 1, windowEnd);
+        long item = rows.log().previousItem(windowEnd);
+        if (rows.log().heldThrough(Math.max(item, base) - 1) < windowEnd) {
+            throw SuretyException.unavailable(rows.id() + " has a hole");
+        }
+        return item < base ? 0 : RowChanges.rowCountOf(rows.log().getPart(item, 0, RowChanges.ROW_COUNT_BYTES));
     }
 
     long blocksNeededAfter() {

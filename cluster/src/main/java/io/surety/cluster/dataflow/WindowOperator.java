@@ -30,6 +30,7 @@ final class WindowOperator {
     private final boolean ranks;
     private final WindowCheckpoints checkpoints;
     private final RangeWindow window;
+    private final Overlays overlays;
     private final Slices slices;
     private final Waiters waiters;
     private final Deque<Query> queries = new ArrayDeque<>();
@@ -39,7 +40,10 @@ final class WindowOperator {
     private boolean loaded;
     private boolean stopped;
 
-    private record Query(List<RangeCalls.Rank> ranks, List<Long> values, CompletableFuture<List<Long>> reply) {}
+    private record Query(
+            List<RangeCalls.Rank> ranks,
+            List<RangeCalls.Ranked> values,
+            CompletableFuture<List<RangeCalls.Ranked>> reply) {}
 
     WindowOperator(
             Platform platform, Loop loop, Feed ring, LongSupplier ringEnd, long floor, long seconds, boolean ranks) {
@@ -50,6 +54,7 @@ final class WindowOperator {
         this.ranks = ranks;
         this.checkpoints = new WindowCheckpoints(platform, loop, ring.sideFile((ranks ? "tree-" : "total-") + seconds));
         this.window = checkpoints.open(floor, origin -> new RangeWindow(ring.log(), origin, seconds, ranks));
+        this.overlays = new Overlays(ring, window, platform.random());
         this.slices = new Slices(loop, this::work);
         this.waiters = new Waiters(loop);
     }
@@ -81,7 +86,25 @@ final class WindowOperator {
         });
     }
 
-    CompletableFuture<List<Long>> values(List<RangeCalls.Rank> wanted) {
+    /** Waits for the window to come to rest. */
+    CompletableFuture<RangeCalls.Overlay> overlay(long slide, OpenCounts open) {
+        return waiters.await(Feed.WAIT_MS, "the window of " + ring.id(), () -> {
+            if (stopped) {
+                throw SuretyException.unavailable("the window is no longer on this node");
+            }
+            return arrived && queries.isEmpty() ? overlays.build(slide, seconds, ringEnd.getAsLong(), open) : null;
+        });
+    }
+
+    Overlays overlays() {
+        return overlays;
+    }
+
+    boolean isLoaded() {
+        return loaded;
+    }
+
+    CompletableFuture<List<RangeCalls.Ranked>> values(List<RangeCalls.Rank> wanted) {
         if (!ranks || queries.size() >= MAX_WAITING_QUERIES) {
             throw SuretyException.unavailable("this owner cannot answer ranks just now");
         }
@@ -105,6 +128,7 @@ final class WindowOperator {
     void stop() {
         stopped = true;
         checkpoints.delete();
+        overlays.discard();
         failQueries("the window is no longer on this node");
         waiters.wake();
     }
@@ -140,13 +164,14 @@ final class WindowOperator {
             if (platform.clock().monotonicMs() > deadlineMs || !seek(next.slide())) {
                 return;
             }
-            query.values.add(window.valueAtRank(next.rank()));
+            query.values.add(RangeCalls.Ranked.of(window.valueAtRank(next.rank()), window::countAtMost));
         }
         queries.remove().reply.complete(query.values);
     }
 
     private boolean seek(long slide) {
         if (!arrived || lastArrival != slide) {
+            overlays.discard();
             // Stays false if the seek throws.
             arrived = false;
             arrived = window.seek(slide);

@@ -28,7 +28,6 @@ public final class FeedReader {
             in -> new Request(FeedId.read(in), in.getSigned(), in.getSigned()));
     static final Method<Request, Span> READ = new Method<>("feed.read", Network.Lane.URGENT, REQUEST, Codec.SPAN);
     static final Method<Request, Span> COPY = new Method<>("feed.copy", Network.Lane.BULK, REQUEST, Codec.SPAN);
-    static final Method<Request, Long> REACH = new Method<>("feed.reach", Network.Lane.URGENT, REQUEST, Codec.LONG);
 
     private final Links links;
     private final FeedDirectory directory;
@@ -42,13 +41,6 @@ public final class FeedReader {
     public CompletableFuture<Span> read(FeedId feed, long after, long through, long patienceMs) {
         return links.rpc()
                 .askAny(directory.replicas(feed), patienceMs, READ, new Request(feed, after, through))
-                .thenApply(Answer::value);
-    }
-
-    /** How far past {@code after} the quickest replica has come. */
-    public CompletableFuture<Long> reach(FeedId feed, long after) {
-        return links.rpc()
-                .askAny(directory.replicas(feed), 0, REACH, new Request(feed, after, Long.MAX_VALUE))
                 .thenApply(Answer::value);
     }
 

@@ -47,10 +47,7 @@ public final class FeedStore {
         this.reader = new FeedReader(links, directory);
         links.rpc().serve(FeedReader.READ, request -> read(request, READ_BYTES));
         links.rpc().serve(FeedReader.COPY, request -> read(request, COPY_BYTES));
-        links.rpc()
-                .serve(
-                        FeedReader.REACH,
-                        request -> onFeed(request.feed(), feed -> feed.whenPast(request.after(), held -> held)));
+
         links.rpc().serve(SECURE, _ -> secure());
         platform.mainLoop().schedule(MAINTENANCE_PERIOD_MS, this::maintain);
     }

@@ -20,10 +20,6 @@ final class FeedCursor {
         this.through = after;
     }
 
-    FeedId feed() {
-        return feed;
-    }
-
     /** The last slide that has been read. */
     long through() {
         return through;

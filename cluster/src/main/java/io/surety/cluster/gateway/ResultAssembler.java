@@ -7,6 +7,7 @@ import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.FeedReader;
 import io.surety.operators.Globals;
 import io.surety.operators.keyed.KeyedOperators;
+import io.surety.operators.rows.RowChanges;
 import io.surety.operators.rows.RowView;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.Span;
@@ -23,18 +24,18 @@ final class ResultAssembler {
     private final FeedReader reader;
     private final TaskEntry task;
     private final ResultQuery query;
-    private final int partitionCount;
+
     private final ResultLines lines;
     private final FeedCursor headers;
     private final FeedCursor globals;
     private final List<FeedCursor> rows = new ArrayList<>();
-    private RowView view;
+    private final RowView view;
 
     ResultAssembler(FeedReader reader, TaskEntry task, int partitionCount, ResultQuery query) {
         this.reader = reader;
         this.task = task;
         this.query = query;
-        this.partitionCount = partitionCount;
+
         this.lines = new ResultLines(task.name(), query.rows());
         this.headers = new FeedCursor(FeedId.results(task.id()), task.start());
         this.globals = new FeedCursor(FeedId.globals(task.id()), task.start());
@@ -60,9 +61,17 @@ final class ResultAssembler {
         if (globals.through() < windowEnd) {
             fetches.add(() -> globals.fetch(reader, limit, FeedReader.PATIENCE_FOR_KNOWN_MS));
         }
-        skipToBase(windowEnd);
-        for (int index = 0; index < rows.size(); index++) {
+        ResultHeader.Coverage coverage = rows.isEmpty() ? null : header().coverage();
+        for (int index = 0; coverage != null && index < rows.size(); index++) {
             int partition = index;
+            if (coverage.withholds(partition)) {
+                forget(partition, Long.MIN_VALUE);
+                continue;
+            }
+            long base = KeyedOperators.baseOf(task.plan(), task.start() + 1, windowEnd);
+            if (rows.get(partition).through() < base - 1) {
+                forget(partition, base - 1);
+            }
             FeedCursor cursor = rows.get(partition);
             cursor.takeThrough(windowEnd, changes -> view.apply(partition, changes));
             if (cursor.through() < windowEnd) {
@@ -81,12 +90,7 @@ final class ResultAssembler {
         if (view.settle(windowEnd, values) == 0 && query.skipEmpty()) {
             return false;
         }
-        lines.write(
-                out,
-                windowEnd,
-                ResultHeader.decode(Objects.requireNonNull(headers.peek()).value()),
-                values,
-                view);
+        lines.write(out, windowEnd, header(), values, view);
         return true;
     }
 
@@ -98,19 +102,13 @@ final class ResultAssembler {
                 .orElseThrow();
     }
 
-    /** Replays from the last base rather than from further back, unless changes must be told from the last result. */
-    private void skipToBase(long windowEnd) {
-        if (rows.isEmpty()) {
-            return;
-        }
-        long base = KeyedOperators.baseOf(task.plan(), task.start() + 1, windowEnd);
-        boolean mustReplay = query.rows() == ResultQuery.Rows.CHANGES && lines.started();
-        if (!mustReplay
-                && rows.stream()
-                        .anyMatch(
-                                cursor -> cursor.through() < base - task.plan().slideSeconds())) {
-            view = new RowView(task.plan(), partitionCount, query.key());
-            rows.replaceAll(cursor -> new FeedCursor(cursor.feed(), base - 1));
-        }
+    private ResultHeader header() {
+        return ResultHeader.decode(Objects.requireNonNull(headers.peek()).value());
+    }
+
+    /** Drops a partition's rows, to withhold them or to replay them from a later base. */
+    private void forget(int partition, long resumeAfter) {
+        view.apply(partition, RowChanges.none(Objects.requireNonNull(task.plan().keyed())));
+        rows.set(partition, new FeedCursor(FeedId.rows(task.id(), partition), resumeAfter));
     }
 }

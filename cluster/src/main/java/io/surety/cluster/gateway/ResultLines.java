@@ -21,20 +21,24 @@ final class ResultLines {
         this.rows = rows;
     }
 
-    boolean started() {
-        return !first;
-    }
-
     void write(ByteWriter out, long windowEnd, ResultHeader header, Globals globals, RowView view) {
         boolean delayed = header.delayed(windowEnd);
+        boolean degraded = header.degraded(globals);
+        ResultHeader.Coverage coverage = header.coverage();
+        String level = globals.rankError() == 0 && coverage.complete() ? "exact" : "approximate";
         out.putRaw(opening, 0, opening.length);
         text(
                 out,
-                windowEnd
-                        + ",\"quality\":{\"level\":\"exact\",\"rank_error\":0,\"complete\":true,\"coverage\":1,\"degraded\":false,\"delayed\":"
-                        + delayed);
-        if (delayed) {
-            text(out, ",\"cause\":" + Json.MAPPER.writeValueAsString(header.cause()));
+                windowEnd + ",\"quality\":{\"level\":\"" + level + "\",\"rank_error\":" + number(globals.rankError())
+                        + ",\"complete\":" + coverage.complete() + ",\"coverage\":" + number(coverage.share())
+                        + ",\"degraded\":" + degraded + ",\"delayed\":" + delayed);
+        if (delayed || degraded) {
+            // The root that settled for an estimate may have lost office before it could say why.
+            text(
+                    out,
+                    ",\"cause\":"
+                            + Json.MAPPER.writeValueAsString(
+                                    header.cause().isEmpty() ? "input was missing at the ceiling" : header.cause()));
         }
         text(
                 out,
@@ -49,6 +53,10 @@ final class ResultLines {
         }
         text(out, "}\n");
         first = false;
+    }
+
+    private static String number(double value) {
+        return BigDecimal.valueOf(value).stripTrailingZeros().toPlainString();
     }
 
     private static void text(ByteWriter out, String text) {

@@ -2,6 +2,7 @@ package io.surety.cluster.net;
 
 import io.surety.platform.Loop;
 import io.surety.protocol.SuretyException;
+import io.surety.storage.MissingSlidesException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -128,6 +129,8 @@ public final class Async {
             });
         } catch (SuretyException refusal) {
             result.completeExceptionally(refusal);
+        } catch (MissingSlidesException hole) {
+            result.completeExceptionally(SuretyException.unavailable(String.valueOf(hole.getMessage())));
         }
     }
 }

@@ -5,21 +5,21 @@ import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.control.ControlMachine;
 import io.surety.cluster.control.ControlReplica;
+import io.surety.cluster.control.ResultHeader;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.feed.FeedId;
-import io.surety.cluster.net.Async;
 import io.surety.cluster.net.ClusterClock;
 import io.surety.operators.Globals;
+import io.surety.storage.MissingSlidesException;
 import io.surety.storage.Span;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides one task's results, in two steps: the globals, which the keyed operators then work from; and the header, once
@@ -34,8 +34,8 @@ final class TaskRoot {
     private final long taskId;
     private final Map<GlobalWindow, WindowSeries> series;
     private final Runnable onDecision;
-    private final Labeller labeller;
-    private final long[] rowsThrough;
+    private final RowProgress rows;
+    private final ContractKeeper keeper;
     private final Set<FeedId> deciding = new HashSet<>();
     private boolean stopped;
 
@@ -50,13 +50,16 @@ final class TaskRoot {
         this.taskId = task.id();
         this.series = series;
         this.onDecision = onDecision;
-        this.labeller = new Labeller(services.links().clock());
-        this.rowsThrough =
-                new long[task.plan().keyed() == null ? 0 : stream().partitions().size()];
-        for (int partition = 0; partition < rowsThrough.length; partition++) {
-            rowsThrough[partition] = resultsThrough();
-            followRows(partition);
-        }
+        int partitions = task.plan().keyed() == null ? 0 : stream().partitions().size();
+        this.rows = new RowProgress(
+                services,
+                control.loop(),
+                taskId,
+                partitions,
+                resultsThrough(),
+                lastRowCounts(task, partitions),
+                this::advance);
+        this.keeper = new ContractKeeper(services.links().clock(), control.loop(), series, rows, this::advance);
     }
 
     boolean uses(GlobalWindow window) {
@@ -76,39 +79,73 @@ final class TaskRoot {
         if (stopped || services.links().clock().nowMs() == ClusterClock.UNKNOWN) {
             return;
         }
-        long known =
-                series.values().stream().mapToLong(WindowSeries::through).min().orElseThrow();
-        FeedId globals = FeedId.globals(taskId);
-        if (known > globalsThrough() && !deciding.contains(globals)) {
-            ControlMachine.Decision decision = new ControlMachine.Decision(globals, globalsUpTo(known));
-            labeller.noteGlobals(task(), decision.span());
-            decide(
-                    rowsThrough.length > 0
-                            ? List.of(decision)
-                            : List.of(decision, headersUpTo(decision.span().through())));
+        if (!deciding.contains(FeedId.globals(taskId))) {
+            advanceGlobals(stream(), task());
         }
-        long rows = Math.min(globalsThrough(), Arrays.stream(rowsThrough).min().orElse(Long.MIN_VALUE));
-        if (rows > resultsThrough() && !deciding.contains(FeedId.results(taskId))) {
-            decide(List.of(headersUpTo(rows)));
+        if (task().plan().keyed() != null && !deciding.contains(FeedId.results(taskId))) {
+            advanceResults(stream(), task());
         }
     }
 
     String waitingFor() {
-        if (globalsThrough() > resultsThrough()) {
-            int slowest = IntStream.range(0, rowsThrough.length)
-                    .boxed()
-                    .min(Comparator.comparingLong(partition -> rowsThrough[partition]))
-                    .orElse(0);
-            return "the rows of partition " + slowest;
-        }
-        return series.values().stream()
-                .min(Comparator.comparingLong(WindowSeries::through))
-                .orElseThrow()
-                .waitingFor();
+        return globalsThrough() > resultsThrough()
+                ? rows.waitingFor(resultsThrough() + 1)
+                : WindowSeries.slowest(series.values()).waitingFor();
     }
 
     void stop() {
         stopped = true;
+        rows.stop();
+    }
+
+    private void advanceGlobals(StreamEntry stream, TaskEntry task) {
+        long known = WindowSeries.slowest(series.values()).through();
+        long oldestResult = task.resultAfter(resultsThrough());
+        if (known > globalsThrough()) {
+            decideGlobals(globalsUpTo(known));
+        } else if (stream.definition().wallClock() && oldestResult > globalsThrough()) {
+            Globals estimate = keeper.approximateGlobals(stream, task, oldestResult);
+            if (estimate != null) {
+                decideGlobals(new Span(
+                        globalsThrough(), oldestResult, List.of(new Span.Item(oldestResult, estimate.encode()))));
+            }
+        }
+    }
+
+    private void advanceResults(StreamEntry stream, TaskEntry task) {
+        long complete = Math.min(globalsThrough(), rows.through());
+        long oldestResult = task.resultAfter(resultsThrough());
+        if (complete > resultsThrough()) {
+            decide(List.of(headersUpTo(complete, null)));
+        } else if (stream.definition().wallClock() && oldestResult <= globalsThrough()) {
+            ResultHeader.Coverage coverage = keeper.partialCoverage(stream, task, oldestResult);
+            if (coverage != null) {
+                decide(List.of(headersUpTo(oldestResult, coverage)));
+            }
+        }
+    }
+
+    /** With no keyed operators to wait for, the results are decided in the same step. */
+    private void decideGlobals(Span globals) {
+        ControlMachine.Decision decision = new ControlMachine.Decision(FeedId.globals(taskId), globals);
+        decide(
+                task().plan().keyed() != null
+                        ? List.of(decision)
+                        : List.of(decision, headersUpTo(globals.through(), null)));
+    }
+
+    private List<Long> lastRowCounts(TaskEntry task, int partitions) {
+        if (resultsThrough() == task.start()) {
+            return Collections.nCopies(partitions, 0L);
+        }
+        try {
+            byte[] header = control.machine().feed(FeedId.results(taskId)).log().get(resultsThrough());
+            return ResultHeader.decode(Objects.requireNonNull(header))
+                    .coverage()
+                    .rowCounts();
+        } catch (MissingSlidesException underRepair) {
+            return List.of();
+        }
     }
 
     private Span globalsUpTo(long known) {
@@ -138,9 +175,9 @@ final class TaskRoot {
         return new Span(after, known, items);
     }
 
-    private ControlMachine.Decision headersUpTo(long through) {
+    private ControlMachine.Decision headersUpTo(long through, ResultHeader.@Nullable Coverage partial) {
         return new ControlMachine.Decision(
-                FeedId.results(taskId), labeller.label(stream(), task(), resultsThrough(), through));
+                FeedId.results(taskId), keeper.label(stream(), task(), resultsThrough(), through, partial));
     }
 
     private void decide(List<ControlMachine.Decision> decisions) {
@@ -157,19 +194,6 @@ final class TaskRoot {
                         control.decide(decisions),
                         _ -> done.run(),
                         _ -> control.loop().schedule(RETRY_DELAY_MS, done));
-    }
-
-    private void followRows(int partition) {
-        Async.insist(
-                control.loop(),
-                () -> !stopped,
-                () -> services.feeds().reader().reach(FeedId.rows(taskId, partition), rowsThrough[partition]),
-                through -> {
-                    rowsThrough[partition] = through;
-                    labeller.noteRows(partition);
-                    followRows(partition);
-                    advance();
-                });
     }
 
     private TaskEntry task() {

@@ -14,6 +14,8 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -21,7 +23,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,19 +40,22 @@ final class WindowSeries {
     private final List<RangeCalls.Window> ranges = new ArrayList<>();
     private final List<BigDecimal> quantiles;
     private final Runnable onProgress;
+    private final WindowEstimator estimator;
 
     /** Each holds from its slide until the next one's. */
     private final NavigableMap<Long, WindowSummary> summaries = new TreeMap<>();
 
     private List<CompletableFuture<Answer<RangeWindow.Totals>>> asked = List.of();
     private long through = Long.MIN_VALUE;
+    private long consumed = Long.MIN_VALUE;
+    private long progressedAtMs;
     private boolean busy;
     private boolean stopped;
 
     private record Batch(long through, NavigableMap<Long, WindowSummary> summaries) {}
 
     /** The ranks wanted from one range, and where their values go. */
-    private record Lookups(List<RangeCalls.Rank> ranks, List<LongConsumer> sinks) {}
+    private record Lookups(List<RangeCalls.Rank> ranks, List<Consumer<RangeCalls.Ranked>> sinks) {}
 
     WindowSeries(
             NodeServices services,
@@ -67,6 +72,22 @@ final class WindowSeries {
         for (int range = 0; range < counts.ranges().size(); range++) {
             ranges.add(new RangeCalls.Window(FeedId.counts(counts.id(), range), seconds));
         }
+        this.estimator = new WindowEstimator(services, loop, ranges, quantiles);
+        this.progressedAtMs = services.links().clock().nowMs();
+    }
+
+    static WindowSeries slowest(Collection<WindowSeries> series) {
+        return series.stream()
+                .min(Comparator.comparingLong(WindowSeries::through))
+                .orElseThrow();
+    }
+
+    WindowEstimator estimator() {
+        return estimator;
+    }
+
+    long progressedAtMs() {
+        return progressedAtMs;
     }
 
     long through() {
@@ -88,12 +109,14 @@ final class WindowSeries {
         if (oldestNeeded != null) {
             summaries.headMap(oldestNeeded).clear();
         }
+        consumed = slide;
         if (!busy && summaries.size() < MAX_SUMMARIES_AHEAD) {
             busy = true;
-            through = Math.max(through, slide);
             Async.insist(loop, () -> !stopped, this::nextBatch, batch -> {
                 summaries.putAll(batch.summaries);
                 through = batch.through;
+                estimator.noteExact(through, at(through));
+                progressedAtMs = services.links().clock().nowMs();
                 busy = false;
                 onProgress.run();
             });
@@ -114,6 +137,8 @@ final class WindowSeries {
     }
 
     private CompletableFuture<Batch> nextBatch() {
+        // Slides that every task has answered by estimate are not looked up again.
+        through = Math.max(through, consumed);
         asked = ranges.stream()
                 .map(range -> services.links()
                         .rpc()
@@ -168,13 +193,13 @@ final class WindowSeries {
         }
         WindowSummary summary = new WindowSummary(count, sum, failures, new TreeMap<>());
         for (BigDecimal quantile : count == 0 ? List.<BigDecimal>of() : quantiles) {
-            long rank = RankBounds.exactRank(quantile, count);
-            int range = 0;
-            while (rank > totals[range].count()) {
-                rank -= totals[range++].count();
-            }
-            lookups.get(range).ranks.add(new RangeCalls.Rank(slide, rank));
-            lookups.get(range).sinks.add(value -> summary.quantiles().put(quantile, value));
+            RankPlace place = RankPlace.of(
+                    RankBounds.exactRank(quantile, count),
+                    Arrays.stream(totals).mapToLong(WindowTotal::count).toArray());
+            lookups.get(place.range()).ranks.add(new RangeCalls.Rank(slide, place.rankInRange()));
+            lookups.get(place.range())
+                    .sinks
+                    .add(ranked -> summary.quantiles().put(quantile, place.evidence(ranked, summary.count(), 0)));
         }
         return summary;
     }

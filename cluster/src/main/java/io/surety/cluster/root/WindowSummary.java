@@ -8,6 +8,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param quantiles empty while the window is
  */
-record WindowSummary(long count, BigInteger sum, long failures, SortedMap<BigDecimal, Long> quantiles) {
+record WindowSummary(long count, BigInteger sum, long failures, SortedMap<BigDecimal, RankEvidence> quantiles) {
     boolean isEmpty() {
         return count == 0 && failures == 0;
     }
@@ -39,7 +40,11 @@ record WindowSummary(long count, BigInteger sum, long failures, SortedMap<BigDec
                     switch (aggregate.kind()) {
                         case COUNT -> Long.valueOf(summary.count);
                         case SUM -> summary.count == 0 || overflows ? null : Long.valueOf(summary.sum.longValue());
-                        case QUANTILE -> summary.quantiles.get(aggregate.quantile());
+                        case QUANTILE ->
+                            summary.count == 0
+                                    ? null
+                                    : Long.valueOf(Objects.requireNonNull(summary.quantiles.get(aggregate.quantile()))
+                                            .value());
                     });
         }
         WindowSummary newest = summaries.apply(GlobalWindow.newestSlideOf(plan));

@@ -156,6 +156,10 @@ public final class RangeWindow {
         damaged = false;
     }
 
+    public boolean keepsRanks() {
+        return tree != null;
+    }
+
     /** What the window holds where {@link #seek} arrived. */
     public WindowTotal total() {
         requireArrived();

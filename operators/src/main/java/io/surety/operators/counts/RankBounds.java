@@ -37,6 +37,11 @@ public record RankBounds(BigDecimal quantile, long present, long maxMissing) {
             throw new IllegalArgumentException(
                     "counts " + countBelow + " and " + countAtMost + " are not in order within 0.." + present);
         }
+        return errorWithin(countBelow, countAtMost);
+    }
+
+    /** Like {@link #error}, knowing only that count(&lt; value) is at most, and count(&lt;= value) at least, these. */
+    public double errorWithin(long countBelow, long countAtMost) {
         // The worst cases are that every missing reading comes, and all lie below the value or all above it.
         long highest = highestRank();
         long ranksOff = Math.max(countBelow + maxMissing - highest + 1, highest - countAtMost);

@@ -5,6 +5,7 @@ import io.surety.storage.Span;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A disposable view of a {@link RangeWindow} at a later slide, for answers before the close. It corrects the buckets'
@@ -17,7 +18,7 @@ public final class WindowOverlay {
     private final long baseSlide;
     private final List<byte[]> entering = new ArrayList<>();
     private final LongArrayList leaving = new LongArrayList();
-    private final BucketTotals totals;
+    private final @Nullable BucketTotals totals;
     private WindowTotal total;
 
     // What enters and leaves one bucket, with running totals for counts.
@@ -33,7 +34,7 @@ public final class WindowOverlay {
             throw new IllegalArgumentException("slide " + slide + " is before the window's, " + baseSlide);
         }
         total = window.total().at(slide);
-        totals = window.arrivedTree().copyOfTotals();
+        totals = window.keepsRanks() ? window.arrivedTree().copyOfTotals() : null;
         long expiredThrough = Math.min(ring.after(slide), ring.through(baseSlide));
         ring.require(ring.after(baseSlide), expiredThrough);
         long item = ring.log().nextItem(ring.after(baseSlide));
@@ -57,7 +58,7 @@ public final class WindowOverlay {
 
     private void applyToTotals(CountsReader counts, int sign) {
         total = total.plus(counts.header(), sign);
-        for (; counts.hasSection(); counts.advance()) {
+        for (; totals != null && counts.hasSection(); counts.advance()) {
             totals.add(counts.bucket(), sign * counts.readings());
         }
     }
@@ -68,8 +69,8 @@ public final class WindowOverlay {
 
     /** The value at a rank, from 1, within this range. */
     public long valueAtRank(long rank) {
-        int bucket = totals.bucketAtRank(rank);
-        long rankInBucket = rank - totals.below(bucket);
+        int bucket = buckets().bucketAtRank(rank);
+        long rankInBucket = rank - buckets().below(bucket);
         long low = 0;
         long high = Buckets.highest(bucket) - Buckets.lowest(bucket);
         while (low < high) {
@@ -87,9 +88,16 @@ public final class WindowOverlay {
     public long countAtMost(long value) {
         int bucket = Buckets.of(value);
         if (value == Buckets.highest(bucket)) {
-            return totals.below(bucket + 1);
+            return buckets().below(bucket + 1);
         }
-        return totals.below(bucket) + countInBucketAtMost(bucket, value - Buckets.lowest(bucket));
+        return buckets().below(bucket) + countInBucketAtMost(bucket, value - Buckets.lowest(bucket));
+    }
+
+    private BucketTotals buckets() {
+        if (totals == null) {
+            throw new IllegalStateException("this window keeps no ranks");
+        }
+        return totals;
     }
 
     private long countInBucketAtMost(int bucket, long offset) {

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record RowChanges(
         boolean base, int rowCount, @Nullable String failure, List<Delta> feeds) {
+    public static final int ROW_COUNT_BYTES = 8;
+
     private static final int VERSION = 1;
 
     /** The new or changed rows of a feed, and the keys of those that are gone, both in key order. */
@@ -49,9 +51,23 @@ public record RowChanges(
         return new RowChanges(header.base, header.rowCount, header.failure, feeds);
     }
 
-    /** Everything but the feeds, which are left empty. */
-    public static RowChanges decodeHeader(byte[] encoded) {
-        return readHeader(new ByteReader(encoded));
+    /** Needs only an item's first {@link #ROW_COUNT_BYTES}. */
+    public static int rowCountOf(byte[] start) {
+        ByteReader in = new ByteReader(start);
+        in.skip(2);
+        return in.getCount(Integer.MAX_VALUE);
+    }
+
+    /** An item that leaves a partition with no rows. */
+    public static byte[] none(KeyedPlan plan) {
+        return new RowChanges(
+                        true,
+                        0,
+                        null,
+                        plan.feeds().stream()
+                                .map(_ -> new Delta(List.of(), List.of()))
+                                .toList())
+                .encode(plan);
     }
 
     private static RowChanges readHeader(ByteReader in) {

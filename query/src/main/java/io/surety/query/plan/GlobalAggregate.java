@@ -11,6 +11,11 @@ import java.math.BigDecimal;
  */
 public record GlobalAggregate(
         String name, Kind kind, Measure measure, long windowSeconds, BigDecimal quantile, ColumnType type) {
+    /** MIN and MAX are planned as the quantiles 0 and 1, but are never approximated. */
+    public boolean mayBeApproximate() {
+        return kind == Kind.QUANTILE && quantile.signum() > 0 && quantile.compareTo(BigDecimal.ONE) < 0;
+    }
+
     /** AVG is planned as SUM over COUNT. */
     public enum Kind {
         COUNT,

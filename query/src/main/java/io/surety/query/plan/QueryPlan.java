@@ -18,4 +18,11 @@ public record QueryPlan(
         List<GlobalAggregate> globals,
         @Nullable KeyedPlan keyed,
         Gather gather,
-        List<Column> columns) {}
+        List<Column> columns) {
+    /** Whether each row of a result is one partition's row, so that the others stay right when some are withheld. */
+    public boolean rowsStandAlone() {
+        return keyed != null
+                && gather.summaries().isEmpty()
+                && gather.rows().stages().stream().allMatch(stage -> stage instanceof Stage.Select);
+    }
+}

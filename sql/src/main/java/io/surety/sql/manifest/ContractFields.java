@@ -4,7 +4,6 @@ import io.surety.query.manifest.Contract;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;
 import io.surety.query.plan.GlobalAggregate;
-import java.math.BigDecimal;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -57,7 +56,7 @@ public final class ContractFields {
                 && (contract.fallback() == null || contract.fallback().rankError() == 0)) {
             need = "a rank_error";
         } else if (task.plan().keyed() != null
-                || !task.plan().globals().stream().allMatch(ContractFields::mayBeApproximate)) {
+                || !task.plan().globals().stream().allMatch(GlobalAggregate::mayBeApproximate)) {
             need = "a query of global quantiles only";
         } else if (stream.maxRate() == 0) {
             need = "a max_rate on the stream";
@@ -68,13 +67,6 @@ public final class ContractFields {
                     + Durations.format(stream.schema().latenessMs()) + "), and an answer before the slide closes needs "
                     + need);
         }
-    }
-
-    /** MIN and MAX are planned as the quantiles 0 and 1, but are never approximated. */
-    private static boolean mayBeApproximate(GlobalAggregate global) {
-        return global.kind() == GlobalAggregate.Kind.QUANTILE
-                && global.quantile().signum() > 0
-                && global.quantile().compareTo(BigDecimal.ONE) < 0;
     }
 
     private static double rankError(Entry quality) {

@@ -1,0 +1,93 @@
+package io.surety.cluster.dataflow;
+
+import io.surety.cluster.catalog.StreamEntry;
+import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.net.Async;
+import io.surety.operators.counts.ValueRange;
+import io.surety.platform.Loop;
+import io.surety.storage.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+
+/**
+ * What a value range has been told of the slides that are not yet in its ring. Any subset of the saved readings will do,
+ * since the root counts the rest as missing. None of it ever enters the ring or a tree.
+ */
+final class OpenCounts {
+    static final int MAX_SLIDES = 600;
+
+    private static final long REPLICA_PATIENCE_MS = 30;
+    private static final long PATIENCE_MS = 80;
+
+    private final NodeServices services;
+    private final Loop loop;
+    private final StreamEntry stream;
+    private final long countsId;
+    private final ValueRange range;
+    private final List<NavigableMap<Long, PartitionCalls.Piece>> byPartition = new ArrayList<>();
+
+    OpenCounts(NodeServices services, Loop loop, StreamEntry stream, long countsId, ValueRange range) {
+        this.services = services;
+        this.loop = loop;
+        this.stream = stream;
+        this.countsId = countsId;
+        this.range = range;
+        stream.partitions().forEach(_ -> byPartition.add(new TreeMap<>()));
+    }
+
+    /** Asks every partition what has changed in (after, through], and waits only briefly for each. */
+    CompletableFuture<List<Boolean>> refresh(long after, long through) {
+        dropThrough(after);
+        List<CompletableFuture<Boolean>> answers = new ArrayList<>();
+        for (int partition = 0; partition < byPartition.size() && through > after; partition++) {
+            NavigableMap<Long, PartitionCalls.Piece> pieces = byPartition.get(partition);
+            FeedId blocks = FeedId.blocks(stream.id(), partition);
+            List<Long> known = LongStream.rangeClosed(after + 1, through)
+                    .mapToObj(pieces::get)
+                    .map(piece -> piece == null ? 0 : piece.version())
+                    .toList();
+            PartitionCalls.OpenRequest request = new PartitionCalls.OpenRequest(
+                    new PartitionCalls.CountsRequest(blocks, countsId, range, after), known);
+            CompletableFuture<Boolean> taken = Async.map(
+                    loop,
+                    services.links()
+                            .rpc()
+                            .askAny(
+                                    services.control().replicas(blocks),
+                                    REPLICA_PATIENCE_MS,
+                                    PartitionCalls.OPEN_COUNTS,
+                                    request),
+                    answer -> {
+                        answer.value()
+                                .forEach(piece -> pieces.merge(
+                                        piece.slide(),
+                                        piece,
+                                        (old, _) -> old.version() >= piece.version() ? old : piece));
+                        return true;
+                    });
+            answers.add(Async.orElse(Async.within(loop, PATIENCE_MS, blocks.toString(), taken), false));
+        }
+        return Async.all(loop, answers);
+    }
+
+    List<Span.Item> between(long after, long through) {
+        List<Span.Item> items = new ArrayList<>();
+        for (NavigableMap<Long, PartitionCalls.Piece> pieces : byPartition) {
+            for (PartitionCalls.Piece piece :
+                    pieces.subMap(after, false, Math.max(after, through), true).values()) {
+                if (piece.counts().length > 0) {
+                    items.add(new Span.Item(piece.slide(), piece.counts()));
+                }
+            }
+        }
+        return items;
+    }
+
+    void dropThrough(long slide) {
+        byPartition.forEach(pieces -> pieces.headMap(slide, true).clear());
+    }
+}
