@@ -88,7 +88,7 @@ class PlannerTest {
                 "select HOME, sum(Load) from $W group by WINDOW_END, home;",
                 "SELECT r.home FROM TABLE($W) AS r WHERE plug != 3 AND home % 2 = 0 GROUP BY window_start, window_end, r.home",
                 "SELECT * FROM $P p, $F f WHERE p.window_end = f.window_end AND m > g",
-                "SELECT * FROM $F NATURAL JOIN $P",
+                "SELECT * FROM $F NATURAL JOIN $P WHERE window_end > TIMESTAMP '2027-01-01 00:00:00'",
                 "SELECT * FROM $P JOIN $F a USING (window_end) JOIN $F b USING (window_end)",
                 "WITH p (w, h, q, v) AS $P SELECT h, MAX(v) FROM p GROUP BY w, h ORDER BY 2 DESC, -h LIMIT 3 OFFSET 1",
                 "WITH lit AS (SELECT * FROM readings WHERE load > 0) SELECT COUNT(*) FROM TUMBLE(TABLE lit, DESCRIPTOR(ts),"
@@ -136,7 +136,7 @@ class PlannerTest {
             SELECT home FROM $P LIMIT ?                                              | a whole number
             SELECT COUNT(*) FROM $W JOIN $F USING (window_end) WHERE load > g GROUP BY window_end | single readings
             SELECT PERCENTILE_CONT(0.5) WITHIN GROUP (ORDER BY load) FROM $W GROUP BY window_end  | PERCENTILE_CONT is not
-            SELECT PERCENTILE_DISC(1.5) WITHIN GROUP (ORDER BY load) FROM $W GROUP BY window_end  | 0 and 1
+            SELECT PERCENTILE_DISC(1.5) WITHIN GROUP (ORDER BY load) FROM $W GROUP BY window_end  | from 0 to 1
             """)
     void refusesWithPlaceAndReason(String sql, String detail) {
         assertRefused(sql.translateEscapes(), detail);

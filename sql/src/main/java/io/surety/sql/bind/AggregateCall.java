@@ -4,10 +4,10 @@ import io.surety.query.plan.Quantile;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlNumericLiteral;
@@ -49,14 +49,12 @@ record AggregateCall(
     static AggregateCall of(SqlCall node) {
         SqlCall call = node;
         SqlNode filter = null;
-        SqlNodeList order = null;
         while (call.getKind() == SqlKind.FILTER || call.getKind() == SqlKind.WITHIN_GROUP) {
-            if (call.getKind() == SqlKind.FILTER) {
-                filter = call.operand(1);
-            } else {
-                order = call.operand(1);
-            }
+            filter = call.getKind() == SqlKind.FILTER ? call.operand(1) : filter;
             call = call.operand(0);
+        }
+        if (call.getOperator().equals(Respelling.PERCENTILE)) {
+            return percentile(call, filter);
         }
         String function = name(call);
         if (!FUNCTIONS.contains(function)) {
@@ -66,18 +64,19 @@ record AggregateCall(
                 && call.getFunctionQuantifier().getValue() == SqlSelectKeyword.DISTINCT) {
             throw new Refusal("DISTINCT is not supported; group by the column first, then aggregate the groups");
         }
+        if (function.equals("PERCENTILE_DISC")) {
+            throw new Refusal("PERCENTILE_DISC needs WITHIN GROUP (ORDER BY value)");
+        }
         if (call.operandCount() != 1) {
             throw new Refusal(function + " takes one argument");
-        }
-        if (function.equals("PERCENTILE_DISC")) {
-            return percentile(call.operand(0), Objects.requireNonNull(order).get(0), filter);
         }
         SqlNode argument = call.operand(0) instanceof SqlIdentifier name && name.isStar() ? null : call.operand(0);
         BigDecimal quantile = function.equals("MEDIAN") ? new BigDecimal("0.5") : BigDecimal.ZERO;
         return new AggregateCall(function, argument, filter, quantile, false);
     }
 
-    private static AggregateCall percentile(SqlNode fraction, SqlNode order, @Nullable SqlNode filter) {
+    private static AggregateCall percentile(SqlCall call, @Nullable SqlNode filter) {
+        SqlNode fraction = call.operand(1);
         BigDecimal quantile = fraction instanceof SqlNumericLiteral number
                 ? number.getValueAs(BigDecimal.class).stripTrailingZeros()
                 : BigDecimal.TEN;
@@ -86,8 +85,8 @@ record AggregateCall(
                     fraction,
                     "the fraction must be a constant from 0 to 1, with at most " + Quantile.MAX_SCALE + " places");
         }
-        OrderItem item = OrderItem.of(order);
-        return new AggregateCall("PERCENTILE_DISC", item.value(), filter, quantile, item.descending());
+        boolean descending = call.<SqlLiteral>operand(2).booleanValue();
+        return new AggregateCall("PERCENTILE_DISC", call.operand(0), filter, quantile, descending);
     }
 
     private static String name(SqlCall call) {

@@ -22,10 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns SQL's scalar operators into expressions. */
 final class ExpressionBinder {
-    // Names are replaced by their definitions, so without these a chain of subqueries could double the size each time.
-    private static final int MAX_TERMS = 5000;
-    private static final int MAX_DEPTH = 100;
-
     private final Function<SqlNode, @Nullable Expression> leaves;
 
     /** Takes the meaning of columns and aggregates from {@code leaves}, which gives null for any other node. */
@@ -43,7 +39,7 @@ final class ExpressionBinder {
                     default -> throw new Refusal(node + " is not supported");
                 };
             }
-            countTerms(bound, 0);
+            Terms.checkSize(bound);
             return bound;
         } catch (Refusal refusal) {
             throw refusal.orAt(node);
@@ -52,19 +48,6 @@ final class ExpressionBinder {
 
     Expression condition(SqlNode node) {
         return Terms.cast(bind(node), ColumnType.BOOLEAN);
-    }
-
-    private static int countTerms(Expression expression, int depth) {
-        int terms = 1;
-        if (expression instanceof Call call) {
-            for (Expression operand : call.operands()) {
-                terms += countTerms(operand, depth + 1);
-            }
-        }
-        if (terms > MAX_TERMS || depth > MAX_DEPTH) {
-            throw new Refusal("an expression may have " + MAX_TERMS + " terms, nested " + MAX_DEPTH + " deep");
-        }
-        return terms;
     }
 
     private Expression call(SqlCall call) {

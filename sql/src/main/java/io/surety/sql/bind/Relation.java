@@ -22,6 +22,11 @@ public record Relation(
     /** A named column. */
     public record Field(String name, Expression value) {}
 
+    public Relation {
+        Terms.checkSize(filter);
+        Terms.checkSize(guard);
+    }
+
     Relation withFields(List<Field> replacement) {
         return new Relation(source, filter, guard, keys, replacement);
     }

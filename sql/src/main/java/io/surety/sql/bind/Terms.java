@@ -17,6 +17,10 @@ public final class Terms {
 
     private static final int LEAST_QUOTIENT_SCALE = 6;
 
+    // Names are replaced by their definitions, so without these a chain of subqueries could double the size each time.
+    private static final int MAX_TERMS = 5000;
+    private static final int MAX_DEPTH = 100;
+
     private Terms() {}
 
     public static Expression not(Expression operand) {
@@ -134,6 +138,25 @@ public final class Terms {
 
     static boolean isExact(ColumnType type) {
         return type.kind() == Kind.BIGINT || type.kind() == Kind.DECIMAL;
+    }
+
+    static void checkSize(@Nullable Expression expression) {
+        if (expression != null) {
+            countTerms(expression, 0);
+        }
+    }
+
+    private static int countTerms(Expression expression, int depth) {
+        int terms = 1;
+        if (expression instanceof Call call) {
+            for (Expression operand : call.operands()) {
+                terms += countTerms(operand, depth + 1);
+            }
+        }
+        if (terms > MAX_TERMS || depth > MAX_DEPTH) {
+            throw new Refusal("an expression may have " + MAX_TERMS + " terms, nested " + MAX_DEPTH + " deep");
+        }
+        return terms;
     }
 
     private static boolean isNumeric(ColumnType type) {

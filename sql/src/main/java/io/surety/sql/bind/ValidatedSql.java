@@ -49,14 +49,16 @@ final class ValidatedSql {
             .withTypeCoercionEnabled(false);
     private static final SqlOperatorTable OPERATORS = SqlOperatorTables.chain(
             SqlStdOperatorTable.instance(),
-            SqlOperatorTables.of(SqlBasicAggFunction.create(
-                    "MEDIAN", SqlKind.OTHER_FUNCTION, ReturnTypes.ARG0_FORCE_NULLABLE, OperandTypes.ANY)));
+            SqlOperatorTables.of(
+                    Respelling.PERCENTILE,
+                    SqlBasicAggFunction.create(
+                            "MEDIAN", SqlKind.OTHER_FUNCTION, ReturnTypes.ARG0_FORCE_NULLABLE, OperandTypes.ANY)));
 
     private final SqlValidator validator;
     private final SqlNode root;
 
     ValidatedSql(String sql, List<StreamDefinition> streams) {
-        SqlNode parsed = parse(sql);
+        SqlNode parsed = Objects.requireNonNull(parse(sql).accept(new Respelling()));
         RelDataTypeFactory types = new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT);
         CalciteSchema schema = CalciteSchema.createRootSchema(false, false);
         for (StreamDefinition stream : streams) {

@@ -1,0 +1,40 @@
+package io.surety.operators.queries;
+
+import io.surety.protocol.StreamSchema;
+import io.surety.query.Json;
+import io.surety.query.manifest.Manifest;
+import io.surety.query.plan.QueryPlan;
+import io.surety.sql.ManifestCompiler;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A reading of the stream that these tests query.
+ *
+ * @param load in hundredths
+ */
+record Reading(long timeMs, String site, long rack, long device, long load, long level) {
+    private static final Manifest STREAM = ManifestCompiler.compile("""
+            streams:
+              readings:
+                columns:
+                  ts: TIMESTAMP
+                  site: VARCHAR
+                  rack: BIGINT
+                  device: BIGINT
+                  load: DECIMAL(9,2)
+                  level: BIGINT
+                time: ts
+                key: [site, rack, device]
+                lateness: 1s
+            """, new Manifest(List.of(), List.of()));
+    static final StreamSchema SCHEMA = STREAM.streams().getFirst().schema();
+
+    static QueryPlan plan(String sql) {
+        Object task = Map.of("sql", sql, "contract", Map.of("ceiling", "2s"));
+        String manifest = Json.MAPPER.writeValueAsString(Map.of("tasks", Map.of("task", task)));
+        QueryPlan plan =
+                ManifestCompiler.compile(manifest, STREAM).tasks().getFirst().plan();
+        return Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(plan), QueryPlan.class);
+    }
+}

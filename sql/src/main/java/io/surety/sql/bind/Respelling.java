@@ -1,0 +1,101 @@
+package io.surety.sql.bind;
+
+import java.util.List;
+import org.apache.calcite.sql.JoinConditionType;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlOperator;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.fun.SqlBasicAggFunction;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.type.OperandTypes;
+import org.apache.calcite.sql.type.ReturnTypes;
+import org.apache.calcite.sql.util.SqlShuttle;
+import org.apache.calcite.sql.validate.SqlValidatorUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Respells two standard forms that Calcite's validator rejects, as equal ones that it takes. */
+final class Respelling extends SqlShuttle {
+    /** PERCENTILE_DISC as a plain aggregate, which can have a FILTER: (value, fraction, descending). */
+    static final SqlOperator PERCENTILE = SqlBasicAggFunction.create(
+            "PERCENTILE_DISC WITHIN GROUP",
+            SqlKind.OTHER_FUNCTION,
+            ReturnTypes.ARG0_FORCE_NULLABLE,
+            OperandTypes.VARIADIC);
+
+    @Override
+    public @Nullable SqlNode visit(SqlCall call) {
+        SqlNode node = super.visit(call);
+        if (node instanceof SqlSelect select && select.getFrom() instanceof SqlJoin join) {
+            qualifyWindowEnd(select, join);
+        }
+        return node instanceof SqlCall within && within.getKind() == SqlKind.WITHIN_GROUP ? percentile(within) : node;
+    }
+
+    private static SqlNode percentile(SqlCall within) {
+        SqlCall function = within.operand(0);
+        if (!function.getOperator().getName().equalsIgnoreCase("PERCENTILE_DISC")) {
+            return within;
+        }
+        SqlNodeList order = within.operand(1);
+        if (function.operandCount() != 1 || order.size() != 1) {
+            throw new Refusal(function, "write PERCENTILE_DISC(fraction) WITHIN GROUP (ORDER BY value)");
+        }
+        OrderItem item = OrderItem.of(order.get(0));
+        SqlParserPos place = function.getParserPosition();
+        return PERCENTILE.createCall(
+                place, item.value(), function.operand(0), SqlLiteral.createBoolean(item.descending(), place));
+    }
+
+    /** The validator finds a USING column ambiguous in WHERE and HAVING. All are equal, so name the first. */
+    private static void qualifyWindowEnd(SqlSelect select, SqlJoin last) {
+        SqlJoin first = last;
+        while (first.getLeft() instanceof SqlJoin earlier) {
+            first = earlier;
+        }
+        if (!first.isNatural() && first.getConditionType() != JoinConditionType.USING) {
+            return;
+        }
+        if (SqlValidatorUtil.alias(first.getLeft()) == null) {
+            first.setLeft(SqlValidatorUtil.addAlias(first.getLeft(), "first table"));
+        }
+        Qualifier qualifier = new Qualifier(SqlValidatorUtil.alias(first.getLeft(), 0));
+        select.setSelectList((SqlNodeList) select.getSelectList().accept(qualifier));
+        select.setWhere(qualifier.apply(select.getWhere()));
+        select.setGroupBy((SqlNodeList) qualifier.apply(select.getGroup()));
+        select.setHaving(qualifier.apply(select.getHaving()));
+    }
+
+    private static final class Qualifier extends SqlShuttle {
+        private final String table;
+
+        Qualifier(String table) {
+            this.table = table;
+        }
+
+        @Nullable
+        SqlNode apply(@Nullable SqlNode clause) {
+            return clause == null ? null : clause.accept(this);
+        }
+
+        @Override
+        public SqlNode visit(SqlIdentifier name) {
+            return name.isSimple() && name.getSimple().equalsIgnoreCase("window_end")
+                    ? new SqlIdentifier(List.of(table, name.getSimple()), name.getParserPosition())
+                    : name;
+        }
+
+        @Override
+        public @Nullable SqlNode visit(SqlCall call) {
+            if (call.getKind() == SqlKind.AS) {
+                return call.getOperator().createCall(call.getParserPosition(), apply(call.operand(0)), call.operand(1));
+            }
+            return call.isA(SqlKind.QUERY) ? call : super.visit(call);
+        }
+    }
+}
