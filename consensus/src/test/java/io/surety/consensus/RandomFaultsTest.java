@@ -14,12 +14,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Overlapping faults of every kind, drawn from a seed. Run more with -DfirstSeed and -Dseeds. */
 class RandomFaultsTest {
-    private static final List<String> NODES = List.of("a", "b", "c", "d", "e");
+    private static final List<String> NODES = List.of("a", "b", "c", "d", "e", "f");
 
     private final Map<String, SimulatedDisk.Copy> backups = new HashMap<>();
     private TestCluster cluster;
     private RandomGenerator random;
-    private List<String> members = TestCluster.FOUNDERS;
+    private List<String> members;
     /** At most one disk at a time has forgotten something. */
     private String forgetful;
 
@@ -31,10 +31,10 @@ class RandomFaultsTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
     void nothingAppliedIsEverLostOrChanged(long seed) {
-        cluster = new TestCluster(seed).found();
+        members = NODES.subList(0, seed % 4 == 3 ? 5 : 3);
+        cluster = new TestCluster(seed, members).found();
         random = cluster.sim.random();
-        cluster.start("d", false);
-        cluster.start("e", false);
+        startStopped();
         for (int step = 0; step < 40; step++) {
             String id = random.nextBoolean()
                     ? pick(members)
