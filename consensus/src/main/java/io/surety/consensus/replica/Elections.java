@@ -27,6 +27,7 @@ final class Elections {
     private @Nullable String lastLeader;
     private @Nullable String preferred;
     private long heardLeaderMs;
+    private long campaignedMs;
     private long waitUntilMs;
     private int unsavedVotes;
     private int failedElections;
@@ -71,11 +72,17 @@ final class Elections {
         boolean leaderless = core.leader() == null || seat.nowMs() - heardLeaderMs >= LEASE_MS;
         boolean behindUs = request.last().isBefore(core.last());
         boolean standing = core.isCandidate() && (unsavedVotes > 0 || seat.nowMs() < waitUntilMs);
-        boolean wouldSplitOurVote =
-                request.ballot() == Ballot.PRE_VOTE && standing && !core.last().isBefore(request.last());
+        boolean crossed = campaigning && !core.isCandidate() && seat.nowMs() - campaignedMs < Ticker.TICK_MS;
+        // When two ask at once, the later log goes ahead, and then the lower name.
+        boolean yields =
+                core.last().isBefore(request.last()) || (!behindUs && !standing && from.compareTo(seat.self()) < 0);
+        boolean wouldSplitOurVote = request.ballot() == Ballot.PRE_VOTE && (standing || crossed) && !yields;
         if (!guard.mayVoteFor(request) || wouldSplitOurVote) {
             send(from, new VoteReply(core.term(), request.ballot() == Ballot.PRE_VOTE, false));
             return;
+        }
+        if (crossed && yields) {
+            campaigning = false;
         }
         if (leaderless) {
             core.expireLease();
@@ -133,7 +140,8 @@ final class Elections {
         boolean ready = core.members().voters().size() > 1 || seat.durability().isIdle();
         if (mayStand() && unsavedVotes == 0 && ready) {
             campaigning = true;
-            waitUntilMs = seat.nowMs() + random(TURN_MS);
+            campaignedMs = seat.nowMs();
+            waitUntilMs = campaignedMs + random(TURN_MS);
             core.campaign();
         } else if (core.leader() != null && seat.nowMs() >= waitUntilMs) {
             core.follow(core.term());
