@@ -52,7 +52,7 @@ final class Elections {
     void heardLeader(String leader) {
         lastLeader = leader;
         heardLeaderMs = seat.nowMs();
-        waitUntilMs = heardLeaderMs + random(TIMEOUT_MS);
+        waitUntilMs = heardLeaderMs + TIMEOUT_MS;
         failedElections = 0;
         campaigning = false;
     }
@@ -63,7 +63,7 @@ final class Elections {
             heardLeader(seat.self());
         } else if (guard.isAsking()) {
             waitUntilMs = nowMs;
-        } else if (nowMs >= waitUntilMs) {
+        } else if (nowMs >= waitUntilMs && nowMs >= waitUntilMs + turnMs()) {
             campaign();
         }
     }
