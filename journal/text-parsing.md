@@ -1,0 +1,48 @@
+# Which parsers read CSV and NDJSON
+
+## The problem
+
+The target for text is 1.5 million readings for each server CPU-second, or 667 ns a reading. Replication and the queries need about 200 ns of that, and HTTP needs some, which leaves about 350 ns for parsing.
+A bad row must be invalid alone, and decimals must be exact.
+
+## Measured
+
+400,000 rows of Voltline's four columns, 55% of loads zero and the rest log-normal with three decimals: 23 bytes a row as CSV and 51 as NDJSON. Each variant fills the same `RowBuilder` from
+bytes in memory, in its own JVM (JDK 25, AMD EPYC). The figures are thread CPU time over 21 passes, after 10 to warm up. The machine was busy, hence the spread.
+The losers were loops of a few lines in a scratch harness, and were not committed.
+
+| variant | ns a row, median | best |
+| --- | --- | --- |
+| **FastCSV 4.4, with a callback on its character buffer** | 174 | 135 |
+| FastCSV, with records of strings | 299 | 171 |
+| Jackson CSV 3.3, streaming | 305 | 243 |
+| **Jackson's non-blocking JSON parser, fed a line at a time** | 365 | 290 |
+| a new Jackson parser for each line | 665 | 468 |
+| the chosen CSV, with ISO 8601 times to the millisecond | 194 | 169 |
+| the chosen CSV, then split into 6 partitions and encoded | 196 | 169 |
+
+One blocking JSON parser over the whole body was not tried: after a line with no closing brace it reads on into the next, which must not be affected. The non-blocking parser
+stops where its input does, so it is reused until a line is bad.
+
+Through a real socket, with a gateway that answers at once, counting the whole process's CPU in one run:
+
+| request | readings a CPU-second |
+| --- | --- |
+| 10,000 rows of CSV | 2.6 million |
+| 10,000 rows of NDJSON | 1.7 million |
+| 7 rows of CSV | 40,000 |
+
+So CSV leaves about 290 ns a reading for the cluster. NDJSON leaves under 80, and will miss the target. Tiny requests cost about 170 µs each, which has not been profiled.
+
+## What is written by hand
+
+- Plain decimals are summed in a `long`, with `BigDecimal` for every other form and as the model in a random test.
+- `java.time` parses each distinct second once. The fraction is cut out first, or millisecond times would never hit the cache.
+
+## Choices about meaning
+
+- Times round down, not to nearest: 0.9996 s belongs to the window that holds second 0.
+- Keys are never rounded, and `1.23457E+11` is refused. Either would merge two devices silently.
+- The separator is not guessed. Semicolons usually come with decimal commas, where `1.234` is a thousand, so the sender is asked to say both.
+- FastCSV accepts a quote that never closes by default, which would swallow every later row without a verdict. That is turned off, and fails the text with its line.
+  Its option to tolerate text after a closing quote is deprecated, but is the only way to keep that mistake to one row.
