@@ -1,5 +1,6 @@
 package io.surety.client;
 
+import io.surety.protocol.ErrorCode;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.wire.Message;
@@ -124,7 +125,13 @@ public final class SuretyClient implements AutoCloseable {
         nodes.tick(Math.min(nowNs - lastTickNs, MOST_NS_A_TICK));
         lastTickNs = nowNs;
         dispatchers.removeIf(Dispatcher::finished);
-        dispatchers.forEach(Dispatcher::dispatch);
+        try {
+            dispatchers.forEach(Dispatcher::dispatch);
+        } catch (RuntimeException | Error e) {
+            // The executor would swallow it and stop ticking, leaving every caller to wait for ever.
+            dispatchers.forEach(
+                    dispatcher -> dispatcher.abort(new SuretyException(ErrorCode.INTERNAL, "the client failed: " + e)));
+        }
     }
 
     private static ThreadFactory daemon(String name) {

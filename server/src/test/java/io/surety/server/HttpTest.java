@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -163,6 +165,23 @@ class HttpTest {
         assertThat(call("GET /v1/status", "")).contains(" 200 ", "\"single_machine\":true");
         gateway.serving = false;
         assertThat(call("GET /v1/status", "")).contains(" 503 ", "\"detail\":\"catching up\"", "\"serving\":false");
+    }
+
+    @Test
+    void aDryRunExplainsEachTask() throws IOException {
+        String manifest = Files.readString(Path.of("../examples/voltline.yaml"));
+        assertThat(call("POST /v1/apply?dry_run=true", manifest))
+                .contains(" 200 ", "\"name\":\"fleet_now\"", "\"plan\":[\"");
+        assertThat(call("POST /v1/apply", manifest)).contains(" 200 ").doesNotContain("\"plan\"");
+        assertThat(call("POST /v1/apply", "streams: 3")).contains(" 400 ", "invalid_manifest");
+        assertThat(gateway.calls).containsExactly("apply true", "apply false");
+    }
+
+    @Test
+    void theIngestPortSaysWhenItIsTakenForHttp() throws IOException {
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.ingestPort());
+        socket.getOutputStream().write("GET / HTTP/1.0\r\n\r\n".getBytes(UTF_8));
+        assertThat(rest(socket)).contains("binary protocol");
     }
 
     @Test

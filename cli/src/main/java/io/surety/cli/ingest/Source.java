@@ -51,7 +51,7 @@ public record Source(String path) {
             raw = ProgressBar.wrap(
                     raw,
                     new ProgressBarBuilder()
-                            .setTaskName(path)
+                            .setTaskName(String.valueOf(Path.of(path).getFileName()))
                             .setInitialMax(Files.size(Path.of(path)))
                             .setStyle(ProgressBarStyle.ASCII)
                             .setUnit(" KiB", 1024)
