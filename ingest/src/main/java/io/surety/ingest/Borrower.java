@@ -20,17 +20,16 @@ import org.jspecify.annotations.Nullable;
  * needed for safety.
  */
 final class Borrower {
-    /** How hard a round tries. Each of a request's attempts takes the next. */
-    private enum Effort {
-        /** A few lenders, for what they do not expect to need. */
-        POLITE,
-        /** Every lender, for a part of the need. */
-        WIDE,
-        /** Every lender, for the whole need. Rows may be refused after this. */
-        LAST
-    }
+    /**
+     * How hard a round tries.
+     *
+     * @param urgent whether lenders give even what they expect to need
+     * @param last whether every lender is asked for the whole shortfall, after which rows may be refused
+     */
+    private record Effort(int lenders, boolean urgent, boolean last) {}
 
     private static final int FEW_LENDERS = 3;
+    private static final int LAST_ROUNDS = 5;
     private static final int ROUND_TIMEOUT_MS = 250;
     private static final int SLIDES_AHEAD = 2;
 
@@ -72,6 +71,11 @@ final class Borrower {
         }
     }
 
+    /** How many rounds a request may wait for: enough to widen to every lender, and then a few more. */
+    int maxRounds() {
+        return LAST_ROUNDS + (Integer.SIZE - Integer.numberOfLeadingZeros(spec.partitionCount())) / 2;
+    }
+
     /** If a slide has outgrown its share, the next ones probably will: asks for them before any row has to wait. */
     void borrowAhead(long slide) {
         if (slide <= store.closedThrough() || store.rowsIn(slide) <= allowances.share(slide)) {
@@ -90,7 +94,7 @@ final class Borrower {
             }
         }
         if (!amounts.isEmpty()) {
-            ask(amounts, Effort.POLITE, this::commit);
+            ask(amounts, effort(amounts, 0), this::commit);
         }
     }
 
@@ -126,33 +130,35 @@ final class Borrower {
         }
     }
 
-    /** Returns how many lenders were asked. Each one's reply, or null, comes to the callback. */
-    private int ask(Map<Long, Long> amounts, Effort effort, Consumer<@Nullable LoanReply> onReply) {
-        gifts.headMap(store.closedThrough(), true).clear();
-        askedAhead.headMap(store.closedThrough(), true).clear();
+    /** Each attempt asks four times as many lenders as the one before. */
+    private Effort effort(Map<Long, Long> amounts, int attempt) {
         int others = spec.partitionCount() - 1;
         long shares = amounts.entrySet().stream()
                 .mapToLong(amount -> amount.getValue() / Math.max(1, allowances.share(amount.getKey())))
                 .max()
                 .orElse(0);
-        int lenders = effort == Effort.POLITE ? (int) Math.min(others, FEW_LENDERS + 2 * shares) : others;
-        for (int i = 0; i < lenders; i++) {
-            lenderOffset = lenderOffset % others + 1;
+        int lenders = (int) Math.min(others, Math.min(others, FEW_LENDERS + 2 * shares) << (2 * attempt));
+        return new Effort(lenders, attempt > 0, attempt > 0 && lenders == others);
+    }
+
+    /** Each lender's reply, or null, comes to the callback. */
+    private void ask(Map<Long, Long> amounts, Effort effort, Consumer<@Nullable LoanReply> onReply) {
+        gifts.headMap(store.closedThrough(), true).clear();
+        askedAhead.headMap(store.closedThrough(), true).clear();
+        // One silent lender does not leave the round short.
+        int parts = effort.last ? 1 : Math.max(1, effort.lenders - 1);
+        for (int i = 0; i < effort.lenders; i++) {
+            lenderOffset = lenderOffset % (spec.partitionCount() - 1) + 1;
             int lender = (spec.partition() + lenderOffset) % spec.partitionCount();
             List<LoanRequest.Ask> asks = new ArrayList<>();
-            // Twice an even part, so that half of the lenders are enough.
-            amounts.forEach((slide, amount) -> asks.add(askOf(
-                    lender,
-                    slide,
-                    effort == Effort.LAST ? amount : Math.min(amount, Math.ceilDiv(2 * amount, lenders)))));
+            amounts.forEach((slide, amount) -> asks.add(askOf(lender, slide, Math.ceilDiv(amount, parts))));
             ByteWriter request = new ByteWriter();
-            new LoanRequest(spec.partition(), effort != Effort.POLITE, asks).write(request);
+            new LoanRequest(spec.partition(), effort.urgent, asks).write(request);
             loop.when(
                     context.borrow(lender, request.toBytes()),
                     reply -> onReply.accept(noteGifts(LoanReply.read(new ByteReader(reply)))),
                     _ -> onReply.accept(null));
         }
-        return lenders;
     }
 
     private LoanRequest.Ask askOf(int lender, long slide, long amount) {
@@ -183,16 +189,14 @@ final class Borrower {
     /** One request to each lender, for all the rows that were waiting when it began. */
     private final class Round {
         private final List<Waiter> served;
-        private final Effort effort;
         private final Map<Long, Long> shortfalls = new TreeMap<>();
         private final List<LoanReply> replies = new ArrayList<>();
+        private boolean last;
         private int unanswered;
         private boolean over;
 
         Round(List<Waiter> served) {
             this.served = served;
-            int attempt = served.stream().mapToInt(Waiter::attempt).max().orElse(0);
-            effort = Effort.values()[Math.min(attempt, Effort.LAST.ordinal())];
         }
 
         void start() {
@@ -205,7 +209,11 @@ final class Borrower {
             if (!shortfalls.isEmpty()) {
                 Map<Long, Long> amounts = new TreeMap<>(shortfalls);
                 amounts.replaceAll(this::withHeadroom);
-                unanswered = ask(amounts, effort, this::answered);
+                Effort effort = effort(
+                        amounts, served.stream().mapToInt(Waiter::attempt).max().orElse(0));
+                last = effort.last;
+                unanswered = effort.lenders;
+                ask(last ? shortfalls : amounts, effort, this::answered);
             }
             if (unanswered == 0) {
                 finish();
@@ -216,11 +224,8 @@ final class Borrower {
 
         /** Growing by half each time keeps a slide's rounds few. */
         private long withHeadroom(long slide, long shortfall) {
-            return effort == Effort.LAST
-                    ? shortfall
-                    : Math.max(
-                            shortfall + store.rowsIn(slide) / 2,
-                            withMargin(expectedRows(slide)) - allowances.allowance(slide));
+            return Math.max(
+                    shortfall + store.rowsIn(slide) / 2, withMargin(expectedRows(slide)) - allowances.allowance(slide));
         }
 
         private void answered(@Nullable LoanReply reply) {
@@ -247,7 +252,7 @@ final class Borrower {
             }
             over = true;
             replies.forEach(Borrower.this::commit);
-            List<Long> unmet = effort == Effort.LAST ? List.copyOf(shortfalls.keySet()) : List.of();
+            List<Long> unmet = last ? List.copyOf(shortfalls.keySet()) : List.of();
             proposer.hurry(
                     new Command.AskedAll(unmet), _ -> loop.execute(Borrower.this::startRound), _ -> startRound());
             served.forEach(waiter -> waiter.retry.run());

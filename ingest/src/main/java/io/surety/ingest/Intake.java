@@ -23,8 +23,6 @@ final class Intake {
     static final int MAX_WAITING_BYTES = 32 << 20;
     static final int MAX_WAITING_BATCHES = 1 << 15;
 
-    private static final int MAX_BORROWING_ROUNDS = 6;
-
     private final Loop loop;
     private final PartitionMachine machine;
     private final Proposer proposer;
@@ -149,7 +147,7 @@ final class Intake {
             if (deferred.length == 0) {
                 release();
                 reply.complete(verdicts.build(rows));
-            } else if (rounds == MAX_BORROWING_ROUNDS) {
+            } else if (rounds == borrower.maxRounds()) {
                 fail(SuretyException.unavailable(
                         name() + " has used its share of max_rate, and cannot reach the partitions that have more"));
             } else {

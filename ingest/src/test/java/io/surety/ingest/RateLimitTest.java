@@ -94,6 +94,19 @@ class RateLimitTest {
     }
 
     @Test
+    void oneHotPartitionDoesNotSetAllTheOthersBorrowingFromAll() {
+        int partitions = 200;
+        TestStream stream = limited(1, partitions, 24_000);
+        for (int tenth = 0; tenth < 10; tenth++) {
+            assertThat(stream.send(readings(stream.clockMs(), 1280, Integer.MAX_VALUE))
+                            .runs())
+                    .isEmpty();
+            assertThat(stream.send(readings(stream.clockMs(), 320, 1)).runs()).isEmpty();
+        }
+        assertThat(stream.loanRequests).isLessThan(10 * partitions);
+    }
+
+    @Test
     void aChangedLimitHoldsFromItsSlide() {
         TestStream stream = limited(1, 2, 10);
         long slide = StreamSchema.slideOf(stream.clockMs());
