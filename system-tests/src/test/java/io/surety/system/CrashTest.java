@@ -20,7 +20,7 @@ class CrashTest {
     private static final int STAGE_SECONDS = 150;
 
     @Test
-    void aNodeAndThenTheWholeClusterAreKilledUnderLoad(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
+    void aNodeIsKilledAnotherEmptiedAndThenAllAreKilledUnderLoad(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
             throws Exception {
         // The day's window is 8 minutes, so that it expires slides from before each crash.
         Settings settings = RealCluster.settings(Scenario.FLAT_OUT, Profile.MESSY, 4_000, 20, STAGE_SECONDS);
@@ -35,6 +35,12 @@ class CrashTest {
             cluster.kill(victim);
             session.awaitResults(session.newest() + STAGE_SECONDS);
             cluster.restart(victim);
+            cluster.awaitServing();
+
+            int emptied = (victim + 1) % 3;
+            cluster.kill(emptied);
+            cluster.wipe(emptied);
+            cluster.restart(emptied);
             cluster.awaitServing();
 
             session.awaitResults(session.newest() + STAGE_SECONDS);
