@@ -3,6 +3,7 @@ package io.surety.sql;
 import static io.surety.sql.Examples.VOLTLINE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.surety.protocol.Column;
 import io.surety.protocol.ErrorCode;
@@ -15,7 +16,13 @@ import io.surety.query.plan.KeyedPlan;
 import io.surety.query.plan.QueryPlan;
 import io.surety.query.plan.Stage;
 import io.surety.query.plan.WindowAggregate;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -89,6 +96,7 @@ class PlannerTest {
                 "SELECT r.home FROM TABLE($W) AS r WHERE plug != 3 AND home % 2 = 0 GROUP BY window_start, window_end, r.home",
                 "SELECT * FROM $P p, $F f WHERE p.window_end = f.window_end AND m > g",
                 "SELECT * FROM $F NATURAL JOIN $P WHERE window_end > TIMESTAMP '2027-01-01 00:00:00'",
+                "SELECT window_end - INTERVAL '3600' SECOND, home FROM $P",
                 "SELECT * FROM $P JOIN $F a USING (window_end) JOIN $F b USING (window_end)",
                 "WITH p (w, h, q, v) AS $P SELECT h, MAX(v) FROM p GROUP BY w, h ORDER BY 2 DESC, -h LIMIT 3 OFFSET 1",
                 "WITH lit AS (SELECT * FROM readings WHERE load > 0) SELECT COUNT(*) FROM TUMBLE(TABLE lit, DESCRIPTOR(ts),"
@@ -165,6 +173,48 @@ class PlannerTest {
         assertRefused("SELECT m" + " + m".repeat(150) + " FROM $P", "nested");
         assertRefused("SELECT m" + ", m".repeat(70) + " FROM $P", "64 columns");
         assertRefused("SELECT m + m AS m FROM (".repeat(30) + "SELECT m FROM $P" + ")".repeat(30), "terms");
+    }
+
+    @Test
+    void aMangledQueryIsPlannedOrRefusedButNeverCrashes() {
+        List<String> extras =
+                List.of(("NULL|*|()|?|DISTINCT|LATERAL|RECURSIVE|ALL|'x'|1e400|DATE '2027-01-01'|X'00'|(1, 2)|--|"
+                                + "CURRENT_TIMESTAMP|INTERVAL '1' YEAR|INTERVAL 1 HOUR|VALUES (1)|ARRAY[1]|::|TIMESTAMP 'x'|OVER ()|"
+                                + "WITHIN GROUP (ORDER BY 1)|FILTER (WHERE TRUE)|AS|NOT|99999999999999999999|readings|window_start")
+                        .split("\\|"));
+        List<String> queries = Stream.of("voltline", "response-times", "plug-medians", "home-reports")
+                .flatMap(name -> ManifestCompiler.compile(Examples.text(name + ".yaml"), VOLTLINE).tasks().stream())
+                .map(task -> task.sql()
+                        .replace("requests", "readings")
+                        .replace("millis", "load")
+                        .replace("service", "plug"))
+                .toList();
+        SplittableRandom random = new SplittableRandom(1);
+        int planned = 0;
+        for (int round = 0; round < Integer.getInteger("queries.mangled", 1000); round++) {
+            String sql = queries.get(random.nextInt(queries.size()));
+            List<String> words = new ArrayList<>(Pattern.compile("'[^']*'|[\\w.]+|\\S")
+                    .matcher(sql)
+                    .results()
+                    .map(MatchResult::group)
+                    .toList());
+            List<String> source = random.nextBoolean() ? extras : words;
+            String word = source.get(random.nextInt(source.size()));
+            int at = random.nextInt(words.size());
+            words.subList(at, Math.min(words.size(), at + random.nextInt(3))).clear();
+            words.add(at, random.nextInt(5) == 0 ? "" : word);
+            String mangled = String.join(" ", words);
+            Throwable thrown = catchThrowable(() -> plan(mangled));
+            planned += thrown == null ? 1 : 0;
+            if (thrown != null) {
+                assertThat(thrown)
+                        .as(mangled)
+                        .isInstanceOf(SuretyException.class)
+                        .message()
+                        .doesNotContain("java.", "org.apache");
+            }
+        }
+        assertThat(planned).isPositive();
     }
 
     private static void assertRefused(String sql, String detail) {

@@ -5,7 +5,7 @@ import io.surety.protocol.bytes.ByteWriter;
 import java.math.BigInteger;
 
 /** A mutable 128-bit sum, which fewer than 2^63 readings of 64 bits cannot overflow. */
-final class WideSum {
+public final class WideSum {
     private long high;
     private long low;
 
@@ -14,7 +14,7 @@ final class WideSum {
         low = 0;
     }
 
-    void addProduct(long value, long count) {
+    public void addProduct(long value, long count) {
         add(Math.multiplyHigh(value, count), value * count);
     }
 
@@ -35,6 +35,14 @@ final class WideSum {
 
     void write(ByteWriter out) {
         out.putSigned(low).putSigned(highOverSignedLow());
+    }
+
+    /** Throws {@link ArithmeticException} if the sum does not fit. */
+    public long longValueExact() {
+        if (highOverSignedLow() != 0) {
+            throw new ArithmeticException("the sum does not fit 64 bits");
+        }
+        return low;
     }
 
     BigInteger toBigInteger() {

@@ -1,5 +1,6 @@
 package io.surety.operators.stage;
 
+import io.surety.operators.counts.WideSum;
 import io.surety.operators.expression.Numbers;
 import io.surety.protocol.ColumnType;
 import io.surety.query.plan.Quantile;
@@ -50,23 +51,17 @@ abstract class Accumulator {
 
     /** Sums in 128 bits, so that only the total has to fit. */
     private static final class ExactSum extends Accumulator {
-        private long low;
-        private long high;
+        private final WideSum sum = new WideSum();
 
         @Override
         void add(long value, long copies) {
             super.add(value, copies);
-            long sum = low + value * copies;
-            high += Math.multiplyHigh(value, copies) + (Long.compareUnsigned(sum, low) < 0 ? 1 : 0);
-            low = sum;
+            sum.addProduct(value, copies);
         }
 
         @Override
         long result() {
-            if (high != low >> 63) {
-                throw new ArithmeticException();
-            }
-            return low;
+            return sum.longValueExact();
         }
     }
 

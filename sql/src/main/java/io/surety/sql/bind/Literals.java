@@ -53,7 +53,12 @@ final class Literals {
         if (interval.getTypeName().getFamily() != SqlTypeFamily.INTERVAL_DAY_TIME) {
             throw new Refusal(node, "months and years have no fixed length; use days");
         }
-        return interval.getValueAs(Long.class);
+        try {
+            return interval.getValueAs(Long.class);
+        } catch (RuntimeException malformed) {
+            // The validator does not look inside the arguments of HOP and TUMBLE.
+            throw new Refusal(node, node + " is not a valid interval");
+        }
     }
 
     static int wholeNumber(SqlNode node, int max) {

@@ -101,6 +101,9 @@ final class ValidatedSql {
                     position.getColumnNum(),
                     "syntax error: " + reason + " (a name that is an SQL keyword needs double quotes)");
         }
+        if (statements.isEmpty()) {
+            throw new Refusal("there is no query, only a comment");
+        }
         if (statements.size() != 1 || !statements.get(0).isA(SqlKind.QUERY)) {
             throw new Refusal(statements.getLast(), "a task is one SELECT query");
         }
