@@ -1,6 +1,7 @@
 package io.surety.cluster;
 
 import io.surety.cluster.api.ClusterStatus;
+import io.surety.cluster.api.FileSizes;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.control.ControlReplica;
@@ -34,12 +35,12 @@ final class Member {
     private @Nullable ControlReplica controlReplica;
     private boolean sweptDisk;
 
-    Member(Platform platform, Messenger messenger, Formation formation) {
+    Member(Platform platform, Messenger messenger, Formation formation, FileSizes fileSizes) {
         this.formation = formation;
         this.address = messenger.self();
-        Links links = Links.open(platform, messenger, formation);
+        Links links = Links.open(platform, messenger, formation, fileSizes);
         ControlView control = new ControlView(links, formation);
-        this.services = new NodeServices(links, control, new FeedStore(links, control));
+        this.services = new NodeServices(links, control, new FeedStore(links, control, fileSizes.feeds()));
         this.dataflow = new Dataflow(services);
         this.requests = new ClientRequests(services);
         control.onChange(this::followController);

@@ -2,6 +2,7 @@ package io.surety.simulation;
 
 import io.surety.cluster.Node;
 import io.surety.cluster.api.ClusterStatus;
+import io.surety.cluster.api.FileSizes;
 import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.api.NodeSettings;
@@ -15,11 +16,17 @@ public final class SimulatedCluster {
     private static final long START_TIMEOUT_MS = 60_000;
 
     private final Simulation simulation;
+    private final FileSizes fileSizes;
     private final List<NodeAddress> addresses = new ArrayList<>();
     private final List<Gateway> gateways = new ArrayList<>();
 
-    /** Starts and forms a cluster, and runs until every node serves. */
     public SimulatedCluster(long seed, int nodes) {
+        this(seed, nodes, FileSizes.DEFAULT);
+    }
+
+    /** Starts and forms a cluster, and runs until every node serves. */
+    public SimulatedCluster(long seed, int nodes, FileSizes fileSizes) {
+        this.fileSizes = fileSizes;
         simulation = new Simulation(seed);
         for (int node = 0; node < nodes; node++) {
             addNode();
@@ -84,6 +91,6 @@ public final class SimulatedCluster {
 
     private Gateway boot(int node) {
         List<String> seeds = addresses.stream().limit(3).map(NodeAddress::peer).toList();
-        return Node.start(machine(node).boot(), new NodeSettings(addresses.get(node), seeds));
+        return Node.start(machine(node).boot(), new NodeSettings(addresses.get(node), seeds, fileSizes));
     }
 }

@@ -7,4 +7,8 @@ import java.util.List;
  *
  * @param seeds peer addresses of other nodes, from which a node with an empty disk learns of its cluster
  */
-public record NodeSettings(NodeAddress address, List<String> seeds) {}
+public record NodeSettings(NodeAddress address, List<String> seeds, FileSizes fileSizes) {
+    public NodeSettings(NodeAddress address, List<String> seeds) {
+        this(address, seeds, FileSizes.DEFAULT);
+    }
+}

@@ -63,7 +63,7 @@ public final class Feed {
             throw new IllegalStateException(id + " was deleted");
         }
         if (log == null) {
-            log = SlideLog.open(store.disk(), FeedStore.directoryOf(id), loop);
+            log = store.openLog(id, loop);
         }
         return log;
     }

@@ -8,6 +8,8 @@ import io.surety.platform.Disk;
 import io.surety.platform.Loop;
 import io.surety.platform.Network;
 import io.surety.platform.Platform;
+import io.surety.storage.SegmentLimits;
+import io.surety.storage.SlideLog;
 import io.surety.storage.Span;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,11 +39,13 @@ public final class FeedStore {
 
     private final Platform platform;
     private final FeedDirectory directory;
+    private final SegmentLimits limits;
     private final FeedReader reader;
     private final Map<String, Feed> feeds = new ConcurrentHashMap<>();
     private final Set<String> awaitingMaintenance = ConcurrentHashMap.newKeySet();
 
-    public FeedStore(Links links, FeedDirectory directory) {
+    public FeedStore(Links links, FeedDirectory directory, SegmentLimits limits) {
+        this.limits = limits;
         this.platform = links.platform();
         this.directory = directory;
         this.reader = new FeedReader(links, directory);
@@ -79,6 +83,10 @@ public final class FeedStore {
 
     static String sideDirectoryOf(FeedId id) {
         return DIRECTORY + "/" + id;
+    }
+
+    SlideLog openLog(FeedId id, Loop loop) {
+        return SlideLog.open(disk(), directoryOf(id), loop, limits);
     }
 
     Disk disk() {

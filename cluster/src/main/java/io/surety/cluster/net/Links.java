@@ -1,5 +1,6 @@
 package io.surety.cluster.net;
 
+import io.surety.cluster.api.FileSizes;
 import io.surety.consensus.Consensus;
 import io.surety.platform.Platform;
 import java.util.TreeSet;
@@ -8,7 +9,7 @@ import java.util.function.Consumer;
 /** A formed node's ways of reaching the others. */
 public record Links(Platform platform, Peers peers, Rpc rpc, Leaders leaders, ClusterClock clock, Consensus consensus) {
     /** Connects a node that has its identity, and keeps the parts in step with it. Called on the main loop. */
-    public static Links open(Platform platform, Messenger messenger, Formation formation) {
+    public static Links open(Platform platform, Messenger messenger, Formation formation, FileSizes fileSizes) {
         ClusterClock clock = new ClusterClock(platform.clock());
         Peers peers = new Peers(platform, messenger, clock);
         Rpc rpc = new Rpc(platform, messenger, peers);
@@ -16,7 +17,9 @@ public record Links(Platform platform, Peers peers, Rpc rpc, Leaders leaders, Cl
                 platform,
                 peers.self(),
                 (node, lane, message) ->
-                        messenger.send(node, lane, Messenger.Kind.CONSENSUS, out -> out.putBytes(message)));
+                        messenger.send(node, lane, Messenger.Kind.CONSENSUS, out -> out.putBytes(message)),
+                fileSizes.logSegmentBytes(),
+                fileSizes.snapshotAfterBytes());
         messenger.handle(Messenger.Kind.CONSENSUS, (from, message) -> consensus.receive(from, message.getBytes()));
         Consumer<Identity> follow = identity -> {
             peers.setMembers(identity.nodes());
