@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.surety.cli.Main;
 import io.surety.cluster.api.NodeAddress;
+import io.surety.platform.host.DirectoryLock;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -93,15 +94,9 @@ final class NodeProcess {
         return new Description(address.id(), address.url(), process.pid(), directory.toString(), List.copyOf(command));
     }
 
-    /** This child, or else whichever process has since been started with its very command. */
+    /** This child, or else the node that has since been started in its directory. */
     Stream<ProcessHandle> running() {
-        if (process.isAlive()) {
-            return Stream.of(process.toHandle());
-        }
-        List<String> arguments = command.subList(1, command.size());
-        return ProcessHandle.allProcesses()
-                .filter(other ->
-                        other.info().arguments().map(List::of).orElse(List.of()).equals(arguments));
+        return process.isAlive() ? Stream.of(process.toHandle()) : DirectoryLock.holder(directory).stream();
     }
 
     String exitNotice() {

@@ -1,13 +1,16 @@
 package io.surety.platform.host;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 
 /** Keeps other processes out of a directory until it is closed or this process ends. */
@@ -33,9 +36,24 @@ public final class DirectoryLock implements AutoCloseable {
         }
     }
 
+    /** The process that holds a directory now. Only other processes may ask, since asking drops the asker's lock. */
+    public static Optional<ProcessHandle> holder(Path directory) {
+        Path path = directory.resolve(FILE_NAME);
+        return Io.get("inspect", path, () -> {
+            try (FileChannel probe = FileChannel.open(path, WRITE)) {
+                String pid = probe.tryLock() == null ? Files.readString(path) : "";
+                return pid.isEmpty() ? Optional.empty() : ProcessHandle.of(Long.parseLong(pid));
+            } catch (NoSuchFileException neverLocked) {
+                return Optional.empty();
+            }
+        });
+    }
+
     private boolean acquire() throws IOException {
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
             if (channel.tryLock() != null) {
+                byte[] pid = Long.toString(ProcessHandle.current().pid()).getBytes(UTF_8);
+                HostFile.write(channel.truncate(0), 0, pid, 0, pid.length);
                 return true;
             }
             LockSupport.parkNanos(RETRY.toNanos());
