@@ -53,7 +53,11 @@ public final class ControlReplica {
         this.watchers = new Waiters(loop);
         this.machine = new ControlMachine(ControlState.founding(identity), loop, store, this::stateChanged);
         this.group = links.consensus()
-                .open(new GroupSpec(ControlCalls.GROUP, identity.foundingControllers(), false), machine, loop);
+                .open(
+                        new GroupSpec(
+                                ControlCalls.GROUP, identity.foundingControllers(), false, identity.controllers()),
+                        machine,
+                        loop);
         group.onLeaderChange(this::leaderChanged);
         links.rpc()
                 .serve(

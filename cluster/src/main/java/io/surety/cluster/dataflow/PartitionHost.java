@@ -47,8 +47,11 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
         Links links = services.links();
         this.context = new ClusterContext(links, services.control().state(), stream);
         this.blocks = services.feeds().open(FeedId.blocks(stream.id(), index), loop, this);
-        GroupSpec group =
-                new GroupSpec(groupName, stream.partitions().get(index).founders(), brandNew);
+        GroupSpec group = new GroupSpec(
+                groupName,
+                stream.partitions().get(index).founders(),
+                brandNew,
+                stream.partitions().get(index).replicas());
         PartitionSpec spec =
                 new PartitionSpec(stream.schema(), index, stream.partitions().size(), stream.origin());
         this.partition = new Partition(
