@@ -51,6 +51,9 @@ final class NodeCommand implements Callable<Integer> {
             description = "Other nodes' peer addresses, from which a node with an empty disk learns of its cluster.")
     List<String> seeds = List.of();
 
+    @Option(names = "--insecure", description = "Listen beyond loopback with no TLS and no tokens.")
+    boolean insecure;
+
     @Override
     public Integer call() throws UnknownHostException, InterruptedException {
         InetAddress listenAddress = InetAddress.getByName(listenHost);
