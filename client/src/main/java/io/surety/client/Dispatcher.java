@@ -4,8 +4,11 @@ import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.wire.Message;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one stream's batches moving and its route fresh. Owned by the client's loop. */
@@ -17,7 +20,11 @@ final class Dispatcher {
     private final long streamId;
     private final Outbox outbox;
     private final Nodes nodes;
-    private final List<Lane> lanes;
+    private final ClientOptions options;
+    /** By partition number: those of the route, and earlier ones until they have drained. */
+    private final Map<Integer, Lane> lanes = new TreeMap<>();
+
+    private List<Integer> routed = List.of();
     private long refreshedNs;
 
     Dispatcher(String stream, StreamRoute route, Outbox outbox, Nodes nodes, ClientOptions options) {
@@ -25,16 +32,14 @@ final class Dispatcher {
         this.streamId = route.id();
         this.outbox = outbox;
         this.nodes = nodes;
-        this.lanes = IntStream.range(0, route.partitionCount())
-                .mapToObj(partition -> new Lane(route, partition, outbox, nodes, options))
-                .toList();
-        nodes.learn(route.nodes());
+        this.options = options;
+        follow(route);
     }
 
     void dispatch() {
         boolean busy = false;
         NodeLink slow = null;
-        for (Lane lane : lanes) {
+        for (Lane lane : lanes.values()) {
             lane.dispatch();
             busy |= lane.busy();
             slow = slow == null ? lane.slowNode() : slow;
@@ -51,7 +56,7 @@ final class Dispatcher {
 
     void abort(SuretyException failure) {
         outbox.close();
-        lanes.forEach(lane -> lane.failAll(failure));
+        lanes.values().forEach(lane -> lane.failAll(failure));
     }
 
     private void refreshRoute(@Nullable NodeLink avoided) {
@@ -62,14 +67,28 @@ final class Dispatcher {
         }
         node.request(new Message.FindRoute(stream), reply -> {
             // If the stream is gone or replaced, the replies to its batches will say so.
-            if (reply instanceof Message.Route(StreamRoute route)
-                    && route.id() == streamId
-                    && route.partitionCount() == lanes.size()) {
-                nodes.learn(route.nodes());
-                for (int partition = 0; partition < lanes.size(); partition++) {
-                    lanes.get(partition).follow(route.leaders().get(partition));
-                }
+            if (reply instanceof Message.Route(StreamRoute route) && route.id() == streamId) {
+                follow(route);
             }
         });
+    }
+
+    private void follow(StreamRoute route) {
+        nodes.learn(route.nodes());
+        List<Integer> numbers =
+                route.partitions().stream().map(StreamRoute.Target::number).toList();
+        if (!numbers.equals(routed)) {
+            routed = numbers;
+            outbox.reroute(route);
+        }
+        Set<Integer> current = new HashSet<>(numbers);
+        lanes.entrySet()
+                .removeIf(lane -> !current.contains(lane.getKey())
+                        && !lane.getValue().busy()
+                        && !outbox.hasUnsent(lane.getKey()));
+        for (StreamRoute.Target target : route.partitions()) {
+            lanes.computeIfAbsent(target.number(), _ -> new Lane(streamId, target, outbox, nodes, options))
+                    .follow(target.leader());
+        }
     }
 }

@@ -53,13 +53,13 @@ final class Lane {
     private long backoffUntilNs;
     private String lastFailure = "no node answered";
 
-    Lane(StreamRoute route, int partition, Outbox outbox, Nodes nodes, ClientOptions options) {
-        this.streamId = route.id();
-        this.partition = partition;
+    Lane(long streamId, StreamRoute.Target target, Outbox outbox, Nodes nodes, ClientOptions options) {
+        this.streamId = streamId;
+        this.partition = target.number();
         this.outbox = outbox;
         this.nodes = nodes;
         this.options = options;
-        this.leader = route.leaders().get(partition);
+        this.leader = target.leader();
     }
 
     void dispatch() {

@@ -2,18 +2,20 @@ package io.surety.client;
 
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.Routing;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
 import io.surety.protocol.wire.Frame;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Where callers' threads meet the client's loop: a stream's readings, merged by partition, within a memory bound. */
@@ -25,8 +27,12 @@ final class Outbox {
     private final Executor callbacks;
     private final int maxBatchRows;
     private final long maxPendingRows;
-    private final List<ArrayDeque<MergedBatch>> unsent;
+    /** By partition number. */
+    private final Map<Integer, ArrayDeque<MergedBatch>> unsent = new HashMap<>();
+
     private final Set<MergedBatch> unanswered = new LinkedHashSet<>();
+    private Routing routing;
+    private List<ArrayDeque<MergedBatch>> byRange;
     private long pendingRows;
     private boolean closed;
 
@@ -39,9 +45,28 @@ final class Outbox {
                         .mapToInt(column -> column.type().equals(ColumnType.VARCHAR) ? 64 : Long.BYTES)
                         .sum();
         this.maxPendingRows = options.maxPendingBytes() / rowBytes;
-        this.unsent = Stream.generate(ArrayDeque<MergedBatch>::new)
-                .limit(route.partitionCount())
+        this.routing = route.routing();
+        this.byRange = queuesOf(route);
+    }
+
+    /** Sends later rows by a new route. Those that are queued keep their partitions. */
+    synchronized void reroute(StreamRoute route) {
+        routing = route.routing();
+        byRange = queuesOf(route);
+    }
+
+    synchronized boolean hasUnsent(int partition) {
+        return !queueOf(partition).isEmpty();
+    }
+
+    private List<ArrayDeque<MergedBatch>> queuesOf(StreamRoute route) {
+        return route.partitions().stream()
+                .map(target -> queueOf(target.number()))
                 .toList();
+    }
+
+    private ArrayDeque<MergedBatch> queueOf(int partition) {
+        return unsent.computeIfAbsent(partition, _ -> new ArrayDeque<>());
     }
 
     synchronized CompletableFuture<Verdicts> add(ReadingBatch batch, Runnable wakeDispatcher) {
@@ -51,9 +76,9 @@ final class Outbox {
             send.answered(0);
         }
         pendingRows += batch.size();
-        int partitions = unsent.size();
+        int partitions = byRange.size();
         for (int row = 0; row < batch.size(); row++) {
-            ArrayDeque<MergedBatch> queue = unsent.get(batch.partitionOf(row, partitions));
+            ArrayDeque<MergedBatch> queue = byRange.get(routing.rangeOf(batch.hashOf(row)));
             MergedBatch last = queue.peekLast();
             if (last == null || last.sealed()) {
                 last = new MergedBatch(
@@ -81,10 +106,10 @@ final class Outbox {
      * @param idle whether all its earlier batches are answered
      */
     synchronized @Nullable MergedBatch take(int partition, boolean due, boolean idle) {
-        MergedBatch next = unsent.get(partition).peek();
+        MergedBatch next = queueOf(partition).peek();
         boolean ready =
                 next != null && (due || next.sealed() || next.size() >= PROMPT_ROWS) && (idle || !next.continuation);
-        return ready ? unsent.get(partition).poll() : null;
+        return ready ? queueOf(partition).poll() : null;
     }
 
     void complete(MergedBatch batch, Verdicts verdicts) {
@@ -97,8 +122,8 @@ final class Outbox {
 
     /** Fails whatever a partition has queued. */
     synchronized void failUnsent(int partition, SuretyException failure) {
-        unsent.get(partition).forEach(batch -> fail(batch, failure));
-        unsent.get(partition).clear();
+        queueOf(partition).forEach(batch -> fail(batch, failure));
+        queueOf(partition).clear();
     }
 
     /** Hurries everything added so far, and returns a future for its answers. */

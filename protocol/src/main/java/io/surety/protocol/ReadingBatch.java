@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /** Readings of one stream, column by column. Not thread-safe. */
 public final class ReadingBatch {
@@ -92,19 +94,34 @@ public final class ReadingBatch {
         return schema.sequenceColumn() < 0 ? 0 : longs[schema.sequenceColumn()][row];
     }
 
-    /** The partition that a row belongs to. */
-    public int partitionOf(int row, int partitionCount) {
+    /** The hash that decides a row's partition. */
+    public long hashOf(int row) {
         return isText[routingColumn]
-                ? Routing.partitionOf(strings[routingColumn][row], partitionCount)
-                : Routing.partitionOf(longs[routingColumn][row], partitionCount);
+                ? Routing.hashOf(strings[routingColumn][row])
+                : Routing.hashOf(longs[routingColumn][row]);
     }
 
-    /** Shares out the rows, in order, among the partitions that have any. See {@link Verdicts.Builder#scatter}. */
+    /** The partition that a row belongs to, of so many equal ones. */
+    public int partitionOf(int row, int partitionCount) {
+        return Routing.equalRangeOf(hashOf(row), partitionCount);
+    }
+
+    /** Shares out the rows among so many equal partitions. */
     public List<Part> split(int partitionCount) {
+        return split(IntStream.range(0, partitionCount).boxed().toList(), row -> partitionOf(row, partitionCount));
+    }
+
+    /**
+     * Shares out the rows, in order, among the partitions that have any. See {@link Verdicts.Builder#scatter}.
+     *
+     * @param indexOfRow gives the index in {@code numbers} of a row's partition
+     */
+    public List<Part> split(List<Integer> numbers, IntUnaryOperator indexOfRow) {
+        int partitionCount = numbers.size();
         int[] partitions = new int[size];
         int[] counts = new int[partitionCount];
         for (int row = 0; row < size; row++) {
-            partitions[row] = partitionOf(row, partitionCount);
+            partitions[row] = indexOfRow.applyAsInt(row);
             counts[partitions[row]]++;
         }
         int[][] rows = new int[partitionCount][];
@@ -115,7 +132,7 @@ public final class ReadingBatch {
         List<Part> parts = new ArrayList<>();
         for (int partition = 0; partition < partitionCount; partition++) {
             if (rows[partition].length > 0) {
-                parts.add(new Part(partition, select(rows[partition]), rows[partition]));
+                parts.add(new Part(numbers.get(partition), select(rows[partition]), rows[partition]));
             }
         }
         return parts;

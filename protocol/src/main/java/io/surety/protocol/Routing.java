@@ -1,24 +1,57 @@
 package io.surety.protocol;
 
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 
-/** Maps a reading's first key column to its partition. Clients and stored data depend on it, so it never changes. */
+/** Finds the range that a reading's first key column falls in. Clients and stored data depend on the hash, so it never changes. */
 public final class Routing {
-    private Routing() {}
+    private static final int BUCKETS_PER_RANGE = 16;
 
-    /** SplitMix64's finaliser. Partitions are equal ranges of the hash, so that one can be split without moving others. */
-    public static int partitionOf(long key, int partitionCount) {
+    private final long[] ends;
+    /** For each of many equal slices of the hashes, the range that it begins in. */
+    private final int[] firstRanges;
+
+    /** Takes ranges that follow one another and cover every hash. */
+    public Routing(List<HashRange> ranges) {
+        ends = ranges.stream().mapToLong(HashRange::to).toArray();
+        firstRanges = new int[ranges.size() * BUCKETS_PER_RANGE];
+        for (int bucket = 0, range = 0; bucket < firstRanges.length; bucket++) {
+            range = search(range, HashRange.ALL.part(bucket, firstRanges.length).from());
+            firstRanges[bucket] = range;
+        }
+    }
+
+    /** The top 32 bits of SplitMix64's finaliser. */
+    public static long hashOf(long key) {
         long hash = (key ^ (key >>> 30)) * 0xBF58476D1CE4E5B9L;
         hash = (hash ^ (hash >>> 27)) * 0x94D049BB133111EBL;
-        return (int) Math.unsignedMultiplyHigh(hash ^ (hash >>> 31), partitionCount);
+        return (hash ^ (hash >>> 31)) >>> Integer.SIZE;
     }
 
     /** Text is first reduced to a number by 64-bit FNV-1a over its UTF-8 bytes. */
-    public static int partitionOf(String key, int partitionCount) {
+    public static long hashOf(String key) {
         long hash = 0xCBF29CE484222325L;
         for (byte next : key.getBytes(StandardCharsets.UTF_8)) {
             hash = (hash ^ (next & 0xFF)) * 0x100000001B3L;
         }
-        return partitionOf(hash, partitionCount);
+        return hashOf(hash);
+    }
+
+    /** Which of so many equal ranges holds a hash. */
+    public static int equalRangeOf(long hash, int ranges) {
+        return (int) ((hash * ranges) >>> Integer.SIZE);
+    }
+
+    /** The index of the range that holds a hash. */
+    public int rangeOf(long hash) {
+        return search(firstRanges[equalRangeOf(hash, firstRanges.length)], hash);
+    }
+
+    private int search(int first, long hash) {
+        int range = first;
+        while (hash >= ends[range]) {
+            range++;
+        }
+        return range;
     }
 }

@@ -71,8 +71,8 @@ class ReadingBatchTest {
             int[] numbers = new int[6];
             int[] texts = new int[6];
             for (long key = 0; key < 60_000; key++) {
-                numbers[Routing.partitionOf(key * stride, 6)]++;
-                texts[Routing.partitionOf("home-" + key * stride, 6)]++;
+                numbers[Routing.equalRangeOf(Routing.hashOf(key * stride), 6)]++;
+                texts[Routing.equalRangeOf(Routing.hashOf("home-" + key * stride), 6)]++;
             }
             assertThat(IntStream.concat(Arrays.stream(numbers), Arrays.stream(texts)))
                     .allMatch(count -> Math.abs(count - 10_000) < 400);
@@ -82,8 +82,8 @@ class ReadingBatchTest {
     @Test
     void routingNeverChanges() {
         // SplitMix64's first output for the seed 0 is 0xE220A8397B1DCDAF, and FNV-1a of "a" is 0xAF63DC4C8601EC8C.
-        assertThat(Routing.partitionOf(0x9E3779B97F4A7C15L, 1 << 16)).isEqualTo(0xE220);
-        assertThat(Routing.partitionOf("a", 1 << 30)).isEqualTo(Routing.partitionOf(0xAF63DC4C8601EC8CL, 1 << 30));
+        assertThat(Routing.hashOf(0x9E3779B97F4A7C15L)).isEqualTo(0xE220A839L);
+        assertThat(Routing.hashOf("a")).isEqualTo(Routing.hashOf(0xAF63DC4C8601EC8CL));
     }
 
     private static ReadingBatch randomBatch(SplittableRandom random, int rows) {

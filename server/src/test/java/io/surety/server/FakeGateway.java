@@ -74,7 +74,8 @@ final class FakeGateway implements Gateway {
     @Override
     public CompletableFuture<StreamRoute> route(String stream) {
         return stream.equals("readings")
-                ? completedFuture(new StreamRoute(7, SCHEMA, Collections.nCopies(PARTITIONS, nodes.get(leader)), nodes))
+                ? completedFuture(
+                        StreamRoute.even(7, SCHEMA, Collections.nCopies(PARTITIONS, nodes.get(leader)), nodes))
                 : failedFuture(new SuretyException(ErrorCode.NOT_FOUND, "no stream " + stream));
     }
 

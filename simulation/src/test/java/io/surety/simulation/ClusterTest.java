@@ -234,7 +234,7 @@ class ClusterTest {
                     model.save(reading);
                 }
                 Verdicts verdicts = simulation.await(
-                        gateway.ingest(route.id(), batch.partitionOf(0, route.partitionCount()), batch.encode()));
+                        gateway.ingest(route.id(), route.split(batch).getFirst().partition(), batch.encode()));
                 assertThat(verdicts.count(Verdict.SAVED)).isEqualTo(3);
             }
             simulation.await(gateway.advanceClock("readings", (second + 1) * 1000));

@@ -145,7 +145,7 @@ class ContractTest {
 
     private void send(StreamRoute route, ReadingBatch batch, List<Reading> readings) {
         var _ = cluster.gateway(0)
-                .ingest(route.id(), batch.partitionOf(0, route.partitionCount()), batch.encode())
+                .ingest(route.id(), route.split(batch).getFirst().partition(), batch.encode())
                 .whenComplete((verdicts, failure) -> simulation.schedule(50, () -> {
                     if (failure != null) {
                         send(route, batch, readings);

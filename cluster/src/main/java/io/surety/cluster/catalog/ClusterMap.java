@@ -81,8 +81,7 @@ public record ClusterMap(
     public List<FeedId> feeds() {
         List<FeedId> feeds = new ArrayList<>();
         for (StreamEntry stream : startedStreams()) {
-            int partitions = stream.partitions().size();
-            IntStream.range(0, partitions).forEach(part -> feeds.add(FeedId.blocks(stream.id(), part)));
+            stream.partitions().forEach(part -> feeds.add(FeedId.blocks(stream.id(), part.number())));
             for (CountsEntry counts : stream.counts()) {
                 IntStream.range(0, counts.ranges().size()).forEach(part -> feeds.add(FeedId.counts(counts.id(), part)));
             }
@@ -90,25 +89,29 @@ public record ClusterMap(
                 feeds.add(FeedId.globals(task.id()));
                 feeds.add(FeedId.results(task.id()));
                 if (task.plan().keyed() != null) {
-                    IntStream.range(0, partitions).forEach(part -> feeds.add(FeedId.rows(task.id(), part)));
+                    stream.partitions().forEach(part -> feeds.add(FeedId.rows(task.id(), part.number())));
                 }
             }
         }
         return feeds;
     }
 
+    /** The partition that makes a feed of blocks or rows. */
+    public Optional<PartitionEntry> partitionOf(FeedId feed) {
+        Optional<StreamEntry> stream = feed.kind() == FeedId.Kind.BLOCKS
+                ? stream(feed.owner())
+                : task(feed.owner()).flatMap(task -> stream(task.streamId()));
+        return stream.flatMap(found -> found.partition(feed.part()));
+    }
+
     /** Empty for a feed that does not exist. */
     public List<String> replicasOf(FeedId feed) {
         Optional<Placement> placement = switch (feed.kind()) {
-            case BLOCKS ->
-                stream(feed.owner()).map(stream -> stream.partitions().get(feed.part()));
+            case BLOCKS, ROWS -> partitionOf(feed).map(PartitionEntry::placement);
             case COUNTS ->
                 counts(feed.owner())
                         .map(counts -> counts.ranges().get(feed.part()).placement());
-            case ROWS ->
-                task(feed.owner())
-                        .flatMap(task -> stream(task.streamId()))
-                        .map(stream -> stream.partitions().get(feed.part()));
+
             case GLOBALS, RESULTS -> task(feed.owner()).map(_ -> control);
         };
         return placement.map(Placement::replicas).orElse(List.of());

@@ -50,6 +50,22 @@ public record ControlState(long version, ClusterMap map, SortedMap<Long, Long> c
         return Objects.requireNonNull(marks.get(feed.family()), feed::family);
     }
 
+    /** A family's mark as it applies to one feed, which may cover only some slides. Null if the feed does not exist. */
+    public @Nullable Mark markOfPart(FeedId feed) {
+        Mark family = marks.get(feed.family());
+        if (family == null || (feed.kind() != FeedId.Kind.BLOCKS && feed.kind() != FeedId.Kind.ROWS)) {
+            return family;
+        }
+        PartitionEntry partition = map.partitionOf(feed).orElse(null);
+        if (partition == null) {
+            return null;
+        }
+        long start = feed.kind() == FeedId.Kind.ROWS
+                ? partition.rowsStart(map.task(feed.owner()).orElseThrow())
+                : family.floor();
+        return family.advance(start, start).upTo(partition.through());
+    }
+
     /** A stream's clock, given cluster time; {@link ClusterClock#UNKNOWN} if it cannot be told or has not started. */
     public long clockMs(StreamEntry stream, long clusterTimeMs) {
         return stream.definition().wallClock() ? clusterTimeMs : clocks.getOrDefault(stream.id(), ClusterClock.UNKNOWN);

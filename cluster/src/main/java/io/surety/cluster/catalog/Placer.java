@@ -60,7 +60,11 @@ public final class Placer {
                             .map(range -> new CountsEntry.Range(range.values(), mend.apply(range.placement())))
                             .toList()))
                     .toList();
-            draft.put(stream.withLayout(stream.partitions().stream().map(mend).toList(), counts));
+            draft.put(stream.withLayout(
+                    stream.partitions().stream()
+                            .map(partition -> partition.withPlacement(mend.apply(partition.placement())))
+                            .toList(),
+                    counts));
         }
         if (!draft.map().equals(map)) {
             draft.record(
@@ -119,7 +123,7 @@ public final class Placer {
         Map<String, Integer> load = new HashMap<>();
         for (StreamEntry stream : map.streams()) {
             Stream.concat(
-                            stream.partitions().stream(),
+                            stream.partitions().stream().map(PartitionEntry::placement),
                             stream.counts().stream()
                                     .flatMap(counts -> counts.ranges().stream())
                                     .map(CountsEntry.Range::placement))

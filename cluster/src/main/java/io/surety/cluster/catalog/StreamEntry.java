@@ -1,10 +1,12 @@
 package io.surety.cluster.catalog;
 
 import io.surety.ingest.RateLimit;
+import io.surety.protocol.HashRange;
 import io.surety.protocol.StreamSchema;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.plan.Measure;
 import java.math.BigInteger;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -15,13 +17,14 @@ import org.jspecify.annotations.Nullable;
  * A stream in the catalog.
  *
  * @param start null until its clock has started; only then do its partitions exist
+ * @param partitions in the order of their numbers, which may have gaps
  */
 public record StreamEntry(
         long id,
         StreamDefinition definition,
         @Nullable Start start,
         List<RateLimit> rateLimits,
-        List<Placement> partitions,
+        List<PartitionEntry> partitions,
         List<CountsEntry> counts) {
     /**
      * How a stream's clock started.
@@ -41,6 +44,44 @@ public record StreamEntry(
 
     public long origin() {
         return Objects.requireNonNull(start).origin;
+    }
+
+    public Optional<PartitionEntry> partition(int number) {
+        int low = 0;
+        int high = partitions.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (partitions.get(middle).number() < number) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low < partitions.size() && partitions.get(low).number() == number
+                ? Optional.of(partitions.get(low))
+                : Optional.empty();
+    }
+
+    /** The partitions that take new readings, in the order of their ranges. */
+    public List<PartitionEntry> currentPartitions() {
+        return partitions.stream()
+                .filter(PartitionEntry::current)
+                .sorted(Comparator.comparingLong(partition -> partition.keys().from()))
+                .toList();
+    }
+
+    /** The partitions that together hold a slide. Empty if it is so old that some of them have been deleted. */
+    public List<PartitionEntry> ownersOf(long slide) {
+        List<PartitionEntry> owners =
+                partitions.stream().filter(partition -> partition.owns(slide)).toList();
+        return owners.stream().mapToLong(owner -> owner.keys().width()).sum() == HashRange.ALL.width()
+                ? owners
+                : List.of();
+    }
+
+    /** The slide that a partition's blocks start after. */
+    public long originOf(PartitionEntry partition) {
+        return partition.parent() == null ? origin() : partition.parent().origin();
     }
 
     public Optional<CountsEntry> countsOf(Measure measure) {
@@ -79,7 +120,7 @@ public record StreamEntry(
         return new StreamEntry(id, definition, newStart, rateLimits, partitions, counts);
     }
 
-    public StreamEntry withLayout(List<Placement> newPartitions, List<CountsEntry> newCounts) {
+    public StreamEntry withLayout(List<PartitionEntry> newPartitions, List<CountsEntry> newCounts) {
         return new StreamEntry(id, definition, start, rateLimits, newPartitions, newCounts);
     }
 }

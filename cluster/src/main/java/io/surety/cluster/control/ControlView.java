@@ -99,7 +99,7 @@ public final class ControlView implements FeedDirectory {
 
     @Override
     public @Nullable Mark mark(FeedId feed) {
-        return joined() ? state.marks().get(feed.family()) : null;
+        return joined() ? state.markOfPart(feed) : null;
     }
 
     public <Q, A> CompletableFuture<A> ask(Method<Q, A> method, Q request, long patienceMs) {

@@ -20,7 +20,7 @@ public record ResultHeader(long decidedAtMs, long ceilingMs, double declaredErro
     /**
      * Which partitions' rows a result has.
      *
-     * @param rowCounts each partition's rows, or its last known ones if withheld; empty for a task that never withholds
+     * @param rowCounts by partition number, its rows, or its last known ones if withheld; empty for a task that never withholds
      */
     public record Coverage(List<Long> withheld, List<Long> rowCounts) {
         public boolean complete() {

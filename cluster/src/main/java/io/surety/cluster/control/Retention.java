@@ -71,10 +71,7 @@ final class Retention {
         if (keyed != null) {
             FeedId rows = FeedId.rows(task.id(), 0);
             long base = KeyedOperators.baseOf(task.plan(), task.start() + 1, task.resultAfter(oldestNeeded));
-            draft.advanceMark(
-                    rows,
-                    Long.MIN_VALUE,
-                    survey.onTwoDisks(rows, stream.partitions().size()));
+            draft.advanceMark(rows, Long.MIN_VALUE, survey.onTwoDisks(rows, stream.partitions()));
             long safe = draft.markOf(rows).safe();
             draft.advanceMark(rows, Math.min(base - 1, safe), safe);
             oldestNeeded = Math.min(oldestNeeded, task.resultThrough(safe) - 1);

@@ -2,6 +2,7 @@ package io.surety.cluster.control;
 
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.catalog.ClusterMap;
+import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.FeedStore;
 import io.surety.cluster.feed.Holding;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** What the nodes held at one moment. Nodes that did not answer hold nothing. */
 final class Survey {
@@ -48,18 +50,30 @@ final class Survey {
 
     /** The slide up to which every part of a family is forced on two of its replicas. */
     long onTwoDisks(FeedId family, int parts) {
+        return IntStream.range(0, parts)
+                .mapToLong(part -> onTwoDisks(new FeedId(family.kind(), family.owner(), part)))
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /** The same for a family with a feed at each partition. One that has reached its fence holds nothing back. */
+    long onTwoDisks(FeedId family, List<PartitionEntry> partitions) {
         long safe = Long.MAX_VALUE;
-        for (int part = 0; part < parts; part++) {
-            FeedId feed = new FeedId(family.kind(), family.owner(), part);
-            long[] reaches = map.replicasOf(feed).stream()
-                    .map(held(feed)::get)
-                    .filter(Objects::nonNull)
-                    .mapToLong(Holding::durableThrough)
-                    .sorted()
-                    .toArray();
-            safe = Math.min(safe, reaches.length < 2 ? Long.MIN_VALUE : reaches[reaches.length - 2]);
+        for (PartitionEntry partition : partitions) {
+            long reach = onTwoDisks(new FeedId(family.kind(), family.owner(), partition.number()));
+            safe = reach >= partition.through() ? safe : Math.min(safe, reach);
         }
         return safe;
+    }
+
+    long onTwoDisks(FeedId feed) {
+        long[] reaches = map.replicasOf(feed).stream()
+                .map(held(feed)::get)
+                .filter(Objects::nonNull)
+                .mapToLong(Holding::durableThrough)
+                .sorted()
+                .toArray();
+        return reaches.length < 2 ? Long.MIN_VALUE : reaches[reaches.length - 2];
     }
 
     /** A line for each node that lacks copies, and one if some parts have too few nodes. */

@@ -4,6 +4,7 @@ import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Leaders;
 import io.surety.cluster.net.Links;
 import io.surety.ingest.PartitionContext;
@@ -61,7 +62,10 @@ final class ClusterContext implements PartitionContext {
 
     @Override
     public CompletableFuture<byte[]> borrow(int partition, byte[] request) {
-        List<String> replicas = stream.partitions().get(partition).replicas();
+        List<String> replicas = state.map().replicasOf(FeedId.blocks(stream.id(), partition));
+        if (replicas.isEmpty()) {
+            return Async.unavailable("partition " + partition + " is gone");
+        }
         return links.leaders()
                 .call(stream.groupOf(partition), replicas, BORROW_PATIENCE_MS, PartitionCalls.LEND, request)
                 .thenApply(Leaders.Reply::value);

@@ -1,6 +1,7 @@
 package io.surety.cluster.dataflow;
 
 import io.surety.cluster.catalog.CountsEntry;
+import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
@@ -11,7 +12,9 @@ import io.surety.operators.counts.ValueRange;
 import io.surety.platform.Loop;
 import io.surety.storage.Span;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -25,7 +28,8 @@ final class CountsCollector {
     private final CountsEntry counts;
     private final Feed ring;
     private final Runnable onGrowth;
-    private final List<Input> inputs = new ArrayList<>();
+    private final long streamId;
+    private final Map<Integer, Input> inputs = new TreeMap<>();
     private final Slices slices;
     private long position;
     private boolean stopped;
@@ -49,9 +53,7 @@ final class CountsCollector {
         this.onGrowth = onGrowth;
         this.position = counts.start();
         this.slices = new Slices(loop, this::collect);
-        for (int partition = 0; partition < stream.partitions().size(); partition++) {
-            inputs.add(new Input(FeedId.blocks(stream.id(), partition)));
-        }
+        this.streamId = stream.id();
     }
 
     long position() {
@@ -73,16 +75,16 @@ final class CountsCollector {
     }
 
     private boolean collect() {
-        if (stopped) {
+        if (stopped || !followOwners()) {
             return false;
         }
-        long through = inputs.stream()
+        long through = inputs.values().stream()
                 .mapToLong(input -> input.pending.through())
                 .min()
                 .orElseThrow();
         if (through > position) {
             SortedMap<Long, List<byte[]>> contributions = new TreeMap<>();
-            for (Input input : inputs) {
+            for (Input input : inputs.values()) {
                 for (Span.Item item : input.pending.slice(position, through).items()) {
                     contributions
                             .computeIfAbsent(item.slide(), _ -> new ArrayList<>())
@@ -94,11 +96,25 @@ final class CountsCollector {
             ring.append(new Span(position, through, merged));
             position = through;
             onGrowth.run();
+            followOwners();
         }
-        inputs.stream()
+        inputs.values().stream()
                 .filter(input -> !input.pulling && input.pending.through() <= position)
                 .forEach(this::pull);
         return false;
+    }
+
+    /** Keeps an input for each partition that holds the next slide. One that was split supplies none past its fence. */
+    private boolean followOwners() {
+        List<Integer> owners = services.control().map().stream(streamId)
+                .map(stream -> stream.ownersOf(position + 1))
+                .orElse(List.of())
+                .stream()
+                .map(PartitionEntry::number)
+                .toList();
+        inputs.keySet().retainAll(new HashSet<>(owners));
+        owners.forEach(number -> inputs.computeIfAbsent(number, _ -> new Input(FeedId.blocks(streamId, number))));
+        return !owners.isEmpty();
     }
 
     private void pull(Input input) {
@@ -106,7 +122,7 @@ final class CountsCollector {
         ValueRange range = counts.ranges().get(ring.id().part()).values();
         Async.insist(
                 loop,
-                () -> !stopped,
+                () -> !stopped && inputs.get(input.blocks.part()) == input,
                 () -> services.links()
                         .rpc()
                         .askAny(

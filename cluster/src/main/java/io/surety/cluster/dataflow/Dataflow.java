@@ -3,6 +3,7 @@ package io.surety.cluster.dataflow;
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.CountsEntry;
+import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.Placement;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.feed.FeedId;
@@ -98,17 +99,17 @@ public final class Dataflow {
     private void place(ClusterMap map) {
         Set<String> unwanted = new TreeSet<>(hosted.keySet());
         for (StreamEntry stream : map.startedStreams()) {
-            for (int index = 0; index < stream.partitions().size(); index++) {
-                int partition = index;
-                FeedId blocks = FeedId.blocks(stream.id(), partition);
+            for (PartitionEntry partition : stream.partitions()) {
+                FeedId blocks = FeedId.blocks(stream.id(), partition.number());
                 // A replica that this run has deleted has forgotten its votes, like one that restarted.
                 boolean brandNew = services.control()
-                                .newToThisRun(
-                                        Objects.requireNonNull(stream.start()).version())
+                                .newToThisRun(Math.max(
+                                        partition.version(),
+                                        Objects.requireNonNull(stream.start()).version()))
                         && !loops.containsKey(blocks.toString());
                 host(
                         blocks,
-                        stream.partitions().get(partition),
+                        partition.placement(),
                         unwanted,
                         loop -> new PartitionHost(services, loop, stream, partition, brandNew));
             }

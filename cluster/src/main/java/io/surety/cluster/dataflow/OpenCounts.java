@@ -1,5 +1,6 @@
 package io.surety.cluster.dataflow;
 
+import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.net.Async;
@@ -8,9 +9,11 @@ import io.surety.platform.Loop;
 import io.surety.storage.Span;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
@@ -25,33 +28,45 @@ final class OpenCounts {
 
     private final NodeServices services;
     private final Loop loop;
-    private final StreamEntry stream;
+    private final long streamId;
     private final long countsId;
     private final ValueRange range;
-    private final List<NavigableMap<Long, PartitionCalls.Piece>> byPartition = new ArrayList<>();
+    private final Map<Integer, NavigableMap<Long, PartitionCalls.Piece>> byPartition = new TreeMap<>();
 
     OpenCounts(NodeServices services, Loop loop, StreamEntry stream, long countsId, ValueRange range) {
         this.services = services;
         this.loop = loop;
-        this.stream = stream;
+        this.streamId = stream.id();
         this.countsId = countsId;
         this.range = range;
-        stream.partitions().forEach(_ -> byPartition.add(new TreeMap<>()));
     }
 
     /** Asks every partition what has changed in (after, through], and waits only briefly for each. */
     CompletableFuture<List<Boolean>> refresh(long after, long through) {
         dropThrough(after);
         List<CompletableFuture<Boolean>> answers = new ArrayList<>();
-        for (int partition = 0; partition < byPartition.size() && through > after; partition++) {
-            NavigableMap<Long, PartitionCalls.Piece> pieces = byPartition.get(partition);
-            FeedId blocks = FeedId.blocks(stream.id(), partition);
-            List<Long> known = LongStream.rangeClosed(after + 1, through)
+        List<PartitionEntry> partitions = services.control().map().stream(streamId)
+                .map(StreamEntry::partitions)
+                .orElse(List.of());
+        byPartition
+                .keySet()
+                .retainAll(partitions.stream().map(PartitionEntry::number).collect(Collectors.toSet()));
+        for (PartitionEntry partition : partitions) {
+            // A child has copies of its parent's slides, which must not count twice.
+            long from = Math.max(after, partition.after());
+            long to = Math.min(through, partition.through());
+            if (from >= to) {
+                continue;
+            }
+            NavigableMap<Long, PartitionCalls.Piece> pieces =
+                    byPartition.computeIfAbsent(partition.number(), _ -> new TreeMap<>());
+            FeedId blocks = FeedId.blocks(streamId, partition.number());
+            List<Long> known = LongStream.rangeClosed(from + 1, to)
                     .mapToObj(pieces::get)
                     .map(piece -> piece == null ? 0 : piece.version())
                     .toList();
             PartitionCalls.OpenRequest request = new PartitionCalls.OpenRequest(
-                    new PartitionCalls.CountsRequest(blocks, countsId, range, after), known);
+                    new PartitionCalls.CountsRequest(blocks, countsId, range, from), known);
             CompletableFuture<Boolean> taken = Async.map(
                     loop,
                     services.links()
@@ -76,7 +91,7 @@ final class OpenCounts {
 
     List<Span.Item> between(long after, long through) {
         List<Span.Item> items = new ArrayList<>();
-        for (NavigableMap<Long, PartitionCalls.Piece> pieces : byPartition) {
+        for (NavigableMap<Long, PartitionCalls.Piece> pieces : byPartition.values()) {
             for (PartitionCalls.Piece piece :
                     pieces.subMap(after, false, Math.max(after, through), true).values()) {
                 if (piece.counts().length > 0) {
@@ -88,6 +103,6 @@ final class OpenCounts {
     }
 
     void dropThrough(long slide) {
-        byPartition.forEach(pieces -> pieces.headMap(slide, true).clear());
+        byPartition.values().forEach(pieces -> pieces.headMap(slide, true).clear());
     }
 }

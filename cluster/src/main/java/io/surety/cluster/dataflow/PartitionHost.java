@@ -2,6 +2,7 @@ package io.surety.cluster.dataflow;
 
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.CountsEntry;
+import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.feed.Feed;
@@ -39,19 +40,19 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
     private boolean deleted;
 
     /** Called on the main loop. */
-    PartitionHost(NodeServices services, Loop loop, StreamEntry stream, int index, boolean brandNew) {
+    PartitionHost(NodeServices services, Loop loop, StreamEntry stream, PartitionEntry entry, boolean brandNew) {
         this.services = services;
         this.loop = loop;
-        this.index = index;
+        this.index = entry.number();
         this.groupName = stream.groupOf(index);
         Links links = services.links();
         this.context = new ClusterContext(links, services.control().state(), stream);
         this.blocks = services.feeds().open(FeedId.blocks(stream.id(), index), loop, this);
         GroupSpec group = new GroupSpec(
                 groupName,
-                stream.partitions().get(index).founders(),
+                entry.placement().founders(),
                 brandNew,
-                stream.partitions().get(index).replicas());
+                entry.placement().replicas());
         PartitionSpec spec =
                 new PartitionSpec(stream.schema(), index, stream.partitions().size(), stream.origin());
         this.partition = new Partition(
@@ -95,16 +96,20 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
             // Whoever moved the clock may have died before telling this partition.
             loop.when(partition.sync(), _ -> {}, Async::expected);
         }
-        List<String> replicas = stream.partitions().get(index).replicas();
+        PartitionEntry entry = stream.partition(index).orElse(null);
+        if (entry == null) {
+            return;
+        }
+        List<String> replicas = entry.placement().replicas();
         partition.group().steer(replicas, replicas.getFirst());
         Set<Long> unwanted = new TreeSet<>(producers.keySet());
         for (TaskEntry task : state.map().tasksOf(stream.id())) {
             if (task.plan().keyed() != null && !unwanted.remove(task.id())) {
-                producers.put(task.id(), new RowProducer(services, loop, partition, stream, index, task));
+                producers.put(task.id(), new RowProducer(services, loop, partition, stream, entry, task));
             }
         }
         unwanted.forEach(task -> Objects.requireNonNull(producers.remove(task)).delete());
-        producers.values().forEach(RowProducer::wake);
+        producers.values().forEach(producer -> producer.update(entry));
     }
 
     CompletableFuture<Span> counts(PartitionCalls.CountsRequest request) {

@@ -1,5 +1,6 @@
 package io.surety.cluster.dataflow;
 
+import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.feed.Feed;
@@ -33,6 +34,8 @@ final class RowProducer implements Feed.Owner {
     private final long windowSeconds;
     private final Feed rows;
     private final Slices slices;
+    private final long start;
+    private PartitionEntry entry;
     private Run run;
     private boolean deleted;
 
@@ -53,16 +56,29 @@ final class RowProducer implements Feed.Owner {
         }
     }
 
-    RowProducer(NodeServices services, Loop loop, Partition partition, StreamEntry stream, int index, TaskEntry task) {
+    RowProducer(
+            NodeServices services,
+            Loop loop,
+            Partition partition,
+            StreamEntry stream,
+            PartitionEntry entry,
+            TaskEntry task) {
         this.services = services;
         this.loop = loop;
         this.partition = partition;
-        this.origin = stream.origin();
+        this.origin = stream.originOf(entry);
+        this.entry = entry;
+        this.start = entry.rowsStart(task);
         this.task = task;
         this.windowSeconds = Objects.requireNonNull(task.plan().keyed()).longestWindowSeconds();
-        this.rows = services.feeds().open(FeedId.rows(task.id(), index), loop, this);
+        this.rows = services.feeds().open(FeedId.rows(task.id(), entry.number()), loop, this);
         this.slices = new Slices(loop, this::work);
         this.run = new Run(resumePoint());
+    }
+
+    void update(PartitionEntry newer) {
+        entry = newer;
+        wake();
     }
 
     void wake() {
@@ -82,10 +98,10 @@ final class RowProducer implements Feed.Owner {
     }
 
     private long rowCountAt(long windowEnd) {
-        if (windowEnd <= task.start()) {
+        if (windowEnd <= start) {
             return 0;
         }
-        long base = KeyedOperators.baseOf(task.plan(), task.start() + 1, windowEnd);
+        long base = KeyedOperators.baseOf(task.plan(), start + 1, windowEnd);
         long item = rows.log().previousItem(windowEnd);
         if (rows.log().heldThrough(Math.max(item, base) - 1) < windowEnd) {
             throw SuretyException.unavailable(rows.id() + " has a hole");
@@ -94,7 +110,7 @@ final class RowProducer implements Feed.Owner {
     }
 
     long blocksNeededAfter() {
-        return task.resultThrough(run.position) - windowSeconds;
+        return finished() ? Long.MAX_VALUE : task.resultThrough(run.position) - windowSeconds;
     }
 
     @Override
@@ -104,9 +120,12 @@ final class RowProducer implements Feed.Owner {
 
     @Nullable
     String waitingFor() {
+        if (entry.pending()) {
+            return null;
+        }
         Mark decided = services.control().mark(FeedId.globals(task.id()));
         boolean behind = decided != null && run.position < decided.safe();
-        run.caughtUp |= !behind && run.operators != null && run.position == run.globals.through();
+        run.caughtUp |= finished() || (!behind && run.operators != null && run.position == run.globals.through());
         return run.caughtUp ? rows.waitingFor() : "loading the window of " + task.name() + " at " + rows.id();
     }
 
@@ -115,13 +134,22 @@ final class RowProducer implements Feed.Owner {
         rows.delete();
     }
 
+    /** Whether the partition was split, and has made all the rows that are its to make. */
+    private boolean finished() {
+        return run.position >= entry.through();
+    }
+
     private long resumePoint() {
         Mark mark = services.control().mark(rows.id());
-        return rows.log().heldThrough(mark == null ? task.start() : mark.safe());
+        return rows.log().heldThrough(mark == null ? start : mark.safe());
     }
 
     private boolean work() {
         if (deleted) {
+            return false;
+        }
+        if (finished()) {
+            run.operators = null;
             return false;
         }
         if (inputsAreGone(false)) {
@@ -173,13 +201,11 @@ final class RowProducer implements Feed.Owner {
 
     /** Operators that start part-way need the globals of the result that they start from. */
     private long globalsNeededAfter(Run current) {
-        return current.operators != null
-                ? current.position
-                : Math.max(task.start(), task.resultThrough(current.position) - 1);
+        return current.operators != null ? current.position : Math.max(start, task.resultThrough(current.position) - 1);
     }
 
     private void pullGlobals(Run current) {
-        if (current.operators == null && task.resultThrough(current.position) <= task.start()) {
+        if (current.operators == null && task.resultThrough(current.position) <= start) {
             start(current, List.of());
         }
         if (current.pulling) {
@@ -190,7 +216,7 @@ final class RowProducer implements Feed.Owner {
         long through = current.operators == null ? after + 1 : Long.MAX_VALUE;
         Async.insist(
                 loop,
-                () -> !deleted && run == current,
+                () -> !deleted && run == current && !finished(),
                 () -> services.feeds()
                         .reader()
                         .read(FeedId.globals(task.id()), after, through, FeedReader.PATIENCE_FOR_NEW_MS),
@@ -209,7 +235,7 @@ final class RowProducer implements Feed.Owner {
         Globals globals = lastGlobals.isEmpty()
                 ? Globals.ofEmptyWindows(task.plan())
                 : Globals.decode(lastGlobals.getFirst().value());
-        current.operators = new KeyedOperators(
-                task.plan(), partition.blocks(), origin, task.start() + 1, current.position, globals);
+        current.operators =
+                new KeyedOperators(task.plan(), partition.blocks(), origin, start + 1, current.position, globals);
     }
 }

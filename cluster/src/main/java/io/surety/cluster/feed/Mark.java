@@ -10,4 +10,9 @@ public record Mark(long floor, long safe) {
     public Mark advance(long newFloor, long newSafe) {
         return new Mark(Math.max(floor, newFloor), Math.max(safe, newSafe));
     }
+
+    /** This mark for a feed that ends at a slide. */
+    public Mark upTo(long slide) {
+        return new Mark(Math.min(floor, slide), Math.min(safe, slide));
+    }
 }

@@ -6,6 +6,7 @@ import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.api.Subscription;
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.ControlState;
+import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.control.ControlCalls;
 import io.surety.cluster.control.ControlView;
@@ -111,18 +112,21 @@ public final class ClientRequests {
     public CompletableFuture<StreamRoute> route(String name) {
         return Async.map(loop, find("stream " + name, map -> map.stream(name)), stream -> {
             ClusterMap map = control.map();
-            List<String> leaders = new ArrayList<>();
-            for (int partition = 0; partition < stream.partitions().size(); partition++) {
+            List<StreamRoute.Target> targets = new ArrayList<>();
+            for (PartitionEntry partition : stream.currentPartitions()) {
                 String leader = links.leaders()
                         .guess(
-                                stream.groupOf(partition),
-                                stream.partitions().get(partition).replicas());
-                leaders.add(map.node(leader).orElse(map.nodes().getFirst()).ingest());
+                                stream.groupOf(partition.number()),
+                                partition.placement().replicas());
+                targets.add(new StreamRoute.Target(
+                        partition.number(),
+                        partition.keys(),
+                        map.node(leader).orElse(map.nodes().getFirst()).ingest()));
             }
             return new StreamRoute(
                     stream.id(),
                     stream.schema(),
-                    leaders,
+                    targets,
                     map.nodes().stream().map(NodeAddress::ingest).toList());
         });
     }
@@ -152,7 +156,7 @@ public final class ClientRequests {
                     "the manual clock of " + stream.name() + " has not started; set it with POST /v1/streams/"
                             + stream.name() + "/clock");
         }
-        if (partition < 0 || partition >= stream.partitions().size()) {
+        if (stream.partition(partition).isEmpty()) {
             throw new SuretyException(
                     ErrorCode.BAD_REQUEST, "stream " + stream.name() + " has no partition " + partition);
         }
@@ -174,9 +178,9 @@ public final class ClientRequests {
     private CompletableFuture<ControlState> syncPartitions(ControlState state, long streamId) {
         List<CompletableFuture<Leaders.Reply<Boolean>>> synced = new ArrayList<>();
         state.map().stream(streamId).filter(stream -> stream.start() != null).ifPresent(stream -> {
-            for (int partition = 0; partition < stream.partitions().size(); partition++) {
+            for (PartitionEntry partition : stream.partitions()) {
                 synced.add(callPartition(
-                        stream, partition, ControlView.PATIENCE_MS, PartitionCalls.SYNC, state.version()));
+                        stream, partition.number(), ControlView.PATIENCE_MS, PartitionCalls.SYNC, state.version()));
             }
         });
         return Async.all(loop, synced).thenApply(_ -> state);
@@ -187,7 +191,7 @@ public final class ClientRequests {
         return links.leaders()
                 .call(
                         stream.groupOf(partition),
-                        stream.partitions().get(partition).replicas(),
+                        stream.partition(partition).orElseThrow().placement().replicas(),
                         patienceMs,
                         method,
                         request);

@@ -1,6 +1,7 @@
 package io.surety.cluster.gateway;
 
 import io.surety.cluster.api.ResultQuery;
+import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.control.ResultHeader;
 import io.surety.cluster.feed.FeedId;
@@ -13,10 +14,13 @@ import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.Span;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Puts one subscriber's results together from a task's feeds: the header, the globals and each partition's rows. */
@@ -28,10 +32,11 @@ final class ResultAssembler {
     private final ResultLines lines;
     private final FeedCursor headers;
     private final FeedCursor globals;
-    private final List<FeedCursor> rows = new ArrayList<>();
+    private final Map<Integer, FeedCursor> rows = new TreeMap<>();
+    private final boolean needsRows;
     private final RowView view;
 
-    ResultAssembler(FeedReader reader, TaskEntry task, int partitionCount, ResultQuery query) {
+    ResultAssembler(FeedReader reader, TaskEntry task, ResultQuery query) {
         this.reader = reader;
         this.task = task;
         this.query = query;
@@ -39,18 +44,15 @@ final class ResultAssembler {
         this.lines = new ResultLines(task.name(), query.rows());
         this.headers = new FeedCursor(FeedId.results(task.id()), task.start());
         this.globals = new FeedCursor(FeedId.globals(task.id()), task.start());
-        this.view = new RowView(task.plan(), partitionCount, query.key());
-        if (task.plan().keyed() != null
+        this.view = new RowView(task.plan(), query.key());
+        this.needsRows = task.plan().keyed() != null
                 && (query.rows() != ResultQuery.Rows.NONE
                         || query.skipEmpty()
-                        || !task.plan().gather().summaries().isEmpty())) {
-            IntStream.range(0, partitionCount)
-                    .forEach(partition -> rows.add(new FeedCursor(FeedId.rows(task.id(), partition), task.start())));
-        }
+                        || !task.plan().gather().summaries().isEmpty());
     }
 
     /** The reads that a result still needs; none once it can be written. Results are taken in slide order. */
-    List<Supplier<CompletableFuture<Runnable>>> readsFor(long windowEnd) {
+    List<Supplier<CompletableFuture<Runnable>>> readsFor(long windowEnd, List<PartitionEntry> owners) {
         headers.skipThrough(windowEnd - 1);
         if (headers.peek() == null) {
             return List.of(() -> headers.fetch(reader, Long.MAX_VALUE, 0));
@@ -61,18 +63,20 @@ final class ResultAssembler {
         if (globals.through() < windowEnd) {
             fetches.add(() -> globals.fetch(reader, limit, FeedReader.PATIENCE_FOR_KNOWN_MS));
         }
-        ResultHeader.Coverage coverage = rows.isEmpty() ? null : header().coverage();
-        for (int index = 0; coverage != null && index < rows.size(); index++) {
-            int partition = index;
+        if (!needsRows) {
+            return fetches;
+        }
+        dropAllBut(owners);
+        ResultHeader.Coverage coverage = header().coverage();
+        for (PartitionEntry owner : owners) {
+            int partition = owner.number();
             if (coverage.withholds(partition)) {
                 forget(partition, Long.MIN_VALUE);
                 continue;
             }
-            long base = KeyedOperators.baseOf(task.plan(), task.start() + 1, windowEnd);
-            if (rows.get(partition).through() < base - 1) {
-                forget(partition, base - 1);
-            }
-            FeedCursor cursor = rows.get(partition);
+            long base = KeyedOperators.baseOf(task.plan(), owner.rowsStart(task) + 1, windowEnd);
+            FeedCursor known = rows.get(partition);
+            FeedCursor cursor = known == null || known.through() < base - 1 ? forget(partition, base - 1) : known;
             cursor.takeThrough(windowEnd, changes -> view.apply(partition, changes));
             if (cursor.through() < windowEnd) {
                 fetches.add(() -> cursor.fetch(reader, limit, FeedReader.PATIENCE_FOR_KNOWN_MS));
@@ -96,7 +100,7 @@ final class ResultAssembler {
 
     /** After an empty result, the first slide whose result may have rows. This is what makes idle years cheap to skip. */
     long nextPossiblyFull() {
-        return Stream.concat(Stream.of(globals), rows.stream())
+        return Stream.concat(Stream.of(globals), rows.values().stream())
                 .mapToLong(FeedCursor::nextPossibleItem)
                 .min()
                 .orElseThrow();
@@ -106,9 +110,21 @@ final class ResultAssembler {
         return ResultHeader.decode(Objects.requireNonNull(headers.peek()).value());
     }
 
+    /** The rows of a partition that was split give way to its children's, in the same result. */
+    private void dropAllBut(List<PartitionEntry> owners) {
+        Set<Integer> gone = new TreeSet<>(rows.keySet());
+        owners.forEach(owner -> gone.remove(owner.number()));
+        for (int partition : gone) {
+            forget(partition, Long.MIN_VALUE);
+            rows.remove(partition);
+        }
+    }
+
     /** Drops a partition's rows, to withhold them or to replay them from a later base. */
-    private void forget(int partition, long resumeAfter) {
+    private FeedCursor forget(int partition, long resumeAfter) {
         view.apply(partition, RowChanges.none(Objects.requireNonNull(task.plan().keyed())));
-        rows.set(partition, new FeedCursor(FeedId.rows(task.id(), partition), resumeAfter));
+        FeedCursor cursor = new FeedCursor(FeedId.rows(task.id(), partition), resumeAfter);
+        rows.put(partition, cursor);
+        return cursor;
     }
 }

@@ -4,6 +4,8 @@ import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.api.ResultsGoneException;
 import io.surety.cluster.api.Subscription;
 import io.surety.cluster.catalog.ControlState;
+import io.surety.cluster.catalog.PartitionEntry;
+import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.feed.FeedId;
@@ -125,12 +127,9 @@ final class ResultSubscription implements Subscription {
             return false;
         }
         if (assembler == null) {
-            int partitions = state.map().stream(task.streamId())
-                    .orElseThrow()
-                    .partitions()
-                    .size();
-            assembler = new ResultAssembler(services.feeds().reader(), task, partitions, query);
+            assembler = new ResultAssembler(services.feeds().reader(), task, query);
         }
+        StreamEntry stream = state.map().stream(task.streamId()).orElseThrow();
         for (int turn = 0; turn < MAX_SLIDES_PER_TURN && out.size() < MAX_BYTES_PER_WRITE; turn++) {
             long windowEnd = nextWanted(task);
             if (written >= query.limit()
@@ -138,7 +137,12 @@ final class ResultSubscription implements Subscription {
                     || (query.until() != null && windowEnd > query.until())) {
                 return true;
             }
-            List<Supplier<CompletableFuture<Runnable>>> reads = assembler.readsFor(windowEnd);
+            List<PartitionEntry> owners = stream.ownersOf(windowEnd);
+            if (owners.isEmpty() && task.plan().keyed() != null) {
+                throw new ResultsGoneException(
+                        task.resultAfter(state.markOf(FeedId.results(taskId)).floor()));
+            }
+            List<Supplier<CompletableFuture<Runnable>>> reads = assembler.readsFor(windowEnd, owners);
             if (!reads.isEmpty()) {
                 if (out.size() == 0) {
                     requireRetained(state, task, windowEnd);

@@ -4,6 +4,7 @@ import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.CountsEntry;
+import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.Seconds;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.control.ControlCalls;
@@ -91,10 +92,11 @@ public final class StatusReport {
 
     private static ClusterStatus.StreamStatus stream(Links links, ControlState state, StreamEntry stream) {
         List<ClusterStatus.PartitionStatus> partitions = new ArrayList<>();
-        for (int partition = 0; partition < stream.partitions().size(); partition++) {
-            List<String> replicas = stream.partitions().get(partition).replicas();
+        for (PartitionEntry partition : stream.partitions()) {
             partitions.add(new ClusterStatus.PartitionStatus(
-                    partition, replicas, links.leaders().known(stream.groupOf(partition))));
+                    partition.number(),
+                    partition.placement().replicas(),
+                    links.leaders().known(stream.groupOf(partition.number()))));
         }
         List<ClusterStatus.RangeStatus> ranges = new ArrayList<>();
         for (CountsEntry counts : stream.counts()) {

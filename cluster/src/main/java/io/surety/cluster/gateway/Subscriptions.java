@@ -39,7 +39,7 @@ final class Subscriptions {
 
     CompletableFuture<Subscription> start(TaskEntry task, ResultQuery query) {
         // Refuses a key that does not fit while the reply can still carry an error status.
-        var _ = new RowView(task.plan(), 1, query.key());
+        var _ = new RowView(task.plan(), query.key());
         if (query.from() != null) {
             ResultSubscription.requireRetained(services.control().state(), task, query.from());
             return CompletableFuture.completedFuture(open(task, query, Math.max(query.from(), Long.MIN_VALUE + 1)));

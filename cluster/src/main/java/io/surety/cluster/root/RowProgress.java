@@ -1,5 +1,7 @@
 package io.surety.cluster.root;
 
+import io.surety.cluster.catalog.PartitionEntry;
+import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.control.ResultHeader;
 import io.surety.cluster.dataflow.NodeServices;
@@ -9,12 +11,15 @@ import io.surety.cluster.net.Answer;
 import io.surety.cluster.net.Async;
 import io.surety.platform.Loop;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** How far each partition has come with a task's rows, by its quickest replica, and how many rows it has. */
 final class RowProgress {
@@ -25,75 +30,96 @@ final class RowProgress {
     private final Loop loop;
     private final long taskId;
     private final Runnable onProgress;
-    private final long[] through;
-    private final long[] rowCounts;
-    private final long[] progressedAtMs;
+    private final NavigableMap<Integer, Followed> partitions = new TreeMap<>();
+    private List<PartitionEntry> entries = List.of();
     private boolean stopped;
 
-    /** {@code lastCounts} are those of the last decided result, or empty. */
-    RowProgress(
-            NodeServices services,
-            Loop loop,
-            long taskId,
-            int partitions,
-            long decided,
-            List<Long> lastCounts,
-            Runnable onProgress) {
+    /** A partition whose rows are, or will be, part of an undecided result. */
+    private static final class Followed {
+        PartitionEntry entry;
+        long through;
+        long rowCount = UNKNOWN;
+        long progressedAtMs;
+
+        Followed(PartitionEntry entry, long through, long nowMs) {
+            this.entry = entry;
+            this.through = through;
+            this.progressedAtMs = nowMs;
+        }
+    }
+
+    RowProgress(NodeServices services, Loop loop, long taskId, Runnable onProgress) {
         this.services = services;
         this.loop = loop;
         this.taskId = taskId;
         this.onProgress = onProgress;
-        through = new long[partitions];
-        rowCounts = new long[partitions];
-        progressedAtMs = new long[partitions];
-        for (int partition = 0; partition < partitions; partition++) {
-            through[partition] = decided;
-            rowCounts[partition] = lastCounts.size() == partitions ? lastCounts.get(partition) : UNKNOWN;
-            progressedAtMs[partition] = services.links().clock().nowMs();
-            follow(partition);
+    }
+
+    /** Follows the partitions that hold slides past the decided one. */
+    void update(StreamEntry stream, TaskEntry task, long decided) {
+        if (task.plan().keyed() != null && !stream.partitions().equals(entries)) {
+            entries = stream.partitions();
+            partitions.keySet().removeIf(number -> stream.partition(number).isEmpty());
+            for (PartitionEntry entry : entries) {
+                Followed known = partitions.get(entry.number());
+                if (known != null) {
+                    known.entry = entry;
+                } else if (!entry.pending() && entry.through() > decided) {
+                    long from = Math.max(Math.max(decided, entry.after()), entry.rowsStart(task));
+                    Followed followed =
+                            new Followed(entry, from, services.links().clock().nowMs());
+                    followed.rowCount = decided == task.start() ? 0 : UNKNOWN;
+                    partitions.put(entry.number(), followed);
+                    follow(followed);
+                }
+            }
+        }
+        partitions.values().removeIf(followed -> followed.entry.through() <= decided);
+    }
+
+    /** Takes the row counts of the last decided result. */
+    void recall(long decided, List<Long> counts) {
+        for (Followed followed : partitions.headMap(counts.size()).values()) {
+            if (followed.entry.owns(decided)) {
+                followed.rowCount = counts.get(followed.entry.number());
+            }
         }
     }
 
     /** The slide up to which every partition has its rows; Long.MAX_VALUE for a task with no keyed operators. */
     long through() {
-        return Arrays.stream(through).min().orElse(Long.MAX_VALUE);
+        return partitions.values().stream()
+                .filter(followed -> followed.through < followed.entry.through())
+                .mapToLong(followed -> followed.through)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     List<Long> lastKnownCounts() {
-        return Arrays.stream(rowCounts).boxed().toList();
+        return byNumber(followed -> followed.rowCount, UNKNOWN);
     }
 
     String waitingFor(long slide) {
         return "the rows of partition "
-                + laggards(slide).limit(5).mapToObj(String::valueOf).collect(Collectors.joining(", "));
+                + laggards(slide)
+                        .limit(5)
+                        .map(followed -> String.valueOf(followed.entry.number()))
+                        .collect(Collectors.joining(", "));
     }
 
     /** When the most stubborn of the partitions that lack a slide last moved. */
     long laggardsProgressedAtMs(long slide) {
         return laggards(slide)
-                .mapToLong(partition -> progressedAtMs[partition])
+                .mapToLong(followed -> followed.progressedAtMs)
                 .min()
                 .orElse(0);
     }
 
     /** What a result would cover if it were decided now; empty if some partition's rows cannot be counted. */
     CompletableFuture<Optional<ResultHeader.Coverage>> coverageAt(long slide) {
-        List<Long> withheld = laggards(slide).asLongStream().boxed().toList();
-        List<CompletableFuture<Long>> counts = new ArrayList<>();
-        for (int partition = 0; partition < through.length; partition++) {
-            counts.add(
-                    through[partition] <= slide
-                            ? CompletableFuture.completedFuture(rowCounts[partition])
-                            : Async.orElse(
-                                    Async.within(
-                                            loop,
-                                            COUNT_PATIENCE_MS,
-                                            "a row count",
-                                            ask(partition, slide - 1, slide)
-                                                    .thenApply(PartitionCalls.RowsReached::rowCount)),
-                                    UNKNOWN));
-        }
-        return Async.all(loop, counts)
+        List<Long> withheld =
+                laggards(slide).map(followed -> (long) followed.entry.number()).toList();
+        return Async.all(loop, byNumber(followed -> rowCountAt(followed, slide), CompletableFuture.completedFuture(0L)))
                 .thenApply(all -> all.contains(UNKNOWN)
                         ? Optional.empty()
                         : Optional.of(new ResultHeader.Coverage(withheld, all)));
@@ -103,18 +129,42 @@ final class RowProgress {
         stopped = true;
     }
 
-    private IntStream laggards(long slide) {
-        return IntStream.range(0, through.length).filter(partition -> through[partition] < slide);
+    private CompletableFuture<Long> rowCountAt(Followed followed, long slide) {
+        if (!followed.entry.owns(slide)) {
+            return CompletableFuture.completedFuture(0L);
+        }
+        if (followed.through <= slide) {
+            return CompletableFuture.completedFuture(followed.rowCount);
+        }
+        CompletableFuture<Long> count =
+                ask(followed.entry.number(), slide - 1, slide).thenApply(PartitionCalls.RowsReached::rowCount);
+        return Async.orElse(Async.within(loop, COUNT_PATIENCE_MS, "a row count", count), UNKNOWN);
     }
 
-    private void follow(int partition) {
-        Async.insist(loop, () -> !stopped, () -> ask(partition, through[partition], Long.MAX_VALUE), reached -> {
-            through[partition] = reached.through();
-            rowCounts[partition] = reached.rowCount();
-            progressedAtMs[partition] = services.links().clock().nowMs();
-            follow(partition);
-            onProgress.run();
-        });
+    private <T> List<T> byNumber(Function<Followed, T> valueOf, T absent) {
+        List<T> values =
+                new ArrayList<>(Collections.nCopies(partitions.isEmpty() ? 0 : partitions.lastKey() + 1, absent));
+        partitions.forEach((number, followed) -> values.set(number, valueOf.apply(followed)));
+        return values;
+    }
+
+    private Stream<Followed> laggards(long slide) {
+        return partitions.values().stream().filter(followed -> followed.entry.owns(slide) && followed.through < slide);
+    }
+
+    private void follow(Followed followed) {
+        int number = followed.entry.number();
+        Async.insist(
+                loop,
+                () -> !stopped && partitions.get(number) == followed,
+                () -> ask(number, followed.through, Long.MAX_VALUE),
+                reached -> {
+                    followed.through = reached.through();
+                    followed.rowCount = reached.rowCount();
+                    followed.progressedAtMs = services.links().clock().nowMs();
+                    follow(followed);
+                    onProgress.run();
+                });
     }
 
     private CompletableFuture<PartitionCalls.RowsReached> ask(int partition, long after, long limit) {

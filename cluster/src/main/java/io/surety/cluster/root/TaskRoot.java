@@ -13,7 +13,6 @@ import io.surety.operators.Globals;
 import io.surety.storage.MissingSlidesException;
 import io.surety.storage.Span;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -50,15 +49,9 @@ final class TaskRoot {
         this.taskId = task.id();
         this.series = series;
         this.onDecision = onDecision;
-        int partitions = task.plan().keyed() == null ? 0 : stream().partitions().size();
-        this.rows = new RowProgress(
-                services,
-                control.loop(),
-                taskId,
-                partitions,
-                resultsThrough(),
-                lastRowCounts(task, partitions),
-                this::advance);
+        this.rows = new RowProgress(services, control.loop(), taskId, this::advance);
+        rows.update(stream(), task, resultsThrough());
+        rows.recall(resultsThrough(), lastRowCounts(task));
         this.keeper = new ContractKeeper(services.links().clock(), control.loop(), series, rows, this::advance);
     }
 
@@ -113,6 +106,7 @@ final class TaskRoot {
     }
 
     private void advanceResults(StreamEntry stream, TaskEntry task) {
+        rows.update(stream, task, resultsThrough());
         long complete = Math.min(globalsThrough(), rows.through());
         long oldestResult = task.resultAfter(resultsThrough());
         if (complete > resultsThrough()) {
@@ -134,9 +128,9 @@ final class TaskRoot {
                         : List.of(decision, headersUpTo(globals.through(), null)));
     }
 
-    private List<Long> lastRowCounts(TaskEntry task, int partitions) {
+    private List<Long> lastRowCounts(TaskEntry task) {
         if (resultsThrough() == task.start()) {
-            return Collections.nCopies(partitions, 0L);
+            return List.of();
         }
         try {
             byte[] header = control.machine().feed(FeedId.results(taskId)).log().get(resultsThrough());

@@ -2,26 +2,21 @@ package io.surety.operators.rows;
 
 import io.surety.operators.stage.Changes;
 import io.surety.operators.stage.Row;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /** A reader's copy of one feed at every partition. It turns their items into the changes that stages take. */
 final class FeedCopy {
     private final int keyCount;
-    private final List<Map<Row, Row>> partitions = new ArrayList<>();
+    private final Map<Integer, Map<Row, Row>> partitions = new HashMap<>();
     private Changes pending = new Changes();
 
-    FeedCopy(int keyCount, int partitionCount) {
+    FeedCopy(int keyCount) {
         this.keyCount = keyCount;
-        for (int partition = 0; partition < partitionCount; partition++) {
-            partitions.add(new HashMap<>());
-        }
     }
 
     void apply(int partition, boolean base, RowChanges.Delta delta) {
-        Map<Row, Row> before = partitions.get(partition);
+        Map<Row, Row> before = partitions.computeIfAbsent(partition, _ -> new HashMap<>());
         Map<Row, Row> after = base ? HashMap.newHashMap(delta.upserted().size()) : before;
         for (Row key : delta.removedKeys()) {
             pending.replace(before.remove(key), null);
@@ -33,7 +28,7 @@ final class FeedCopy {
         }
         if (base) {
             before.values().forEach(row -> pending.add(row, -1));
-            partitions.set(partition, after);
+            partitions.put(partition, after);
         }
     }
 

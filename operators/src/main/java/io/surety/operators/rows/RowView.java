@@ -16,7 +16,9 @@ import io.surety.query.plan.KeyedPlan;
 import io.surety.query.plan.QueryPlan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A subscriber's copy of a task's rows, kept from the partitions' changes and written as JSON. */
@@ -26,7 +28,7 @@ public final class RowView {
 
     private final QueryPlan plan;
     private final List<FeedCopy> feeds = new ArrayList<>();
-    private final @Nullable String[] partitionFailures;
+    private final Map<Integer, String> partitionFailures = new TreeMap<>();
     private final List<BranchRows> summaries = new ArrayList<>();
     private final BranchRows rows;
     private final JsonRows written;
@@ -40,13 +42,13 @@ public final class RowView {
      * @param key the only row wanted, as text for each key column; empty for all rows
      * @throws SuretyException if the key does not fit the task
      */
-    public RowView(QueryPlan plan, int partitionCount, List<String> key) {
+    public RowView(QueryPlan plan, List<String> key) {
         this.plan = plan;
         Gather gather = plan.gather();
         if (plan.keyed() != null) {
-            plan.keyed().feeds().forEach(feed -> feeds.add(new FeedCopy(feed.keyCount(), partitionCount)));
+            plan.keyed().feeds().forEach(feed -> feeds.add(new FeedCopy(feed.keyCount())));
         }
-        partitionFailures = new String[partitionCount];
+
         gather.summaries().forEach(summary -> summaries.add(new BranchRows(summary.branch(), 0, _ -> true)));
         rows = new BranchRows(gather.rows(), gather.keys().size(), RowKeys.matching(gather.keys(), key));
         written = new JsonRows(plan);
@@ -59,7 +61,7 @@ public final class RowView {
     public void apply(int partition, byte[] changes) {
         KeyedPlan keyed = Objects.requireNonNull(plan.keyed());
         RowChanges item = RowChanges.decode(keyed, changes);
-        partitionFailures[partition] = item.failure();
+        partitionFailures.compute(partition, (_, _) -> item.failure());
         for (int feed = 0; feed < feeds.size(); feed++) {
             feeds.get(feed).apply(partition, item.base(), item.feeds().get(feed));
         }
@@ -136,7 +138,7 @@ public final class RowView {
 
     private void check(BranchRows branch, long windowEnd) {
         if (branch.isOpen()) {
-            for (String failure : partitionFailures) {
+            for (String failure : partitionFailures.values()) {
                 check(failure, windowEnd);
             }
         }

@@ -60,7 +60,7 @@ final class LocalRun {
         private long applied;
 
         Subscriber(long from, List<String> key) {
-            view = new RowView(plan, partitions.size(), key);
+            view = new RowView(plan, key);
             applied = KeyedOperators.baseOf(plan, globals.firstKey(), from) - 1;
         }
 

@@ -37,7 +37,7 @@ public final class RowsBenchmark {
         for (int partition = 0; partition < PARTITIONS; partition++) {
             partitions.add(new PartitionRows(plan.keyed()));
         }
-        view = new RowView(plan, PARTITIONS, List.of());
+        view = new RowView(plan, List.of());
         globals = new Globals(plan.globals().stream().map(_ -> 5L).toList(), 0, 0, null);
     }
 

@@ -2,10 +2,13 @@ package io.surety.protocol.wire;
 
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
+import io.surety.protocol.HashRange;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.MalformedBytesException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -34,13 +37,36 @@ final class RouteCodec {
                 .putVarint(schema.latenessMs())
                 .putVarint(schema.aheadMs())
                 .putVarint(schema.rememberMs());
-        writeList(out, route.leaders(), out::putString);
+        writeList(
+                out,
+                route.partitions(),
+                target -> out.putVarint(target.number())
+                        .putVarint(target.keys().width())
+                        .putString(target.leader()));
         writeList(out, route.nodes(), out::putString);
     }
 
     static StreamRoute read(ByteReader in) {
         long id = in.getVarint();
-        return new StreamRoute(id, readSchema(in), readList(in, in::getString), readList(in, in::getString));
+        return new StreamRoute(id, readSchema(in), readTargets(in), readList(in, in::getString));
+    }
+
+    private static List<StreamRoute.Target> readTargets(ByteReader in) {
+        List<StreamRoute.Target> targets = new ArrayList<>();
+        long from = 0;
+        for (int left = in.getCount(in.remaining()); left > 0; left--) {
+            int number = in.getCount(Integer.MAX_VALUE);
+            long width = in.getVarint();
+            if (width < 1 || width > HashRange.ALL.to() - from) {
+                throw new MalformedBytesException("a route's range has the width " + width);
+            }
+            targets.add(new StreamRoute.Target(number, new HashRange(from, from + width), in.getString()));
+            from += width;
+        }
+        if (from != HashRange.ALL.to()) {
+            throw new MalformedBytesException("a route does not cover every key");
+        }
+        return targets;
     }
 
     private static StreamSchema readSchema(ByteReader in) {

@@ -35,7 +35,7 @@ class FrameTest {
             new Message.Ping(),
             new Message.Pong(),
             new Message.FindRoute("readings"),
-            new Message.Route(new StreamRoute(7, SCHEMA, List.of("a:1", "a:1"), List.of("a:1", "b:2"))),
+            new Message.Route(StreamRoute.even(7, SCHEMA, List.of("a:1", "a:1"), List.of("a:1", "b:2"))),
             new Message.Ingest(7, 1, new byte[] {1, 2, 3}),
             new Message.Judged(
                     new Verdicts.Builder().add(2, Verdict.LATE, "closed").build(5)),

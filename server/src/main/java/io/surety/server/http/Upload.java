@@ -41,7 +41,7 @@ final class Upload {
                         ErrorCode.TOO_LARGE, "a request may hold " + MAX_ROWS + " rows at most; send it in parts");
             }
             addInvalid(chunk.invalid(), lease);
-            for (ReadingBatch.Part part : chunk.readings().split(route.partitionCount())) {
+            for (ReadingBatch.Part part : route.split(chunk.readings())) {
                 int[] requestRows = part.sourceRows();
                 for (int i = 0; i < requestRows.length; i++) {
                     requestRows[i] = rows + chunk.rowOfReading()[requestRows[i]];
