@@ -2,8 +2,8 @@ package io.surety.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.cli.Main;
 import io.surety.cli.http.ClusterApi;
+import io.surety.cli.local.ProcessCluster;
 import io.surety.cluster.api.ClusterStatus;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
@@ -77,9 +77,7 @@ class ClusterUpTest {
     }
 
     private Process surety(String... arguments) throws IOException {
-        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-        List<String> command =
-                new ArrayList<>(List.of(java, "-cp", System.getProperty("java.class.path"), Main.class.getName()));
+        List<String> command = new ArrayList<>(ProcessCluster.suretyCommand());
         command.addAll(List.of(arguments));
         return spawn(command);
     }
