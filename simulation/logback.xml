@@ -1,0 +1,12 @@
+<configuration>
+  <appender name="out" class="ch.qos.logback.core.ConsoleAppender">
+    <encoder>
+      <pattern>%logger{0}: %msg%n</pattern>
+    </encoder>
+  </appender>
+
+  <logger name="io.surety" level="${surety.log:-OFF}"/>
+  <root level="OFF">
+    <appender-ref ref="out"/>
+  </root>
+</configuration>

@@ -1,0 +1,126 @@
+package io.surety.simulation;
+
+import io.surety.platform.sim.Simulation;
+import io.surety.simulation.checks.Evidence;
+import io.surety.simulation.clients.Calls;
+import io.surety.simulation.clients.Clients;
+import io.surety.simulation.faults.Fault;
+import io.surety.simulation.faults.Faults;
+import io.surety.simulation.faults.Health;
+import io.surety.simulation.faults.Machines;
+import io.surety.simulation.history.History;
+import io.surety.simulation.history.Sighting;
+import io.surety.simulation.history.Violation;
+import io.surety.simulation.setup.Dice;
+import io.surety.simulation.setup.Setup;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One seed: a cluster that serves its clients through faults, recovers, and has their record checked. */
+public final class Scenario {
+    /** How long each step of recovery may take once nothing is wrong any more. */
+    private static final long PATIENCE_MS = 40_000;
+
+    private static final long LONGEST_FAULTS_MS = 300_000;
+
+    /**
+     * What a seed showed.
+     *
+     * @param failure null if it passed
+     */
+    public record Outcome(
+            long seed,
+            @Nullable Violation failure,
+            long traceHash,
+            long simulatedMs,
+            Map<Fault, Long> faults,
+            Map<Sighting, Long> sightings) {
+        /** Says what failed, and how to see it again. */
+        public String describe() {
+            return "seed " + seed
+                    + (failure == null
+                            ? " passed"
+                            : " failed " + failure.getMessage() + "\n  replay: simulation/run " + seed);
+        }
+    }
+
+    private final Simulation simulation;
+    private final Calls calls;
+    private final History history;
+    private final Machines machines;
+    private final Faults faults;
+    private final Clients clients;
+    private List<String> healthProblems = List.of("no status yet");
+
+    private Scenario(long seed) {
+        Setup setup = Setup.choose(new Dice(new SplittableRandom(~seed)));
+        SimulatedCluster cluster = new SimulatedCluster(seed, setup.nodes(), setup.fileSizes());
+        simulation = cluster.simulation();
+        calls = new Calls(cluster);
+        calls.tell(setup.toString());
+        history = new History(setup);
+        machines = new Machines(calls, history);
+        faults = new Faults(calls, machines);
+        clients = new Clients(calls, history);
+    }
+
+    public static Outcome run(long seed) {
+        Scenario scenario;
+        try {
+            scenario = new Scenario(seed);
+        } catch (RuntimeException | AssertionError error) {
+            return new Outcome(seed, Calls.unexpected(error), 0, 0, Map.of(), Map.of());
+        }
+        try {
+            scenario.play();
+            return scenario.outcome(null, Evidence.check(scenario.history));
+        } catch (Violation violation) {
+            return scenario.outcome(violation, Map.of());
+        } catch (RuntimeException | AssertionError error) {
+            return scenario.outcome(Calls.unexpected(error), Map.of());
+        }
+    }
+
+    private void play() {
+        int faultsMs = calls.dice().between(8_000, 25_000);
+        clients.start(faultsMs);
+        faults.start(faultsMs);
+        await(LONGEST_FAULTS_MS, () -> faults.over() ? List.of() : List.of("a lost node cannot be removed"));
+        calls.tell("the faults are over");
+        simulation.runFor(1_000);
+        clients.stopSending();
+        await(PATIENCE_MS, clients::unanswered);
+        clients.readToTheEnd();
+        await(PATIENCE_MS, clients::unread);
+        watchHealth();
+        await(PATIENCE_MS, () -> healthProblems);
+    }
+
+    private void await(long patienceMs, Supplier<List<String>> problems) {
+        long deadlineMs = simulation.elapsedMs() + patienceMs;
+        while (!problems.get().isEmpty()) {
+            if (simulation.elapsedMs() > deadlineMs) {
+                String stuck = problems.get().stream().limit(3).toList().toString();
+                watchHealth();
+                simulation.runFor(4_000);
+                throw new Violation("EverythingRecovers", stuck + "; the nodes say " + healthProblems);
+            }
+            simulation.runFor(100);
+        }
+    }
+
+    private void watchHealth() {
+        Health.poll(calls, machines, 200, problems -> {
+            healthProblems = problems;
+            watchHealth();
+        });
+    }
+
+    private Outcome outcome(@Nullable Violation failure, Map<Sighting, Long> sightings) {
+        return new Outcome(
+                simulation.seed(), failure, simulation.traceHash(), simulation.elapsedMs(), faults.struck(), sightings);
+    }
+}

@@ -1,0 +1,62 @@
+package io.surety.simulation.checks;
+
+import io.surety.protocol.Routing;
+import io.surety.reference.Reading;
+import io.surety.reference.StreamModel;
+import io.surety.simulation.history.History;
+import io.surety.simulation.history.Session;
+import io.surety.simulation.history.Sighting;
+import io.surety.simulation.setup.Task;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** A history with its lines parsed, and what the checks have learnt from it so far. */
+public final class Evidence {
+    final History history;
+    final Map<Session, List<Result>> sessions = new LinkedHashMap<>();
+    /** One copy of each result that anyone saw: with its rows, if anyone asked for them. */
+    final Map<Task, NavigableMap<Long, Result>> results = new LinkedHashMap<>();
+    /** The readings that count. */
+    final StreamModel truth;
+
+    final Map<Sighting, Long> sightings = new EnumMap<>(Sighting.class);
+
+    private Evidence(History history) {
+        this.history = history;
+        this.truth = new StreamModel(history.setup.schema().latenessMs());
+        for (Session session : history.sessions) {
+            sessions.put(session, Result.allOf(session));
+        }
+        sessions.forEach((session, seen) -> {
+            NavigableMap<Long, Result> bySlide = results.computeIfAbsent(session.task, _ -> new TreeMap<>());
+            seen.forEach(result ->
+                    bySlide.merge(result.windowEnd(), result, (first, later) -> first.rows() == null ? later : first));
+        });
+    }
+
+    /** Throws the first {@link Violation} of a promise, or says what the history showed. */
+    public static Map<Sighting, Long> check(History history) {
+        Evidence evidence = new Evidence(history);
+        CutOffNodesFallSilent.check(evidence);
+        Set<Reading> counted = AcknowledgedReadingsCountOnce.check(evidence);
+        counted.forEach(evidence.truth::save);
+        LateReadingsAreRefused.check(evidence, counted);
+        ResultsAreInOrderAndTrue.check(evidence);
+        LabelsKeepTheContract.check(evidence);
+        return evidence.sightings;
+    }
+
+    NavigableMap<Long, Result> resultsOf(Task task) {
+        return results.getOrDefault(task, new TreeMap<>());
+    }
+
+    /** The partition of a row whose key starts with a home. */
+    int partitionOf(List<Long> key) {
+        return Routing.partitionOf(key.getFirst() / Result.UNIT, history.partitions);
+    }
+}

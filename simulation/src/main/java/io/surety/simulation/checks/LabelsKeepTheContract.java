@@ -1,0 +1,145 @@
+package io.surety.simulation.checks;
+
+import io.surety.query.manifest.Contract;
+import io.surety.simulation.history.History;
+import io.surety.simulation.history.Sighting;
+import io.surety.simulation.setup.Task;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.stream.LongStream;
+
+/** Promise 3: a task degrades only to its declared fallback, and each label says what was achieved, and why. */
+final class LabelsKeepTheContract {
+    private static final Check CHECK = new Check(LabelsKeepTheContract.class);
+    /** A result has to be decided a little before its ceiling to be on time. */
+    private static final long HEAD_START_MS = 1_000;
+
+    private static final double ROUNDING = 1e-3;
+
+    private LabelsKeepTheContract() {}
+
+    static void check(Evidence evidence) {
+        evidence.results.forEach((task, results) -> results.values().forEach(result -> {
+            checkForm(task, result);
+            List<Contract> contracts = evidence.history.contractOf(task).possibleAt(result.windowEnd());
+            CHECK.require(
+                    contracts.stream().anyMatch(contract -> keeps(evidence.history, contract, result)),
+                    "%s: %s breaks %s",
+                    task.name(),
+                    result,
+                    contracts);
+            Map<List<Long>, List<Long>> rows = result.rows();
+            if (!result.label().complete() && rows != null) {
+                checkCoverage(evidence, task, result, rows);
+            }
+            count(evidence, result);
+        }));
+        evidence.sessions.forEach((session, results) -> {
+            for (int i = 0; i < results.size(); i++) {
+                Result result = results.get(i);
+                long decidedAtMs = result.heading().decidedAtMs();
+                CHECK.require(
+                        decidedAtMs >= result.windowEnd() * 1000 - History.CLOCK_ERROR_MS
+                                && decidedAtMs <= session.lines.get(i).atMs() + History.CLOCK_ERROR_MS,
+                        "%s: decided_at is false in %s",
+                        session,
+                        session.lines.get(i));
+            }
+        });
+    }
+
+    private static void checkForm(Task task, Result result) {
+        Result.Label label = result.label();
+        boolean sound = (label.exact()
+                        ? label.rankError() == 0 && label.complete()
+                        : label.level().equals("approximate"))
+                && (label.complete() ? label.coverage() == 1 : label.degraded())
+                && label.cause().isEmpty() != (label.degraded() || label.delayed());
+        CHECK.require(sound, "%s: the label contradicts itself in %s", task.name(), result);
+    }
+
+    private static boolean keeps(History history, Contract contract, Result result) {
+        Result.Label label = result.label();
+        long decidedAtMs = result.heading().decidedAtMs();
+        long dueMs = result.windowEnd() * 1000 + contract.ceilingMs();
+        boolean atDeclaredQuality = label.rankError() <= contract.rankError() && label.complete();
+        Contract.Fallback fallback = contract.fallback();
+        boolean withinFallback = fallback != null
+                && label.rankError() <= fallback.rankError()
+                && label.coverage() >= fallback.minCoverage()
+                && (label.complete() || fallback.minCoverage() < 1);
+        boolean underCeiling = label.delayed() == (decidedAtMs > dueMs)
+                && (label.degraded()
+                        ? withinFallback && !atDeclaredQuality && decidedAtMs >= dueMs - HEAD_START_MS
+                        : atDeclaredQuality);
+        boolean underManualClock = atDeclaredQuality && !label.degraded() && !label.delayed();
+        return (underCeiling && decidedAtMs + History.CLOCK_ERROR_MS >= history.liveAskedMs)
+                || (underManualClock && result.windowEnd() * 1000 <= history.liveConfirmedMs);
+    }
+
+    /** A withheld partition's last known row count is one that it had at some result since the last complete one. */
+    private static void checkCoverage(Evidence evidence, Task task, Result result, Map<List<Long>, List<Long>> rows) {
+        NavigableMap<Long, Result> earlier = evidence.resultsOf(task).headMap(result.windowEnd(), false);
+        long since = earlier.reversed().values().stream()
+                .filter(other -> other.label().complete())
+                .mapToLong(Result::windowEnd)
+                .findFirst()
+                .orElse(Long.MIN_VALUE);
+        long[] fewest = rowCounts(evidence, task, result.windowEnd());
+        long[] most = fewest.clone();
+        long oldest = Math.max(since, evidence.history.attempts.getFirst().slide() - 30);
+        for (long slide = result.windowEnd(); slide >= oldest; slide -= task.slideSeconds()) {
+            long[] counts = rowCounts(evidence, task, slide);
+            Arrays.setAll(
+                    fewest, partition -> since == Long.MIN_VALUE ? 0 : Math.min(fewest[partition], counts[partition]));
+            Arrays.setAll(most, partition -> Math.max(most[partition], counts[partition]));
+        }
+        for (List<Long> key : rows.keySet()) {
+            fewest[evidence.partitionOf(key)] = 0;
+            most[evidence.partitionOf(key)] = 0;
+        }
+        boolean possible = LongStream.rangeClosed(
+                        Arrays.stream(fewest).sum(), Arrays.stream(most).sum())
+                .mapToDouble(withheld -> rows.isEmpty() ? 0 : (double) rows.size() / (rows.size() + withheld))
+                .anyMatch(coverage -> Math.abs(coverage - result.label().coverage()) < ROUNDING);
+        CHECK.require(
+                possible,
+                "%s: the partitions withheld from %s to %s rows, but %s",
+                task.name(),
+                Arrays.toString(fewest),
+                Arrays.toString(most),
+                result);
+    }
+
+    private static long[] rowCounts(Evidence evidence, Task task, long slide) {
+        long[] counts = new long[evidence.history.partitions];
+        TrueRows.of(task, evidence.truth, slide, 0).keySet().forEach(key -> counts[evidence.partitionOf(key)]++);
+        return counts;
+    }
+
+    private static void count(Evidence evidence, Result result) {
+        Result.Label label = result.label();
+        boolean early = result.heading().decidedAtMs()
+                < result.windowEnd() * 1000 + evidence.history.setup.schema().latenessMs() - History.CLOCK_ERROR_MS;
+        Map.of(
+                        Sighting.EXACT,
+                        label.exact(),
+                        Sighting.EARLY,
+                        early,
+                        Sighting.EXACT_BY_TIE,
+                        early && label.exact(),
+                        Sighting.DEGRADED,
+                        label.degraded(),
+                        Sighting.WITHHELD,
+                        !label.complete(),
+                        Sighting.DELAYED,
+                        label.delayed())
+                .forEach((sighting, seen) -> {
+                    if (seen) {
+                        sighting.countIn(evidence.sightings);
+                    }
+                });
+    }
+}

@@ -1,0 +1,2 @@
+/** One check for each promise. */
+package io.surety.simulation.checks;

@@ -1,0 +1,130 @@
+package io.surety.simulation.clients;
+
+import io.surety.cluster.api.Applied;
+import io.surety.cluster.api.Gateway;
+import io.surety.platform.sim.Simulation;
+import io.surety.protocol.Routing;
+import io.surety.protocol.StreamRoute;
+import io.surety.query.manifest.Manifest;
+import io.surety.query.manifest.StreamDefinition;
+import io.surety.reference.Reading;
+import io.surety.simulation.history.Attempt;
+import io.surety.simulation.history.History;
+import io.surety.simulation.setup.Dice;
+import io.surety.simulation.setup.Setup;
+import io.surety.simulation.setup.Task;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** All of a scenario's users. */
+public final class Clients {
+    private final Calls calls;
+    private final Dice dice;
+    private final History history;
+    private final Setup setup;
+    private final StreamClock clock;
+    private final Operator operator;
+    private final Fleet fleet;
+    private final List<Sender> senders = new ArrayList<>();
+    private final List<Subscriber> subscribers = new ArrayList<>();
+    private boolean sending = true;
+
+    public Clients(Calls calls, History history) {
+        this.calls = calls;
+        this.dice = calls.dice();
+        this.history = history;
+        this.setup = history.setup;
+        this.clock = new StreamClock(calls, history);
+        this.operator = new Operator(calls, history, clock);
+        this.fleet = new Fleet(dice, setup);
+    }
+
+    /** Applies the manifest to a healthy cluster, and sets everyone to work. */
+    public void start(int changesWithinMs) {
+        Simulation simulation = calls.cluster().simulation();
+        Gateway gateway = calls.cluster().gateway(0);
+        StreamDefinition stream = setup.stream();
+        Applied applied = simulation.await(gateway.apply(
+                new Manifest(
+                        List.of(stream),
+                        setup.tasks().stream()
+                                .map(task -> task.definition(stream))
+                                .toList()),
+                false));
+        Long named = applied.streams().getFirst().fromSlide();
+        long firstOpen = named != null ? named : setup.schema().closedThrough(clock.nowMs()) + 1;
+        if (stream.wallClock()) {
+            history.liveAskedMs = 0;
+            history.liveConfirmedMs = 0;
+        } else {
+            simulation.await(gateway.advanceClock(stream.name(), clock.nowMs()));
+            clock.run();
+        }
+        StreamRoute route = simulation.await(gateway.route(stream.name()));
+        history.partitions = route.partitionCount();
+        IntStream.range(0, route.partitionCount())
+                .forEach(partition -> senders.add(new Sender(calls, history, clock, route, partition)));
+        for (Task task : setup.tasks()) {
+            history.firstResults.put(task.name(), task.resultFrom(firstOpen));
+            subscribe(task);
+        }
+        operator.plan(changesWithinMs, this::subscribe);
+        send();
+    }
+
+    public void stopSending() {
+        sending = false;
+    }
+
+    /** The requests that have no answer yet. */
+    public List<String> unanswered() {
+        List<String> waiting = new ArrayList<>();
+        if (!senders.stream().allMatch(Sender::idle)) {
+            waiting.add("readings have no verdict");
+        }
+        if (!operator.idle()) {
+            waiting.add("a change of the manifest has no reply");
+        }
+        return waiting;
+    }
+
+    /** Has every slide that a reading was sent for closed and read. */
+    public void readToTheEnd() {
+        long last = history.attempts.stream().mapToLong(Attempt::slide).max().orElseThrow() + 1;
+        subscribers.forEach(subscriber -> subscriber.finishAt(last));
+        if (!clock.live()) {
+            clock.stop(() -> clock.advanceTo(last * 1000 + setup.schema().latenessMs(), () -> {}));
+        }
+    }
+
+    public List<String> unread() {
+        return subscribers.stream()
+                .filter(subscriber -> !subscriber.done())
+                .map(Subscriber::toString)
+                .toList();
+    }
+
+    private void subscribe(Task task) {
+        for (Subscriber.Habit habit : Subscriber.Habit.values()) {
+            if (habit == Subscriber.Habit.FAITHFUL || dice.chance(0.5)) {
+                Subscriber subscriber =
+                        new Subscriber(calls, history, clock, task, habit, () -> operator.mayHaveDeleted(task));
+                subscribers.add(subscriber);
+                subscriber.connect();
+            }
+        }
+    }
+
+    private void send() {
+        if (sending) {
+            int pauseMs = dice.between(100, 500);
+            for (Reading reading : fleet.next(clock.nowMs(), pauseMs / (clock.live() ? 1000.0 : 500.0))) {
+                senders.get(Routing.partitionOf((Long) reading.key().getFirst(), senders.size()))
+                        .add(reading);
+            }
+            senders.forEach(Sender::flush);
+            calls.after(pauseMs, this::send);
+        }
+    }
+}

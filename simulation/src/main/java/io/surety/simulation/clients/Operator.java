@@ -1,0 +1,135 @@
+package io.surety.simulation.clients;
+
+import io.surety.cluster.api.Applied;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.StreamSchema;
+import io.surety.query.manifest.Manifest;
+import io.surety.query.manifest.StreamDefinition;
+import io.surety.simulation.history.Changing;
+import io.surety.simulation.history.History;
+import io.surety.simulation.setup.Dice;
+import io.surety.simulation.setup.Setup;
+import io.surety.simulation.setup.Task;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Changes the manifest while the scenario runs. Each stream or task is changed once at most, since a request that timed
+ * out may take effect later, and would undo a second change.
+ */
+final class Operator {
+    /** A change takes effect within this many slides of the newest that may hold readings. */
+    private static final long NOTICE_SLIDES = 10;
+
+    private final Calls calls;
+    private final History history;
+    private final Setup setup;
+    private final StreamClock clock;
+    private final Set<String> deleted = new HashSet<>();
+    private int unfinished;
+
+    Operator(Calls calls, History history, StreamClock clock) {
+        this.calls = calls;
+        this.history = history;
+        this.setup = history.setup;
+        this.clock = clock;
+    }
+
+    void plan(int withinMs, Consumer<Task> onAdded) {
+        Dice dice = calls.dice();
+        List<Runnable> steps = new ArrayList<>();
+        if (dice.chance(0.5)) {
+            steps.add(() -> add(setup.added(), onAdded));
+        }
+        for (Task task : setup.tasks().subList(1, setup.tasks().size())) {
+            if (dice.chance(0.15)) {
+                steps.add(() -> delete(task));
+            } else if (dice.chance(0.2)) {
+                steps.add(() -> changeContract(task));
+            }
+        }
+        if (setup.clock() == Setup.ClockMode.BACKFILL_THEN_WALL) {
+            steps.add(() -> clock.stop(this::goLive));
+        } else if (setup.stream().maxRate() > 0 && dice.chance(0.25)) {
+            steps.add(this::changeRate);
+        }
+        unfinished = steps.size();
+        steps.forEach(step -> calls.after(dice.between(0, withinMs), step));
+    }
+
+    boolean idle() {
+        return unfinished == 0;
+    }
+
+    boolean mayHaveDeleted(Task task) {
+        return deleted.contains(task.name());
+    }
+
+    private void add(Task task, Consumer<Task> onAdded) {
+        apply("add " + task, new Manifest(List.of(), List.of(task.definition(setup.stream()))), first -> {
+            first.ifPresent(slide -> history.firstResults.put(task.name(), slide));
+            onAdded.accept(task);
+        });
+    }
+
+    private void delete(Task task) {
+        calls.tell("delete " + task.name());
+        deleted.add(task.name());
+        calls.insist(gateway -> gateway.deleteTask(task.name()), _ -> unfinished--, refusal -> {
+            if (refusal.code() != ErrorCode.NOT_FOUND) {
+                throw Calls.unexpected(refusal);
+            }
+            unfinished--;
+        });
+    }
+
+    private void changeContract(Task task) {
+        Task changed = task.with(Setup.contract(calls.dice(), task.shape(), setup.stream()));
+        change(
+                new Manifest(List.of(), List.of(changed.definition(setup.stream()))),
+                task.contract(),
+                changed.contract(),
+                change -> history.contracts.put(task.name(), change));
+    }
+
+    private void changeRate() {
+        StreamDefinition stream = setup.stream();
+        long rate = calls.dice().between(setup.plugs() / 2, setup.plugs() * 2);
+        StreamDefinition changed = new StreamDefinition(stream.name(), stream.schema(), stream.wallClock(), rate);
+        change(new Manifest(List.of(changed), List.of()), stream.maxRate(), rate, change -> history.maxRate = change);
+    }
+
+    private void goLive() {
+        StreamDefinition stream = setup.stream();
+        history.liveAskedMs = calls.nowMs();
+        apply(
+                "go live",
+                new Manifest(
+                        List.of(new StreamDefinition(stream.name(), stream.schema(), true, stream.maxRate())),
+                        List.of()),
+                _ -> history.liveConfirmedMs = calls.nowMs());
+    }
+
+    private <T> void change(Manifest manifest, T before, T after, Consumer<Changing<T>> onChanged) {
+        long earliest = setup.schema().closedThrough(clock.earliestMs());
+        apply("change " + before + " to " + after, manifest, from -> {
+            long latest = StreamSchema.slideOf(clock.latestMs() + setup.schema().aheadMs()) + NOTICE_SLIDES;
+            onChanged.accept(new Changing<>(before, after, from.orElse(earliest), from.orElse(latest)));
+        });
+    }
+
+    /** The reply names no slide if an earlier attempt had already made the change. */
+    private void apply(String what, Manifest manifest, Consumer<Optional<Long>> onApplied) {
+        calls.tell(what);
+        calls.insist(gateway -> gateway.apply(manifest, false), applied -> {
+            unfinished--;
+            Applied.Change change = (applied.tasks().isEmpty() ? applied.streams() : applied.tasks()).getFirst();
+            calls.tell(change.toString());
+            onApplied.accept(Optional.ofNullable(change.fromSlide()));
+        });
+    }
+}

@@ -1,0 +1,107 @@
+package io.surety.simulation.clients;
+
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamRoute;
+import io.surety.protocol.Verdicts;
+import io.surety.reference.Reading;
+import io.surety.simulation.history.Attempt;
+import io.surety.simulation.history.History;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Sends one partition's readings, a few batches at a time, and sends them again until each has a verdict. */
+final class Sender {
+    private static final int MAX_IN_FLIGHT = 3;
+
+    private final Calls calls;
+    private final History history;
+    private final StreamClock clock;
+    private final StreamRoute route;
+    private final int partition;
+    private List<Reading> waiting = new ArrayList<>();
+    private int inFlight;
+
+    Sender(Calls calls, History history, StreamClock clock, StreamRoute route, int partition) {
+        this.calls = calls;
+        this.history = history;
+        this.clock = clock;
+        this.route = route;
+        this.partition = partition;
+    }
+
+    void add(Reading reading) {
+        waiting.add(reading);
+    }
+
+    boolean idle() {
+        return waiting.isEmpty() && inFlight == 0;
+    }
+
+    void flush() {
+        if (!waiting.isEmpty() && inFlight < MAX_IN_FLIGHT) {
+            inFlight++;
+            send(waiting);
+            waiting = new ArrayList<>();
+        }
+    }
+
+    private void send(List<Reading> readings) {
+        int node = calls.anyNode();
+        long earliestMs = clock.earliestMs();
+        int firstAttempt = history.attempts.size();
+        readings.forEach(
+                reading -> history.attempts.add(new Attempt(reading, earliestMs, Long.MAX_VALUE, null, false)));
+        CompletableFuture<Verdicts> reply =
+                calls.cluster().gateway(node).ingest(route.id(), partition, encode(readings));
+        // Verdicts that come after the sender has given up must be true as well.
+        calls.await(reply, verdicts -> record(node, firstAttempt, verdicts), _ -> {});
+        calls.once(
+                reply,
+                _ -> {
+                    inFlight--;
+                    flush();
+                },
+                failure -> {
+                    if (!failure.code().retryable()) {
+                        throw Calls.unexpected(failure);
+                    }
+                    calls.afterBackoff(() -> send(readings));
+                });
+    }
+
+    private void record(int node, int firstAttempt, Verdicts verdicts) {
+        history.replies.add(new History.Reply(node, calls.nowMs()));
+        boolean[] mayHaveCounted = new boolean[verdicts.rows()];
+        verdicts.runs()
+                .forEach(run -> Arrays.fill(
+                        mayHaveCounted,
+                        run.first(),
+                        run.last() + 1,
+                        run.detail().contains("may have counted")));
+        for (int row = 0; row < verdicts.rows(); row++) {
+            Attempt sent = history.attempts.get(firstAttempt + row);
+            history.attempts.set(
+                    firstAttempt + row,
+                    new Attempt(
+                            sent.reading(),
+                            sent.earliestClockMs(),
+                            clock.latestMs(),
+                            verdicts.of(row),
+                            mayHaveCounted[row]));
+        }
+    }
+
+    private byte[] encode(List<Reading> readings) {
+        ReadingBatch batch = new ReadingBatch(route.schema(), readings.size());
+        for (Reading reading : readings) {
+            int row = batch.addRow();
+            batch.longs(0)[row] = reading.timeMs();
+            batch.longs(1)[row] = (Long) reading.key().get(0);
+            batch.longs(2)[row] = (Long) reading.key().get(1);
+            batch.longs(3)[row] = reading.value();
+        }
+        return batch.encode();
+    }
+}

@@ -1,0 +1,152 @@
+package io.surety.simulation.faults;
+
+import io.surety.platform.sim.SimulatedDisk;
+import io.surety.protocol.ErrorCode;
+import io.surety.simulation.SimulatedCluster;
+import io.surety.simulation.clients.Calls;
+import io.surety.simulation.setup.Dice;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The faults that destroy stored data. To stay within what can be survived, one node at a time is damaged: the next
+ * only once every node says that it has caught up, which is what an operator would wait for.
+ */
+final class Destruction {
+    private static final int POLL_MS = 700;
+
+    private final Calls calls;
+    private final Dice dice;
+    private final SimulatedCluster cluster;
+    private final Machines machines;
+    private final Map<Integer, SimulatedDisk.Copy> backups = new HashMap<>();
+    private boolean damaged;
+    private boolean underWay;
+
+    Destruction(Calls calls, Machines machines) {
+        this.calls = calls;
+        this.dice = calls.dice();
+        this.cluster = calls.cluster();
+        this.machines = machines;
+        machines.nodes().forEach(node -> calls.after(dice.between(0, 10_000), () -> backUp(node)));
+    }
+
+    boolean allows(Fault fault) {
+        return !damaged && !(fault == Fault.LOST_FOR_GOOD && machines.hasLostOne());
+    }
+
+    boolean over() {
+        return !underWay;
+    }
+
+    void inflict(Fault fault, List<Integer> order, int ms) {
+        damaged = true;
+        underWay = true;
+        int node = order.getFirst();
+        switch (fault) {
+            case EMPTY_DISK -> replaceDisk(node, null, ms);
+            case OLD_DISK -> replaceDisk(node, backups.get(node), ms);
+            case OLD_DISK_WHILE_ANOTHER_IS_DOWN -> forgetWhileAWitnessIsDown(order, ms);
+            case CORRUPTION -> corrupt(node, ms);
+            case LOST_FOR_GOOD -> lose(node, ms);
+            default -> throw new IllegalArgumentException(fault + " destroys nothing");
+        }
+    }
+
+    private void backUp(int node) {
+        backups.put(node, machines.get(node).disk().copy());
+    }
+
+    private void replaceDisk(int node, SimulatedDisk.@Nullable Copy backup, int downMs) {
+        machines.kill(node, downMs);
+        if (backup == null) {
+            machines.get(node).disk().wipe();
+        } else {
+            machines.get(node).disk().restore(backup);
+        }
+        awaitRepair();
+    }
+
+    /** Two nodes go on without a third. Then one of them forgets that, and meets the third while the other is down. */
+    private void forgetWhileAWitnessIsDown(List<Integer> order, int ms) {
+        int forgetful = order.get(0);
+        List<Integer> leftBehind = List.of(order.get(1));
+        int aheadMs = dice.between(800, 2_500);
+        backUp(forgetful);
+        SimulatedDisk.Copy backup = backups.get(forgetful);
+        machines.split(leftBehind, machines.allBut(leftBehind), aheadMs);
+        calls.after(aheadMs, () -> {
+            machines.kill(order.get(2), ms);
+            replaceDisk(forgetful, backup, 0);
+        });
+    }
+
+    /** Damage to a file that only start-up reads lies hidden until then, so it counts as repaired only after a restart. */
+    private void corrupt(int node, int ms) {
+        SimulatedDisk disk = machines.get(node).disk();
+        List<String> kinds = List.of(
+                "",
+                "identity",
+                "raft/log",
+                "raft/snapshots",
+                "feeds/blocks",
+                "feeds/counts",
+                "feeds/globals",
+                "feeds/rows",
+                "feeds/results");
+        String kind = dice.pick(kinds);
+        List<String> paths = dice.shuffled(
+                disk.paths().stream().filter(path -> path.startsWith(kind)).toList());
+        for (String path : paths.subList(0, Math.min(paths.size(), dice.roughlyBetween(1, 40)))) {
+            calls.tell("corrupt " + path);
+            disk.flipByte(path);
+        }
+        calls.after(dice.chance(0.3) ? 0 : ms, () -> {
+            machines.kill(node, 0);
+            awaitRepair();
+        });
+    }
+
+    private void lose(int node, int ms) {
+        machines.loseForGood(node);
+        calls.after(ms, () -> remove(node));
+    }
+
+    private void remove(int node) {
+        calls.insist(
+                gateway -> gateway.removeNode(cluster.id(node)),
+                _ -> {
+                    calls.tell("removed " + cluster.id(node));
+                    if (machines.nodes().size() < 3 || dice.chance(0.5)) {
+                        calls.tell("add " + cluster.id(cluster.addNode()));
+                    }
+                    awaitRepair();
+                },
+                refusal -> {
+                    // For a moment a dead node still seems to be running.
+                    if (refusal.code() != ErrorCode.CONFLICT) {
+                        throw Calls.unexpected(refusal);
+                    }
+                    calls.afterBackoff(() -> remove(node));
+                });
+    }
+
+    private void awaitRepair() {
+        underWay = false;
+        Health.poll(calls, machines, POLL_MS, new Consumer<>() {
+            private int healthyPolls;
+
+            @Override
+            public void accept(List<String> problems) {
+                healthyPolls = problems.isEmpty() ? healthyPolls + 1 : 0;
+                damaged = healthyPolls < 2;
+                if (damaged) {
+                    Health.poll(calls, machines, POLL_MS, this);
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,31 @@
+package io.surety.simulation.faults;
+
+/** Every kind of fault. */
+public enum Fault {
+    KILL,
+    CRASH_LOOP,
+    PAUSE,
+    STALLED_WORKER,
+    POWER_LOSS,
+    POWER_LOSS_ON_ALL,
+    ISOLATION,
+    SPLIT,
+    ONE_WAY_CUT,
+    BRIDGE,
+    PARTITION_QUORUM_LOST,
+    BAD_NETWORK,
+    SLOW_DISK,
+    HUNG_DISK,
+    FULL_DISK,
+    WRONG_CLOCK,
+    EMPTY_DISK,
+    OLD_DISK,
+    OLD_DISK_WHILE_ANOTHER_IS_DOWN,
+    CORRUPTION,
+    LOST_FOR_GOOD;
+
+    /** Whether it destroys a copy of something. */
+    boolean destroys() {
+        return compareTo(EMPTY_DISK) >= 0;
+    }
+}

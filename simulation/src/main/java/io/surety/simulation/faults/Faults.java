@@ -1,0 +1,147 @@
+package io.surety.simulation.faults;
+
+import io.surety.platform.sim.NetworkConditions;
+import io.surety.platform.sim.SimulatedDisk;
+import io.surety.simulation.clients.Calls;
+import io.surety.simulation.setup.Dice;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+
+/** Strikes at random moments, whether or not the cluster has recovered from the last blow. */
+public final class Faults {
+    /** Longer than the controller waits before it rebuilds an absent node's copies. */
+    private static final int MINUTES_MS = 130_000;
+
+    private final Calls calls;
+    private final Dice dice;
+    private final Machines machines;
+    private final Destruction destruction;
+    private final List<Fault> kinds;
+    private final int meanGapMs;
+    private final int nodeWithBadClock;
+    private final Map<Fault, Long> struck = new EnumMap<>(Fault.class);
+    private long lastStrikeMs;
+    private long overAtMs;
+    private boolean longOutageDue;
+
+    public Faults(Calls calls, Machines machines) {
+        this.calls = calls;
+        this.dice = calls.dice();
+        this.machines = machines;
+        this.destruction = new Destruction(calls, machines);
+        // A few kinds in each scenario meet each other more often than all kinds would.
+        this.kinds = dice.shuffled(List.of(Fault.values())).subList(0, dice.between(2, 10));
+        this.meanGapMs = dice.roughlyBetween(700, 5_000);
+        this.nodeWithBadClock = dice.pick(machines.nodes());
+        this.longOutageDue = dice.chance(0.02);
+    }
+
+    public void start(int forMs) {
+        lastStrikeMs = calls.nowMs() + forMs;
+        planNext();
+    }
+
+    /** Whether the last fault has struck and ended. Recovery may have a long way to go. */
+    public boolean over() {
+        return calls.nowMs() > Math.max(lastStrikeMs, overAtMs) && destruction.over();
+    }
+
+    public Map<Fault, Long> struck() {
+        return struck;
+    }
+
+    private void planNext() {
+        long atMs = calls.nowMs() + dice.between(0, 2 * meanGapMs);
+        if (dice.chance(0.4)) {
+            // Most of the dataflow's work is done in the moments after a second closes.
+            atMs = Math.ceilDiv(atMs, 1000) * 1000 + dice.between(0, 25);
+        }
+        if (atMs < lastStrikeMs) {
+            calls.after(atMs - calls.nowMs(), () -> {
+                strike(dice.pick(kinds));
+                planNext();
+            });
+        }
+    }
+
+    private void strike(Fault wanted) {
+        Fault fault = wanted.destroys() && !destruction.allows(wanted) ? Fault.KILL : wanted;
+        List<Integer> order = dice.shuffled(machines.nodes());
+        int ms = dice.chance(0.5) ? dice.roughlyBetween(100, 3_000) : dice.between(2_000, 7_000);
+        if (longOutageDue
+                && EnumSet.of(Fault.KILL, Fault.PAUSE, Fault.ISOLATION).contains(fault)) {
+            longOutageDue = false;
+            ms = MINUTES_MS;
+            lastStrikeMs += MINUTES_MS;
+        }
+        calls.tell(fault + " for " + ms + " ms, nodes in the order "
+                + order.stream().map(calls.cluster()::id).toList());
+        struck.merge(fault, 1L, Long::sum);
+        overAtMs = Math.max(overAtMs, calls.nowMs() + ms);
+        inflict(fault, order, ms);
+    }
+
+    private void inflict(Fault fault, List<Integer> order, int ms) {
+        int node = order.getFirst();
+        List<Integer> one = List.of(node);
+        List<Integer> some = order.subList(0, dice.between(1, order.size() - 1));
+        SimulatedDisk disk = machines.get(node).disk();
+        switch (fault) {
+            case KILL -> machines.kill(node, ms);
+            case CRASH_LOOP -> crashRepeatedly(node, calls.nowMs() + ms);
+            case PAUSE -> machines.pause(node, ms);
+            case STALLED_WORKER -> machines.stallWorker(node, dice.between(0, 1), ms);
+            case POWER_LOSS -> machines.losePower(node, ms);
+            case POWER_LOSS_ON_ALL -> order.forEach(each -> machines.losePower(each, dice.between(0, ms / 2)));
+            case ISOLATION -> machines.split(one, machines.allBut(one), ms);
+            case SPLIT -> machines.split(some, machines.allBut(some), ms);
+            case ONE_WAY_CUT -> machines.cut(some, machines.allBut(some), ms);
+            case BRIDGE -> {
+                int middle = order.size() / 2;
+                machines.split(order.subList(0, middle), order.subList(middle + 1, order.size()), ms);
+            }
+            case PARTITION_QUORUM_LOST -> {
+                // Neighbours share partitions, and the control group starts on the first three nodes.
+                List<Integer> last = machines.nodes().reversed().subList(0, (order.size() - 1) / 2);
+                machines.split(last, machines.allBut(last), ms);
+            }
+            case BAD_NETWORK -> degradeNetwork(ms);
+            case SLOW_DISK -> disk.slowForces(5, dice.roughlyBetween(20, 800));
+            case HUNG_DISK -> disk.hangForces(ms);
+            case FULL_DISK -> disk.fill(dice.roughlyBetween(1, 200_000));
+            case WRONG_CLOCK ->
+                machines.get(nodeWithBadClock).skewClock(dice.pick(List.of(3_600_000, -3_600_000, 2_500, -2_500)));
+            case EMPTY_DISK, OLD_DISK, OLD_DISK_WHILE_ANOTHER_IS_DOWN, CORRUPTION, LOST_FOR_GOOD ->
+                destruction.inflict(fault, order, ms);
+        }
+        if (fault == Fault.SLOW_DISK || fault == Fault.FULL_DISK) {
+            calls.after(ms, disk::heal);
+        } else if (fault == Fault.WRONG_CLOCK && dice.chance(0.5)) {
+            calls.after(ms, () -> machines.get(nodeWithBadClock).skewClock(0));
+        }
+    }
+
+    private void crashRepeatedly(int node, long untilMs) {
+        if (calls.nowMs() < untilMs) {
+            if (dice.chance(0.5)) {
+                machines.kill(node, 0);
+            } else {
+                machines.losePower(node, 0);
+            }
+            calls.after(dice.roughlyBetween(50, 1_500), () -> crashRepeatedly(node, untilMs));
+        }
+    }
+
+    private void degradeNetwork(int ms) {
+        var network = calls.cluster().simulation().network();
+        network.setConditions(new NetworkConditions(
+                50,
+                dice.roughlyBetween(1_000, 60_000),
+                dice.pick(List.of(0.0, 0.03, 0.2)),
+                dice.pick(List.of(0.0, 0.2)),
+                dice.pick(List.of(0.0, 0.1))));
+        calls.after(ms, () -> network.setConditions(NetworkConditions.HEALTHY));
+    }
+}

@@ -1,0 +1,145 @@
+package io.surety.simulation.faults;
+
+import io.surety.platform.sim.SimulatedMachine;
+import io.surety.simulation.SimulatedCluster;
+import io.surety.simulation.clients.Calls;
+import io.surety.simulation.history.History;
+import io.surety.simulation.history.Violation;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Lets faults overlap and end on time, restarts nodes as a supervisor would, and records who is cut off. */
+public final class Machines {
+    private static final long WATCH_MS = 50;
+    private static final int MAX_NODES = 8;
+
+    private final Calls calls;
+    private final SimulatedCluster cluster;
+    private final History history;
+    private final long[] downUntilMs = new long[MAX_NODES];
+    private final long[] frozenUntilMs = new long[MAX_NODES];
+    private final long[] cutOffSinceMs = new long[MAX_NODES];
+    private final long[][] cutUntilMs = new long[MAX_NODES][MAX_NODES];
+    private final long[][] inTouchAtMs = new long[MAX_NODES][MAX_NODES];
+    private int lost = -1;
+
+    public Machines(Calls calls, History history) {
+        this.calls = calls;
+        this.cluster = calls.cluster();
+        this.history = history;
+        calls.after(WATCH_MS, this::watch);
+    }
+
+    /** Every node but one that is lost for good. */
+    public List<Integer> nodes() {
+        return IntStream.range(0, cluster.size())
+                .filter(node -> node != lost)
+                .boxed()
+                .toList();
+    }
+
+    SimulatedMachine get(int node) {
+        return cluster.machine(node);
+    }
+
+    void kill(int node, long forMs) {
+        get(node).kill();
+        downUntilMs[node] = Math.max(downUntilMs[node], calls.nowMs() + forMs);
+    }
+
+    void losePower(int node, long forMs) {
+        kill(node, forMs);
+        get(node).powerLoss();
+    }
+
+    void loseForGood(int node) {
+        get(node).kill();
+        downUntilMs[node] = Long.MAX_VALUE;
+        lost = node;
+    }
+
+    boolean hasLostOne() {
+        return lost >= 0;
+    }
+
+    void pause(int node, long forMs) {
+        get(node).pause(forMs);
+        frozenUntilMs[node] = Math.max(frozenUntilMs[node], calls.nowMs() + forMs);
+    }
+
+    void stallWorker(int node, int worker, long forMs) {
+        get(node).stallWorker(worker, forMs);
+        frozenUntilMs[node] = Math.max(frozenUntilMs[node], calls.nowMs() + forMs);
+    }
+
+    /** Loses what some nodes send to others. */
+    void cut(List<Integer> senders, List<Integer> receivers, long forMs) {
+        for (int from : senders) {
+            for (int to : receivers) {
+                cutUntilMs[from][to] = Math.max(cutUntilMs[from][to], calls.nowMs() + forMs);
+                cluster.simulation().network().cut(get(from).address(), get(to).address());
+            }
+        }
+    }
+
+    void split(List<Integer> side, List<Integer> otherSide, long forMs) {
+        cut(side, otherSide, forMs);
+        cut(otherSide, side, forMs);
+    }
+
+    List<Integer> allBut(List<Integer> some) {
+        return nodes().stream().filter(node -> !some.contains(node)).toList();
+    }
+
+    private void watch() {
+        for (int node = 0; node < cluster.size(); node++) {
+            requireNoHalt(node);
+            if (!get(node).isUp() && calls.nowMs() >= downUntilMs[node]) {
+                calls.tell("start " + cluster.id(node));
+                cluster.restart(node);
+                // Should it halt on a full disk, it stays down for a while.
+                downUntilMs[node] = calls.nowMs() + 500;
+            }
+            for (int to = 0; to < cluster.size(); to++) {
+                if (cutUntilMs[node][to] != 0 && calls.nowMs() >= cutUntilMs[node][to]) {
+                    cutUntilMs[node][to] = 0;
+                    cluster.simulation().network().heal(get(node).address(), get(to).address());
+                }
+            }
+        }
+        IntStream.range(0, cluster.size()).forEach(this::noteCutOff);
+        calls.after(WATCH_MS, this::watch);
+    }
+
+    private void requireNoHalt(int node) {
+        Throwable halt = get(node).haltCause();
+        for (Throwable cause = halt; cause != null; cause = cause.getCause()) {
+            if ("No space left on device".equals(cause.getMessage())) {
+                return;
+            }
+        }
+        if (halt != null) {
+            throw new Violation("NoUnexpectedHalt", cluster.id(node) + " halted: " + halt, halt);
+        }
+    }
+
+    /** A node that was down or frozen is given its time to react from when it runs again. */
+    private void noteCutOff(int node) {
+        boolean running = get(node).isUp() && calls.nowMs() >= frozenUntilMs[node];
+        int inTouch = 0;
+        for (int other = 0; other < cluster.size(); other++) {
+            if (!running || (get(other).isUp() && cutUntilMs[node][other] == 0 && cutUntilMs[other][node] == 0)) {
+                inTouchAtMs[node][other] = calls.nowMs();
+            }
+            inTouch += calls.nowMs() - inTouchAtMs[node][other] <= History.CUT_OFF_MS ? 1 : 0;
+        }
+        int fewestMembers = history.setup.nodes() - (hasLostOne() ? 1 : 0);
+        boolean cutOff = 2 * inTouch <= fewestMembers;
+        if (cutOff && cutOffSinceMs[node] == 0) {
+            cutOffSinceMs[node] = calls.nowMs();
+        } else if (!cutOff && cutOffSinceMs[node] != 0) {
+            history.cutOffs.add(new History.CutOff(node, cutOffSinceMs[node], calls.nowMs() - WATCH_MS));
+            cutOffSinceMs[node] = 0;
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** What clients sent and got: the only evidence that the checks see. */
+package io.surety.simulation.history;

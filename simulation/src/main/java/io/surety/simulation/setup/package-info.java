@@ -1,0 +1,2 @@
+/** What a seed chooses before anything runs. */
+package io.surety.simulation.setup;

@@ -1,0 +1,32 @@
+package io.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.simulation.faults.Fault;
+import io.surety.simulation.history.Sighting;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ScenarioTest {
+    @Test
+    void theFixedSeedsKeepEveryPromiseAndReachEveryPath() {
+        Summary summary = run(LongStream.rangeClosed(1, 48));
+        assertThat(summary.failed()).map(Scenario.Outcome::describe).isEmpty();
+        assertThat(summary.faults()).containsExactlyInAnyOrder(Fault.values());
+        assertThat(summary.sightings()).containsExactlyInAnyOrder(Sighting.values());
+    }
+
+    @Test
+    void aSeedReplaysIdentically() {
+        for (long seed = 1; seed <= 3; seed++) {
+            assertThat(Scenario.run(seed)).isEqualTo(Scenario.run(seed));
+        }
+        assertThat(Scenario.run(1).traceHash()).isNotEqualTo(Scenario.run(2).traceHash());
+    }
+
+    private static Summary run(LongStream seeds) {
+        Summary summary = new Summary();
+        seeds.parallel().mapToObj(Scenario::run).forEach(summary::add);
+        return summary;
+    }
+}
