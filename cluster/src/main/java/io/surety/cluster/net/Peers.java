@@ -38,7 +38,7 @@ public final class Peers {
     private final List<Consumer<String>> unreachableListeners = new ArrayList<>();
     private final List<Runnable> cutOffListeners = new ArrayList<>();
     private final long run;
-    private volatile Set<String> unreachable = Set.of();
+    private volatile Set<String> answering = Set.of();
     private volatile long leaseEndMs = NEVER;
     private int pingsWithoutMajority = GRACE_PINGS;
 
@@ -72,9 +72,9 @@ public final class Peers {
         ping();
     }
 
-    /** Safe on any loop. */
+    /** False for a node that is not a member. Safe on any loop. */
     public boolean reachable(String node) {
-        return !unreachable.contains(node);
+        return answering.contains(node) || node.equals(self());
     }
 
     /** Whether a majority of all nodes answered a recent ping. Safe on any loop. */
@@ -164,16 +164,16 @@ public final class Peers {
                 .toArray();
         int othersNeeded = Math.max(1, (answered.length + 1) / 2);
         leaseEndMs = answered.length == 0 ? NEVER : answered[answered.length - othersNeeded] + MAJORITY_LEASE_MS;
-        Set<String> before = unreachable;
-        Set<String> silent = new TreeSet<>();
+        Set<String> before = answering;
+        Set<String> recent = new TreeSet<>();
         peers.forEach((node, peer) -> {
-            if (nowMs - peer.answeredPingAtMs > REACHABLE_MS) {
-                silent.add(node);
+            if (nowMs - peer.answeredPingAtMs <= REACHABLE_MS) {
+                recent.add(node);
             }
         });
-        unreachable = silent;
-        for (String node : silent) {
-            if (!before.contains(node)) {
+        answering = recent;
+        for (String node : before) {
+            if (!recent.contains(node)) {
                 unreachableListeners.forEach(listener -> listener.accept(node));
             }
         }
