@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,7 @@ final class Controller {
     private boolean committing;
     private boolean stopped;
 
-    private record Edit(Consumer<Draft> change, CompletableFuture<Long> version) {}
+    private record Edit(Supplier<Draft> base, Consumer<Draft> change, CompletableFuture<Long> version) {}
 
     Controller(Links links, ControlReplica replica, ControlReplica.TaskRoots roots) {
         this.links = links;
@@ -71,10 +72,28 @@ final class Controller {
 
     /** Commits a change, even an empty one, which proves that this node still leads. Completes with its version. */
     CompletableFuture<Long> edit(Consumer<Draft> change) {
+        return edit(this::draft, change);
+    }
+
+    /** Needs no cluster time: where two clocks disagree, only a third node's joining can settle it. */
+    private CompletableFuture<Long> editMembers(Consumer<Draft> change) {
+        return edit(
+                () -> {
+                    long nowMs = links.clock().nowMs();
+                    return new Draft(
+                            replica.state(),
+                            nowMs != ClusterClock.UNKNOWN
+                                    ? nowMs
+                                    : links.platform().clock().wallMs());
+                },
+                change);
+    }
+
+    private CompletableFuture<Long> edit(Supplier<Draft> base, Consumer<Draft> change) {
         if (edits.size() >= MAX_WAITING_EDITS) {
             throw new SuretyException(ErrorCode.OVERLOADED, "the controller has too many changes waiting");
         }
-        Edit edit = new Edit(change, new CompletableFuture<>());
+        Edit edit = new Edit(base, change, new CompletableFuture<>());
         edits.add(edit);
         commitNext();
         return edit.version;
@@ -92,7 +111,7 @@ final class Controller {
     }
 
     CompletableFuture<Long> join(NodeAddress node) {
-        return edit(draft -> {
+        return editMembers(draft -> {
             ClusterMap map = draft.map();
             if (map.removed().contains(node.id())) {
                 throw new SuretyException(
@@ -116,7 +135,7 @@ final class Controller {
     }
 
     CompletableFuture<Long> removeNode(String id) {
-        return edit(draft -> {
+        return editMembers(draft -> {
             if (draft.map().node(id).isPresent()) {
                 draft.removeNode(id);
                 draft.record("removed node " + id, "declared lost for good");
@@ -147,7 +166,7 @@ final class Controller {
             }
             ControlState base = replica.state();
             try {
-                Draft draft = draft();
+                Draft draft = edit.base.get();
                 edit.change.accept(draft);
                 commit(draft.state().since(base.version()), edit.version, null);
             } catch (SuretyException refusal) {
