@@ -162,6 +162,10 @@ public final class ClientRequests {
         }
         return callPartition(stream, partition, INGEST_PATIENCE_MS, PartitionCalls.INGEST, batch)
                 .thenApply(reply -> {
+                    if (links.peers().cutOff()) {
+                        // A slow disk can hold a batch for longer than a node that is cut off may go on answering.
+                        throw links.peers().cutOffError();
+                    }
                     if (reply.resent() && reply.value().count(Verdict.FUTURE) > 0) {
                         // Of all refusals only this one can lapse, and a stalled first attempt might yet save the
                         // reading.
