@@ -1,6 +1,5 @@
 package io.surety.simulation.checks;
 
-import io.surety.protocol.Routing;
 import io.surety.reference.Reading;
 import io.surety.reference.StreamModel;
 import io.surety.simulation.history.History;
@@ -57,6 +56,6 @@ public final class Evidence {
 
     /** The partition of a row whose key starts with a home. */
     int partitionOf(List<Long> key) {
-        return Routing.partitionOf(key.getFirst() / Result.UNIT, history.partitions);
+        return history.partitionOf(key.getFirst() / Result.UNIT);
     }
 }

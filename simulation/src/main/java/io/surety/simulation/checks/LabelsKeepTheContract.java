@@ -114,7 +114,7 @@ final class LabelsKeepTheContract {
     }
 
     private static long[] rowCounts(Evidence evidence, Task task, long slide) {
-        long[] counts = new long[evidence.history.partitions];
+        long[] counts = new long[evidence.history.partitions.size()];
         TrueRows.of(task, evidence.truth, slide, 0).keySet().forEach(key -> counts[evidence.partitionOf(key)]++);
         return counts;
     }

@@ -3,7 +3,6 @@ package io.surety.simulation.clients;
 import io.surety.cluster.api.Applied;
 import io.surety.cluster.api.Gateway;
 import io.surety.platform.sim.Simulation;
-import io.surety.protocol.Routing;
 import io.surety.protocol.StreamRoute;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.StreamDefinition;
@@ -15,7 +14,6 @@ import io.surety.simulation.setup.Setup;
 import io.surety.simulation.setup.Task;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** All of a scenario's users. */
 public final class Clients {
@@ -62,9 +60,9 @@ public final class Clients {
             clock.run();
         }
         StreamRoute route = simulation.await(gateway.route(stream.name()));
-        history.partitions = route.partitionCount();
-        IntStream.range(0, route.partitionCount())
-                .forEach(partition -> senders.add(new Sender(calls, history, clock, route, partition)));
+        history.partitions =
+                route.partitions().stream().map(StreamRoute.Target::keys).toList();
+        route.partitions().forEach(target -> senders.add(new Sender(calls, history, clock, route, target.number())));
         for (Task task : setup.tasks()) {
             history.firstResults.put(task.name(), task.resultFrom(firstOpen));
             subscribe(task);
@@ -120,7 +118,7 @@ public final class Clients {
         if (sending) {
             int pauseMs = dice.between(100, 500);
             for (Reading reading : fleet.next(clock.nowMs(), pauseMs / (clock.live() ? 1000.0 : 500.0))) {
-                senders.get(Routing.partitionOf((Long) reading.key().getFirst(), senders.size()))
+                senders.get(history.partitionOf((Long) reading.key().getFirst()))
                         .add(reading);
             }
             senders.forEach(Sender::flush);
