@@ -54,12 +54,19 @@ final class NodeCommand implements Callable<Integer> {
     @Option(names = "--insecure", description = "Listen beyond loopback with no TLS and no tokens.")
     boolean insecure;
 
+    @Option(
+            names = "--zone",
+            paramLabel = "NAME",
+            description = "What it may fail together with, such as a rack. Replicas are spread over zones.")
+    String zone = "";
+
     @Override
     public Integer call() throws UnknownHostException, InterruptedException {
         InetAddress listenAddress = InetAddress.getByName(listenHost);
         requireSound(listenAddress);
         NodePorts ports = new NodePorts(port);
-        NodeAddress address = ports.address(id, advertisedHost == null ? listenHost : advertisedHost);
+        NodeAddress address = ports.address(id, advertisedHost == null ? listenHost : advertisedHost)
+                .inZone(zone);
         HostPlatform platform = new HostPlatform(directory, new InetSocketAddress(listenAddress, ports.peer()));
         Server.start(start(platform, new NodeSettings(address, seeds)), listenHost, ports.http(), ports.ingest());
         LoggerFactory.getLogger(NodeCommand.class)
@@ -72,6 +79,9 @@ final class NodeCommand implements Callable<Integer> {
     private void requireSound(InetAddress listenAddress) {
         if (!id.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,62}")) {
             throw new IllegalArgumentException("--id takes up to 63 letters, digits, dots, dashes and underscores");
+        }
+        if (!zone.matches("[A-Za-z0-9._-]{0,63}")) {
+            throw new IllegalArgumentException("--zone takes up to 63 letters, digits, dots, dashes and underscores");
         }
         if (listenAddress.isAnyLocalAddress() && advertisedHost == null) {
             throw new IllegalArgumentException("--listen " + listenHost + " needs --advertise, to tell others where");

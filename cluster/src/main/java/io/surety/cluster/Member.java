@@ -11,6 +11,7 @@ import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.feed.FeedStore;
 import io.surety.cluster.gateway.ClientRequests;
 import io.surety.cluster.gateway.StatusReport;
+import io.surety.cluster.load.NodeLoad;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Formation;
 import io.surety.cluster.net.Links;
@@ -43,6 +44,7 @@ final class Member {
         this.services = new NodeServices(links, control, new FeedStore(links, control, fileSizes.feeds()));
         this.dataflow = new Dataflow(services);
         this.requests = new ClientRequests(services);
+        links.rpc().serve(NodeLoad.ASK, _ -> dataflow.load(controlReplica));
         control.onChange(this::followController);
         placeControlReplica();
         control.start(address);
@@ -93,8 +95,10 @@ final class Member {
                     .logLoop()
                     .execute(() -> services.feeds()
                             .deleteAllBut(services.control().map().feeds().stream()
-                                    .filter(feed ->
-                                            services.control().replicas(feed).contains(address.id()))
+                                    .filter(feed -> services.control()
+                                            .map()
+                                            .hostsOf(feed)
+                                            .contains(address.id()))
                                     .toList()));
         }
     }

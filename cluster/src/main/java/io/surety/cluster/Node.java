@@ -60,6 +60,11 @@ public final class Node implements Gateway {
     }
 
     @Override
+    public CompletableFuture<Void> drainNode(String id, boolean drain) {
+        return done(serve(requests -> requests.drainNode(id, drain)));
+    }
+
+    @Override
     public CompletableFuture<Manifest> manifest() {
         return serve(ClientRequests::manifest);
     }

@@ -6,6 +6,8 @@ import java.util.random.RandomGenerator;
 public interface Platform {
     Clock clock();
 
+    Cpu cpu();
+
     /** Safe to use from any loop. */
     RandomGenerator random();
 

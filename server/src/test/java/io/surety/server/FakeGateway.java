@@ -177,6 +177,11 @@ final class FakeGateway implements Gateway {
     }
 
     @Override
+    public CompletableFuture<Void> drainNode(String id, boolean drain) {
+        return note((drain ? "drain " : "keep ") + id);
+    }
+
+    @Override
     public CompletableFuture<Void> deleteTask(String name) {
         return note("delete task " + name);
     }

@@ -70,6 +70,14 @@ public final class ClusterApi {
                 HttpRequest.newBuilder().DELETE());
     }
 
+    public void drainNode(String id, boolean drain) throws InterruptedException {
+        change(
+                "/v1/nodes/" + URLEncoder.encode(id, StandardCharsets.UTF_8) + "/drain",
+                drain
+                        ? HttpRequest.newBuilder().POST(HttpRequest.BodyPublishers.noBody())
+                        : HttpRequest.newBuilder().DELETE());
+    }
+
     public void advanceClock(String stream, long nowMs) throws InterruptedException {
         byte[] body = Json.MAPPER.writeValueAsBytes(Map.of("now", BigDecimal.valueOf(nowMs, 3)));
         change(

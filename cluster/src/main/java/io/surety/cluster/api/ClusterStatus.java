@@ -23,7 +23,7 @@ public record ClusterStatus(
         List<String> missingReplicas,
         List<Decision> decisions) {
 
-    /** A node, whose state is up, unreachable or removed. */
+    /** A node, whose state is up, unreachable, draining, drained or removed. */
     public record NodeStatus(String id, String url, String state) {}
 
     /** A stream's placement. The clock is in epoch seconds, and null until a manual one starts. */

@@ -19,6 +19,9 @@ public interface Gateway {
     /** Declares that a node will never return, so that the others stop waiting for it and rebuild its copies. */
     CompletableFuture<Void> removeNode(String id);
 
+    /** Starts moving everything off a node, or with false calls that off. The status shows when it is drained. */
+    CompletableFuture<Void> drainNode(String id, boolean drain);
+
     CompletableFuture<Manifest> manifest();
 
     CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun);

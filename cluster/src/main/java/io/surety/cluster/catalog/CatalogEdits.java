@@ -90,7 +90,7 @@ public final class CatalogEdits {
                     wanted,
                     null,
                     limitFromTheStart(wanted),
-                    Partitioning.initial(draft, Placer.placePartitions(draft.map())),
+                    Partitioning.initial(draft, Placer.placePartitions(draft)),
                     List.of());
             draft.record("placed " + stream.partitions().size() + " partitions of " + wanted.name(), "new stream");
         } else if (stream.definition().equals(wanted)) {

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
  *
  * @param version the control state's version when the map last changed
  * @param lastId ids are never reused, so a recreated stream or task shares nothing with the old one
+ * @param draining nodes that are to hold nothing, so that they can be removed
  * @param decisions the controller's most recent, oldest first
  */
 public record ClusterMap(
@@ -23,6 +24,8 @@ public record ClusterMap(
         boolean singleMachine,
         List<NodeAddress> nodes,
         List<String> removed,
+        List<String> draining,
+        Overload overload,
         Placement control,
         List<StreamEntry> streams,
         List<TaskEntry> tasks,
@@ -106,7 +109,16 @@ public record ClusterMap(
 
     /** Empty for a feed that does not exist. */
     public List<String> replicasOf(FeedId feed) {
-        Optional<Placement> placement = switch (feed.kind()) {
+        return placementOf(feed).map(Placement::replicas).orElse(List.of());
+    }
+
+    /** The replicas, and the node that a copy is moving to or from. */
+    public List<String> hostsOf(FeedId feed) {
+        return placementOf(feed).map(Placement::hosts).orElse(List.of());
+    }
+
+    private Optional<Placement> placementOf(FeedId feed) {
+        return switch (feed.kind()) {
             case BLOCKS, ROWS -> partitionOf(feed).map(PartitionEntry::placement);
             case COUNTS ->
                 counts(feed.owner())
@@ -114,6 +126,5 @@ public record ClusterMap(
 
             case GLOBALS, RESULTS -> task(feed.owner()).map(_ -> control);
         };
-        return placement.map(Placement::replicas).orElse(List.of());
     }
 }

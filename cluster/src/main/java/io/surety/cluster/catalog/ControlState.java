@@ -29,6 +29,8 @@ public record ControlState(long version, ClusterMap map, SortedMap<Long, Long> c
                 identity.singleMachine(),
                 identity.founders(),
                 List.of(),
+                List.of(),
+                Overload.NONE,
                 Placement.on(identity.foundingControllers()),
                 List.of(),
                 List.of(),

@@ -26,6 +26,9 @@ public final class Draft {
     private final List<ClusterStatus.Decision> decisions;
     private final SortedMap<Long, Long> clocks;
     private final SortedMap<String, Mark> marks;
+    private final List<String> draining;
+    private List<String> unreachable = List.of();
+    private Overload overload;
     private Placement control;
     private long lastId;
 
@@ -40,6 +43,8 @@ public final class Draft {
         decisions = new ArrayList<>(map.decisions());
         clocks = new TreeMap<>(base.clocks());
         marks = new TreeMap<>(base.marks());
+        draining = new ArrayList<>(map.draining());
+        overload = map.overload();
         control = map.control();
         lastId = map.lastId();
     }
@@ -86,6 +91,27 @@ public final class Draft {
     public void removeNode(String id) {
         nodes.remove(id);
         removed.add(id);
+        draining.remove(id);
+    }
+
+    public void setDraining(String id, boolean drain) {
+        draining.remove(id);
+        if (drain) {
+            draining.add(id);
+        }
+    }
+
+    public void setOverload(Overload newOverload) {
+        overload = newOverload;
+    }
+
+    /** Nodes that new parts should avoid just now. This is advice to the draft alone, and is not committed. */
+    public void setUnreachable(List<String> nodeIds) {
+        unreachable = nodeIds;
+    }
+
+    public List<String> unreachable() {
+        return unreachable;
     }
 
     public void removeStream(long id) {
@@ -134,6 +160,8 @@ public final class Draft {
                 base.map().singleMachine(),
                 List.copyOf(nodes.values()),
                 List.copyOf(removed),
+                List.copyOf(draining),
+                overload,
                 control,
                 List.copyOf(streams.values()),
                 List.copyOf(tasks.values()),

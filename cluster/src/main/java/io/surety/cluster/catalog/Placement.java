@@ -1,19 +1,67 @@
 package io.surety.cluster.catalog;
 
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Where a replicated part lives.
+ * Where a replicated part lives. During a move one more node hosts it, but readers use only the replicas, so they never
+ * wait for a copy that is still filling or already stale.
  *
  * @param founders the nodes that it began on
- * @param replicas the nodes that it belongs on now; the first should lead
+ * @param replicas the nodes that serve it now; the first should lead
  */
-public record Placement(List<String> founders, List<String> replicas) {
-    public static Placement on(List<String> nodes) {
-        return new Placement(nodes, nodes);
+public record Placement(
+        List<String> founders,
+        List<String> replicas,
+        @Nullable Move move) {
+    /**
+     * One replica on its way to another node.
+     *
+     * @param retiring whether {@code to} has taken its place among the replicas, and {@code from} is leaving the group
+     */
+    public record Move(String from, String to, boolean retiring) {
+        /** The node that hosts the part without being one of its replicas. */
+        public String extra() {
+            return retiring ? from : to;
+        }
     }
 
+    public static Placement on(List<String> nodes) {
+        return new Placement(nodes, nodes, null);
+    }
+
+    /** With these replicas, and no move. */
     public Placement moveTo(List<String> nodes) {
-        return new Placement(founders, nodes);
+        return new Placement(founders, nodes, null);
+    }
+
+    public Placement startMove(String from, String to) {
+        return new Placement(founders, replicas, new Move(from, to, false));
+    }
+
+    /** Has {@code to} take the place of {@code from}, which keeps its copy for now. */
+    public Placement retire(String from, String to) {
+        return new Placement(
+                founders,
+                replicas.stream().map(node -> node.equals(from) ? to : node).toList(),
+                new Move(from, to, true));
+    }
+
+    /** Every node that keeps a copy. */
+    public List<String> hosts() {
+        return move == null
+                ? replicas
+                : Stream.concat(replicas.stream(), Stream.of(move.extra())).toList();
+    }
+
+    /** The nodes that should vote in its consensus group. */
+    public List<String> members() {
+        return move == null || move.retiring ? replicas : hosts();
+    }
+
+    /** The replicas once the move is done. */
+    public List<String> destination() {
+        return move == null || move.retiring ? replicas : retire(move.from, move.to).replicas;
     }
 }

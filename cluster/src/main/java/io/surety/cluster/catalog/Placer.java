@@ -5,18 +5,17 @@ import io.surety.cluster.net.Identity;
 import io.surety.operators.counts.ValueRange;
 import io.surety.query.plan.Measure;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.UnaryOperator;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
-/** Decides which nodes hold which parts. A pure function of the map and of who is missing. */
+/** Chooses the nodes that new parts begin on. */
 public final class Placer {
     private static final int PARTITIONS_PER_NODE = 2;
     private static final int MAX_PARTITIONS = 500;
@@ -24,112 +23,66 @@ public final class Placer {
 
     private Placer() {}
 
-    static List<Placement> placePartitions(ClusterMap map) {
+    static List<Placement> placePartitions(Draft draft) {
         return spread(
-                map,
+                draft,
                 Math.min(
                         MAX_PARTITIONS,
                         PARTITIONS_PER_NODE
-                                * Math.max(Identity.REPLICAS, map.nodes().size())));
+                                * Math.max(Identity.REPLICAS, nodesFor(draft).size())));
     }
 
-    static List<CountsEntry.Range> placeRanges(ClusterMap map, Measure measure) {
+    static List<CountsEntry.Range> placeRanges(Draft draft, Measure measure) {
         List<ValueRange> ranges =
-                ValueRange.split(measure, Math.min(MAX_RANGES, map.nodes().size()));
-        List<Placement> placements = spread(map, ranges.size());
+                ValueRange.split(measure, Math.min(MAX_RANGES, nodesFor(draft).size()));
+        List<Placement> placements = spread(draft, ranges.size());
         return IntStream.range(0, ranges.size())
                 .mapToObj(index -> new CountsEntry.Range(ranges.get(index), placements.get(index)))
                 .toList();
     }
 
-    /**
-     * Gives every part three replicas again, as far as there are nodes for them.
-     *
-     * @param absent nodes that have been unreachable for so long that their copies should be rebuilt
-     * @param usable nodes that can take new copies
-     */
-    public static void rebuild(Draft draft, Set<String> absent, List<String> usable) {
-        ClusterMap map = draft.map();
-        Map<String, Integer> load = replicaCounts(map);
-        Set<String> replaced = new TreeSet<>();
-        UnaryOperator<Placement> mend = placement -> mend(placement, map.removed(), absent, usable, load, replaced);
-        draft.placeControl(mend.apply(map.control()));
-        for (StreamEntry stream : map.streams()) {
-            List<CountsEntry> counts = stream.counts().stream()
-                    .map(entry -> entry.withRanges(entry.ranges().stream()
-                            .map(range -> new CountsEntry.Range(range.values(), mend.apply(range.placement())))
-                            .toList()))
-                    .toList();
-            draft.put(stream.withLayout(
-                    stream.partitions().stream()
-                            .map(partition -> partition.withPlacement(mend.apply(partition.placement())))
-                            .toList(),
-                    counts));
-        }
-        if (!draft.map().equals(map)) {
-            draft.record(
-                    "placed replicas anew",
-                    replaced.isEmpty()
-                            ? "some parts had fewer than 3 replicas"
-                            : "lost " + String.join(", ", replaced));
-        }
-    }
-
-    /** Changes one replica at most, and only while the others, who must supply the history, are there. */
-    private static Placement mend(
-            Placement placement,
-            List<String> removed,
-            Set<String> absent,
-            List<String> usable,
-            Map<String, Integer> load,
-            Set<String> replaced) {
-        List<String> replicas = new ArrayList<>(placement.replicas());
-        Optional<String> spare = usable.stream()
-                .filter(node -> !replicas.contains(node))
-                .min(Comparator.comparing(node -> load.getOrDefault(node, 0)));
-        Optional<String> gone = replicas.stream()
-                .filter(node -> removed.contains(node) || (absent.contains(node) && spare.isPresent()))
-                .findFirst();
-        gone.ifPresent(replicas::remove);
-        if (replicas.size() < 2 || !usable.containsAll(replicas)) {
-            return placement;
-        }
-        gone.ifPresent(replaced::add);
-        if (replicas.size() < Identity.REPLICAS && spare.isPresent()) {
-            replicas.add(spare.get());
-            load.merge(spare.get(), 1, Integer::sum);
-        }
-        return placement.moveTo(replicas);
-    }
-
     /** Consecutive nodes, least loaded first, so that each leads and follows as often as any other. */
-    private static List<Placement> spread(ClusterMap map, int parts) {
-        Map<String, Integer> load = replicaCounts(map);
-        List<String> nodes = map.nodes().stream()
-                .map(NodeAddress::id)
-                .sorted(Comparator.comparing(node -> load.getOrDefault(node, 0)))
-                .toList();
+    public static List<Placement> spread(Draft draft, int parts) {
+        List<NodeAddress> nodes = nodesFor(draft);
         List<Placement> placements = new ArrayList<>();
         for (int part = 0; part < parts; part++) {
-            int first = (int) (parts < nodes.size() ? (long) part * nodes.size() / parts : part);
-            placements.add(Placement.on(IntStream.range(first, first + Math.min(Identity.REPLICAS, nodes.size()))
-                    .mapToObj(index -> nodes.get(index % nodes.size()))
+            List<NodeAddress> ring = new ArrayList<>(nodes);
+            Collections.rotate(ring, -(int) (parts < nodes.size() ? (long) part * nodes.size() / parts : part));
+            placements.add(Placement.on(byTurnsOfZone(ring).stream()
+                    .limit(Identity.REPLICAS)
+                    .map(NodeAddress::id)
                     .toList()));
         }
         return placements;
     }
 
-    private static Map<String, Integer> replicaCounts(ClusterMap map) {
+    /** Unreachable nodes are used only where there would otherwise be fewer than three. */
+    private static List<NodeAddress> nodesFor(Draft draft) {
+        ClusterMap map = draft.map();
         Map<String, Integer> load = new HashMap<>();
-        for (StreamEntry stream : map.streams()) {
-            Stream.concat(
-                            stream.partitions().stream().map(PartitionEntry::placement),
-                            stream.counts().stream()
-                                    .flatMap(counts -> counts.ranges().stream())
-                                    .map(CountsEntry.Range::placement))
-                    .flatMap(placement -> placement.replicas().stream())
-                    .forEach(node -> load.merge(node, 1, Integer::sum));
+        Part.allOf(map).stream()
+                .filter(part -> part.kind() != Part.Kind.CONTROL)
+                .flatMap(part -> part.placement().destination().stream())
+                .forEach(node -> load.merge(node, 1, Integer::sum));
+        ToIntFunction<NodeAddress> unfitness = node -> (map.draining().contains(node.id()) ? 2 : 0)
+                + (draft.unreachable().contains(node.id()) ? 1 : 0);
+        long fit = map.nodes().stream()
+                .filter(node -> unfitness.applyAsInt(node) == 0)
+                .count();
+        return byTurnsOfZone(map.nodes().stream()
+                .sorted(Comparator.comparingInt(unfitness).thenComparing(node -> load.getOrDefault(node.id(), 0)))
+                .limit(Math.max(Identity.REPLICAS, fit))
+                .toList());
+    }
+
+    /** The first node of every zone, then the second of each, and so on. */
+    private static List<NodeAddress> byTurnsOfZone(List<NodeAddress> nodes) {
+        Map<String, Integer> seen = new HashMap<>();
+        SortedMap<Integer, List<NodeAddress>> turns = new TreeMap<>();
+        for (NodeAddress node : nodes) {
+            turns.computeIfAbsent(seen.merge(node.failureDomain(), 1, Integer::sum), _ -> new ArrayList<>())
+                    .add(node);
         }
-        return load;
+        return turns.values().stream().flatMap(List::stream).toList();
     }
 }

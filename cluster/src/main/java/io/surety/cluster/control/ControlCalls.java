@@ -23,6 +23,9 @@ public final class ControlCalls {
     /** A manual clock's new time. */
     public record SetClock(long streamId, long nowMs) {}
 
+    /** Whether a node is to give up all that it holds. */
+    public record Drain(String node, boolean drain) {}
+
     /** What only the controller knows. */
     public record Report(List<ClusterStatus.TaskStatus> tasks, List<String> missingReplicas) {}
 
@@ -30,6 +33,7 @@ public final class ControlCalls {
     public static final Method<NodeAddress, Long> JOIN = edit("join", Codec.json(NodeAddress.class));
     public static final Method<Boolean, Long> BARRIER = edit("barrier", Codec.BOOLEAN);
     public static final Method<String, Long> REMOVE_NODE = edit("remove-node", Codec.STRING);
+    public static final Method<Drain, Long> DRAIN = edit("drain", Codec.json(Drain.class));
     public static final Method<Long, Long> DELETE_TASK = edit("delete-task", Codec.LONG);
     public static final Method<Long, Long> DELETE_STREAM = edit("delete-stream", Codec.LONG);
     public static final Method<SetClock, Long> SET_CLOCK = edit("set-clock", Codec.json(SetClock.class));
@@ -46,6 +50,10 @@ public final class ControlCalls {
     /** Asked of any control replica: its state, once that is newer than the given version. */
     static final Method<Long, ControlState.Update> WATCH =
             new Method<>("control.watch", Network.Lane.URGENT, Codec.LONG, ControlMachine.UPDATE_CODEC);
+
+    /** Asked of any node, by one whose controllers do not answer and may all have moved: its copy of the state. */
+    static final Method<Long, ControlState.Update> PEEK =
+            new Method<>("control.peek", Network.Lane.URGENT, Codec.LONG, ControlMachine.UPDATE_CODEC);
 
     /** Asked of any node: replies once it acts on the given version. */
     static final Method<Long, Boolean> CATCH_UP =

@@ -3,6 +3,7 @@ package io.surety.cluster.control;
 import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.catalog.CatalogEdits;
 import io.surety.cluster.catalog.ControlState;
+import io.surety.cluster.catalog.NodeEdits;
 import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.FeedStore;
@@ -120,6 +121,9 @@ public final class ControlReplica {
         office.serve(ControlCalls.BARRIER, _ -> controller().edit(_ -> {}));
         office.serve(ControlCalls.JOIN, node -> controller().join(node));
         office.serve(ControlCalls.REMOVE_NODE, node -> controller().removeNode(node));
+        office.serve(
+                ControlCalls.DRAIN,
+                request -> controller().edit(draft -> NodeEdits.drain(draft, request.node(), request.drain())));
         office.serve(ControlCalls.DELETE_TASK, id -> controller().edit(draft -> CatalogEdits.deleteTask(draft, id)));
         office.serve(
                 ControlCalls.DELETE_STREAM, id -> controller().edit(draft -> CatalogEdits.deleteStream(draft, id)));

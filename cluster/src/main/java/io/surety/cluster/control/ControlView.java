@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,12 +31,14 @@ public final class ControlView implements FeedDirectory {
     private static final Logger LOG = LoggerFactory.getLogger(ControlView.class);
     public static final long PATIENCE_MS = 5_000;
     private static final long SPREAD_PATIENCE_MS = 1_000;
+    private static final long PEEK_PERIOD_MS = 1_000;
 
     private final Links links;
     private final Loop loop;
     private final Formation formation;
     private final Waiters waiters;
     private final List<Runnable> listeners = new ArrayList<>();
+    private long heardAtMs;
     private volatile ControlState state;
     private volatile List<String> controllers;
     private volatile long joinVersion = Long.MAX_VALUE;
@@ -50,6 +53,7 @@ public final class ControlView implements FeedDirectory {
         this.state = ControlState.founding(formation.identity());
         this.controllers = formation.identity().controllers();
         links.rpc().serve(ControlCalls.CATCH_UP, version -> reached(version).thenApply(_ -> true));
+        links.rpc().serve(ControlCalls.PEEK, version -> CompletableFuture.completedFuture(state.since(version)));
         links.rpc().serve(ControlCalls.DECLARE_LOST, node -> {
             Identity identity = formation.identity();
             return formation.update(identity.with(identity.nodes(), identity.controllers(), List.of(node)));
@@ -64,6 +68,8 @@ public final class ControlView implements FeedDirectory {
     public void start(NodeAddress self) {
         join(self);
         watch();
+        heardAtMs = links.platform().clock().monotonicMs();
+        peekIfUnheard();
     }
 
     public ControlState state() {
@@ -74,6 +80,7 @@ public final class ControlView implements FeedDirectory {
         return state.map();
     }
 
+    /** The nodes that host the control group, as last heard. */
     public List<String> controllers() {
         return controllers;
     }
@@ -104,7 +111,7 @@ public final class ControlView implements FeedDirectory {
 
     public <Q, A> CompletableFuture<A> ask(Method<Q, A> method, Q request, long patienceMs) {
         return links.leaders()
-                .call(ControlCalls.GROUP, controllers, patienceMs, method, request)
+                .call(ControlCalls.GROUP, toAsk(), patienceMs, method, request)
                 .thenApply(Leaders.Reply::value);
     }
 
@@ -188,19 +195,59 @@ public final class ControlView implements FeedDirectory {
         Async.insist(
                 loop,
                 () -> true,
-                () -> links.rpc()
-                        .askAny(controllers, FeedReader.PATIENCE_FOR_NEW_MS, ControlCalls.WATCH, state.version()),
+                () -> links.rpc().askAny(toAsk(), FeedReader.PATIENCE_FOR_NEW_MS, ControlCalls.WATCH, state.version()),
                 answer -> {
-                    state = state.apply(answer.value());
-                    changed();
+                    heardAtMs = links.platform().clock().monotonicMs();
+                    adopt(answer.value());
                     watch();
                 });
+    }
+
+    /** Until this run has joined, its state may be older or newer than what its disk remembered. */
+    private List<String> toAsk() {
+        List<String> replicas = map().control().replicas();
+        return joined()
+                ? replicas
+                : Stream.concat(controllers.stream(), replicas.stream())
+                        .distinct()
+                        .toList();
+    }
+
+    /** The whole control group may have moved while this node was away. Any node can say where to. */
+    private void peekIfUnheard() {
+        List<NodeAddress> nodes = formation.identity().nodes();
+        if (links.platform().clock().monotonicMs() - heardAtMs > PATIENCE_MS) {
+            String node =
+                    nodes.get(links.platform().random().nextInt(nodes.size())).id();
+            loop.when(links.rpc().call(node, ControlCalls.PEEK, state.version()), this::adoptPeeked, Async::expected);
+        }
+        loop.schedule(PEEK_PERIOD_MS, this::peekIfUnheard);
+    }
+
+    /** A node can call only those that it knows of, and it must call the controller to join. */
+    private void adoptPeeked(ControlState.Update update) {
+        adopt(update);
+        Identity identity = formation.identity();
+        List<NodeAddress> nodes = Stream.concat(
+                        identity.nodes().stream(),
+                        map().nodes().stream()
+                                .filter(node -> identity.nodes().stream()
+                                        .noneMatch(known -> known.id().equals(node.id()))))
+                .toList();
+        loop.when(formation.update(identity.with(nodes, identity.controllers(), map().removed())), _ -> {});
+    }
+
+    private void adopt(ControlState.Update update) {
+        if (update.version() > state.version()) {
+            state = state.apply(update);
+            changed();
+        }
     }
 
     private void changed() {
         if (joined()) {
             ClusterMap map = map();
-            controllers = map.control().replicas();
+            controllers = map.control().hosts();
             loop.when(formation.update(formation.identity().with(map.nodes(), controllers, map.removed())), _ -> {});
             listeners.forEach(Runnable::run);
             waiters.wake();

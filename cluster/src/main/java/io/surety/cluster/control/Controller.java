@@ -6,10 +6,12 @@ import io.surety.cluster.catalog.CatalogEdits;
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.Draft;
-import io.surety.cluster.catalog.Placer;
+import io.surety.cluster.catalog.Placement;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.ClusterClock;
 import io.surety.cluster.net.Links;
+import io.surety.cluster.planning.Loads;
+import io.surety.cluster.planning.Steward;
 import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
@@ -24,11 +26,12 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The control group's leader. It commits users' changes one at a time, and every few seconds surveys the nodes to move
- * the marks and to rebuild lost copies. Readings never pass through it. Used on the control replica's loop.
+ * the marks and to place replicas. Readings never pass through it. Used on the control replica's loop.
  */
 final class Controller {
     private static final long SURVEY_PERIOD_MS = 2_000;
@@ -42,7 +45,9 @@ final class Controller {
     private final Loop loop;
     private final Deque<Edit> edits = new ArrayDeque<>();
     private final Map<String, Long> unreachableSinceMs = new TreeMap<>();
+    private final Steward steward = new Steward();
     private @Nullable Survey survey;
+    private long marksVersion;
     private boolean committing;
     private boolean stopped;
 
@@ -56,11 +61,13 @@ final class Controller {
     }
 
     void start() {
-        roots.stateChanged();
+        marksVersion = replica.state().version();
+        stateChanged();
         loop.schedule(SURVEY_PERIOD_MS / 4, this::survey);
     }
 
     void stateChanged() {
+        steer();
         roots.stateChanged();
     }
 
@@ -138,8 +145,7 @@ final class Controller {
         return editMembers(draft -> {
             if (draft.map().node(id).isPresent()) {
                 draft.removeNode(id);
-                draft.record("removed node " + id, "declared lost for good");
-                rebuild(draft);
+                draft.record("removed node " + id, "requested");
             }
         });
     }
@@ -153,7 +159,12 @@ final class Controller {
         if (nowMs == ClusterClock.UNKNOWN) {
             throw SuretyException.unavailable("too few nodes agree on the time");
         }
-        return new Draft(replica.state(), nowMs);
+        Draft draft = new Draft(replica.state(), nowMs);
+        draft.setUnreachable(replica.state().map().nodes().stream()
+                .map(NodeAddress::id)
+                .filter(node -> !links.peers().reachable(node))
+                .toList());
+        return draft;
     }
 
     /** Refusals wait for a commit too: a deposed leader must not refuse from a stale state. */
@@ -197,40 +208,40 @@ final class Controller {
         commitNext();
     }
 
+    private void steer() {
+        Placement control = replica.state().map().control();
+        replica.group()
+                .steer(
+                        control.members(),
+                        control.replicas().contains(links.self())
+                                ? links.self()
+                                : control.replicas().getFirst());
+    }
+
     private void survey() {
         if (stopped) {
             return;
         }
-        ClusterMap map = replica.state().map();
-        List<String> controllers = map.control().replicas();
-        replica.group().steer(controllers, controllers.contains(links.self()) ? links.self() : controllers.getFirst());
-        loop.when(Survey.take(links, loop, map, SURVEY_PATIENCE_MS), taken -> {
+        loop.when(Survey.take(links, loop, replica.state().map(), SURVEY_PATIENCE_MS), taken -> {
             survey = taken;
             Runnable again = () -> loop.schedule(SURVEY_PERIOD_MS, this::survey);
-            loop.when(
-                    Async.call(
-                            loop,
-                            () -> edit(draft -> {
-                                Retention.advance(draft, taken, replica.machine());
-                                rebuild(draft);
-                            })),
-                    _ -> again.run(),
-                    _ -> again.run());
+            loop.when(Async.call(loop, () -> edit(draft -> actOn(taken, draft))), _ -> again.run(), _ -> again.run());
         });
     }
 
-    private void rebuild(Draft draft) {
+    private void actOn(Survey taken, Draft draft) {
         long nowMs = links.platform().clock().monotonicMs();
-        List<String> usable = new ArrayList<>();
-        Set<String> absent = new TreeSet<>();
-        for (NodeAddress node : draft.map().nodes()) {
-            if (links.peers().reachable(node.id())) {
-                usable.add(node.id());
-                unreachableSinceMs.remove(node.id());
-            } else if (nowMs - unreachableSinceMs.computeIfAbsent(node.id(), _ -> nowMs) > REBUILD_AFTER_MS) {
-                absent.add(node.id());
-            }
-        }
-        Placer.rebuild(draft, absent, usable);
+        Retention.advance(draft, taken, replica.machine());
+        // A replica's word that it is whole counts only if it knew the marks that it must be whole up to.
+        Loads loads = new Loads(taken.loadsSince(marksVersion), absent(draft, nowMs));
+        marksVersion = draft.version();
+        steward.plan(draft, loads, nowMs);
+    }
+
+    private Set<String> absent(Draft draft, long nowMs) {
+        unreachableSinceMs.keySet().retainAll(draft.unreachable());
+        return draft.unreachable().stream()
+                .filter(node -> nowMs - unreachableSinceMs.computeIfAbsent(node, _ -> nowMs) > REBUILD_AFTER_MS)
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 }

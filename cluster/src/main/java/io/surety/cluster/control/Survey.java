@@ -1,11 +1,11 @@
 package io.surety.cluster.control;
 
-import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.FeedStore;
 import io.surety.cluster.feed.Holding;
+import io.surety.cluster.load.NodeLoad;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Identity;
 import io.surety.cluster.net.Links;
@@ -15,37 +15,56 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** What the nodes held at one moment. Nodes that did not answer hold nothing. */
+/** What the nodes held at one moment, and how busy they were. Nodes that did not answer hold nothing. */
 final class Survey {
     private final ClusterMap map;
     private final Map<FeedId, Map<String, Holding>> holdings = new HashMap<>();
+
+    private final SortedMap<String, NodeLoad> loads = new TreeMap<>();
+    private boolean closed;
 
     private Survey(ClusterMap map) {
         this.map = map;
     }
 
     static CompletableFuture<Survey> take(Links links, Loop loop, ClusterMap map, long patienceMs) {
-        List<String> nodes = map.nodes().stream().map(NodeAddress::id).toList();
-        List<CompletableFuture<FeedStore.Holdings>> answers = nodes.stream()
+        Survey survey = new Survey(map);
+        List<CompletableFuture<Boolean>> answers = map.nodes().stream()
                 .map(node -> Async.orElse(
-                        Async.within(loop, patienceMs, node, links.rpc().call(node, FeedStore.SECURE, true)),
-                        new FeedStore.Holdings(List.of())))
+                        Async.within(loop, patienceMs, node.id(), survey.ask(links, loop, node.id())), false))
                 .toList();
-        return Async.map(loop, Async.all(loop, answers), all -> {
-            Survey survey = new Survey(map);
-            for (int i = 0; i < nodes.size(); i++) {
-                for (Holding holding : all.get(i).feeds()) {
-                    survey.holdings
-                            .computeIfAbsent(holding.feed(), _ -> new HashMap<>())
-                            .put(nodes.get(i), holding);
-                }
-            }
+        return Async.map(loop, Async.all(loop, answers), _ -> {
+            survey.closed = true;
             return survey;
         });
+    }
+
+    /** The load comes first, so that a replica which says that it is whole has then been forced to disk. */
+    private CompletableFuture<Boolean> ask(Links links, Loop loop, String node) {
+        return Async.then(
+                loop,
+                links.rpc().call(node, NodeLoad.ASK, true),
+                load -> Async.map(loop, links.rpc().call(node, FeedStore.SECURE, true), held -> {
+                    if (!closed) {
+                        loads.put(node, load);
+                        held.feeds()
+                                .forEach(holding -> holdings.computeIfAbsent(holding.feed(), _ -> new HashMap<>())
+                                        .put(node, holding));
+                    }
+                    return true;
+                }));
+    }
+
+    /** The loads of the nodes that had heard of the surveyed map, and of a version. */
+    SortedMap<String, NodeLoad> loadsSince(long version) {
+        SortedMap<String, NodeLoad> current = new TreeMap<>(loads);
+        current.values().removeIf(load -> load.version() < Math.max(version, map.version()));
+        return current;
     }
 
     /** The slide up to which every part of a family is forced on two of its replicas. */

@@ -3,15 +3,19 @@ package io.surety.cluster.dataflow;
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.CountsEntry;
+import io.surety.cluster.catalog.Part;
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.Placement;
 import io.surety.cluster.catalog.StreamEntry;
+import io.surety.cluster.control.ControlReplica;
 import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.load.LoadMeter;
+import io.surety.cluster.load.NodeLoad;
+import io.surety.cluster.load.PartLoop;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Rpc;
 import io.surety.platform.Loop;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +25,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Starts and deletes this node's replicas as the controller places them. Used on the main loop. */
 public final class Dataflow {
@@ -28,11 +33,12 @@ public final class Dataflow {
 
     private final NodeServices services;
     private final Map<String, Hosted> hosted = new TreeMap<>();
-    private final Map<String, Loop> loops = new HashMap<>();
+    private final LoadMeter meter;
     private long placedVersion = -1;
 
     public Dataflow(NodeServices services) {
         this.services = services;
+        this.meter = new LoadMeter(services.links().platform());
         Rpc rpc = services.links().rpc();
         rpc.serve(
                 PartitionCalls.COUNTS,
@@ -86,6 +92,40 @@ public final class Dataflow {
         return answers;
     }
 
+    /** This node's work since the last call, and how its replicas stand, {@code control} among them if it has one. */
+    public CompletableFuture<NodeLoad> load(@Nullable ControlReplica control) {
+        Loop main = services.links().platform().mainLoop();
+        LoadMeter.Usage usage = meter.read();
+        NodeLoad load = new NodeLoad(
+                services.control().state().version(),
+                services.links().platform().cpu().cores(),
+                usage.busy(),
+                new TreeMap<>(),
+                usage.taskCores());
+        List<CompletableFuture<Boolean>> noted = new ArrayList<>();
+        hosted.forEach((name, host) -> noted.add(Async.map(
+                main,
+                askHealth(main, name, host.loop(), host::waitingFor),
+                reasons -> note(load, name, usage.partCores().getOrDefault(name, 0.0), reasons, host.voters()))));
+        if (control != null) {
+            noted.add(Async.map(
+                    main,
+                    askHealth(main, Part.CONTROL, control.loop(), control::waitingFor),
+                    reasons -> note(
+                            load,
+                            Part.CONTROL,
+                            0,
+                            reasons,
+                            control.group().status().members())));
+        }
+        return Async.all(main, noted).thenApply(_ -> load);
+    }
+
+    private static boolean note(NodeLoad load, String part, double cores, List<String> reasons, List<String> voters) {
+        load.replicas().put(part, new NodeLoad.Replica(cores, reasons.isEmpty(), voters));
+        return true;
+    }
+
     /** Asks a part on its own loop. One that does not answer is unhealthy too. */
     public static CompletableFuture<List<String>> askHealth(
             Loop main, String name, Loop own, Supplier<List<String>> reasons) {
@@ -106,7 +146,7 @@ public final class Dataflow {
                                 .newToThisRun(Math.max(
                                         partition.version(),
                                         Objects.requireNonNull(stream.start()).version()))
-                        && !loops.containsKey(blocks.toString());
+                        && !meter.hasHosted(blocks.toString());
                 host(
                         blocks,
                         partition.placement(),
@@ -133,13 +173,10 @@ public final class Dataflow {
         }
     }
 
-    private void host(FeedId id, Placement placement, Set<String> unwanted, Function<Loop, Hosted> start) {
+    private void host(FeedId id, Placement placement, Set<String> unwanted, Function<PartLoop, Hosted> start) {
         String name = id.toString();
-        if (placement.replicas().contains(services.links().self()) && !unwanted.remove(name)) {
-            // A part that returns to this node gets its old loop, so it cannot overtake its own deletion.
-            Loop loop =
-                    loops.computeIfAbsent(name, _ -> services.links().platform().workerLoop(loops.size()));
-            hosted.put(name, start.apply(loop));
+        if (placement.hosts().contains(services.links().self()) && !unwanted.remove(name)) {
+            hosted.put(name, start.apply(meter.loopOf(name)));
         }
     }
 

@@ -14,6 +14,11 @@ interface Hosted {
     /** Why it is not yet a full, current copy. */
     List<String> waitingFor();
 
+    /** The committed members of its consensus group, if it has one. Safe on any loop. */
+    default List<String> voters() {
+        return List.of();
+    }
+
     /** Stops it and deletes what it stored. */
     void delete();
 }

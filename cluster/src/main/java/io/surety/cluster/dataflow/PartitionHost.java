@@ -7,6 +7,7 @@ import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.load.PartLoop;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Leaders;
 import io.surety.cluster.net.Links;
@@ -28,7 +29,7 @@ import java.util.stream.Stream;
 /** A partition's replica with the operators that read its blocks: its counter, and each task's keyed operators. */
 final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
     private final NodeServices services;
-    private final Loop loop;
+    private final PartLoop loop;
     private final int index;
     private final String groupName;
     private final ClusterContext context;
@@ -40,7 +41,7 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
     private boolean deleted;
 
     /** Called on the main loop. */
-    PartitionHost(NodeServices services, Loop loop, StreamEntry stream, PartitionEntry entry, boolean brandNew) {
+    PartitionHost(NodeServices services, PartLoop loop, StreamEntry stream, PartitionEntry entry, boolean brandNew) {
         this.services = services;
         this.loop = loop;
         this.index = entry.number();
@@ -100,8 +101,9 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
         if (entry == null) {
             return;
         }
-        List<String> replicas = entry.placement().replicas();
-        partition.group().steer(replicas, replicas.getFirst());
+        partition
+                .group()
+                .steer(entry.placement().members(), entry.placement().replicas().getFirst());
         Set<Long> unwanted = new TreeSet<>(producers.keySet());
         for (TaskEntry task : state.map().tasksOf(stream.id())) {
             if (task.plan().keyed() != null && !unwanted.remove(task.id())) {
@@ -184,6 +186,11 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
                         producers.values().stream().map(RowProducer::waitingFor))
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    @Override
+    public List<String> voters() {
+        return partition.group().status().members();
     }
 
     /** Called on the main loop, before {@link #delete}. */

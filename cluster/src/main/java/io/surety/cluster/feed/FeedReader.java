@@ -1,13 +1,16 @@
 package io.surety.cluster.feed;
 
 import io.surety.cluster.net.Answer;
+import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Codec;
 import io.surety.cluster.net.Links;
 import io.surety.cluster.net.Method;
+import io.surety.platform.Loop;
 import io.surety.platform.Network;
 import io.surety.storage.Span;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Pulls feeds from whichever replica answers. A consumer names the slide that it has reached, so nothing can be taken
@@ -29,6 +32,12 @@ public final class FeedReader {
     static final Method<Request, Span> READ = new Method<>("feed.read", Network.Lane.URGENT, REQUEST, Codec.SPAN);
     static final Method<Request, Span> COPY = new Method<>("feed.copy", Network.Lane.BULK, REQUEST, Codec.SPAN);
 
+    /** A node asks for one piece of history this often, over all its feeds, which leaves the network to live traffic. */
+    private static final long COPY_SPACING_MS = 8;
+
+    private static final long SHORT_HOLE_SLIDES = 16;
+
+    private final AtomicLong lastCopyTurnMs = new AtomicLong(Long.MIN_VALUE);
     private final Links links;
     private final FeedDirectory directory;
 
@@ -49,8 +58,19 @@ public final class FeedReader {
         List<String> others = directory.replicas(feed).stream()
                 .filter(node -> !node.equals(links.self()))
                 .toList();
-        return links.rpc()
-                .askAny(others, PATIENCE_FOR_NEW_MS, COPY, new Request(feed, after, through))
+        Loop loop = links.platform().mainLoop();
+        CompletableFuture<Boolean> turn = new CompletableFuture<>();
+        loop.schedule(through - after > SHORT_HOLE_SLIDES ? takeCopyTurn() : 0, () -> turn.complete(true));
+        return Async.then(
+                        loop,
+                        turn,
+                        _ -> links.rpc().askAny(others, PATIENCE_FOR_NEW_MS, COPY, new Request(feed, after, through)))
                 .thenApply(Answer::value);
+    }
+
+    /** How long to wait for a turn. Each feed has one copy under way at most, which bounds the wait. */
+    private long takeCopyTurn() {
+        long nowMs = links.platform().clock().monotonicMs();
+        return lastCopyTurnMs.updateAndGet(lastMs -> Math.max(nowMs, lastMs + COPY_SPACING_MS)) - nowMs;
     }
 }

@@ -72,6 +72,13 @@ public final class ClientRequests {
                 });
     }
 
+    public CompletableFuture<ControlState> drainNode(String id, boolean drain) {
+        return Async.then(
+                loop,
+                control.ask(ControlCalls.DRAIN, new ControlCalls.Drain(id, drain), ControlView.PATIENCE_MS),
+                control::spread);
+    }
+
     public CompletableFuture<ControlState> deleteTask(String name) {
         return Async.then(
                 loop,

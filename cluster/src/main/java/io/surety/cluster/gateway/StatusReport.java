@@ -2,8 +2,10 @@ package io.surety.cluster.gateway;
 
 import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.NodeAddress;
+import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.CountsEntry;
+import io.surety.cluster.catalog.Part;
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.Seconds;
 import io.surety.cluster.catalog.StreamEntry;
@@ -69,7 +71,7 @@ public final class StatusReport {
                                             .guess(
                                                     ControlCalls.GROUP,
                                                     services.control().controllers()),
-                            nodes(links, identity),
+                            nodes(links, identity, state.map()),
                             state.map().streams().stream()
                                     .map(stream -> stream(links, state, stream))
                                     .toList(),
@@ -79,15 +81,26 @@ public final class StatusReport {
                 }));
     }
 
-    private static List<ClusterStatus.NodeStatus> nodes(Links links, Identity identity) {
+    private static List<ClusterStatus.NodeStatus> nodes(Links links, Identity identity, ClusterMap map) {
         return Stream.concat(
                         identity.nodes().stream()
                                 .map(node -> new ClusterStatus.NodeStatus(
-                                        node.id(),
-                                        node.url(),
-                                        links.peers().reachable(node.id()) ? "up" : "unreachable")),
+                                        node.id(), node.url(), stateOf(links, map, node.id()))),
                         identity.removed().stream().map(id -> new ClusterStatus.NodeStatus(id, "", "removed")))
                 .toList();
+    }
+
+    private static String stateOf(Links links, ClusterMap map, String node) {
+        boolean draining = map.draining().contains(node);
+        if (draining
+                && Part.allOf(map).stream()
+                        .noneMatch(part -> part.placement().hosts().contains(node))) {
+            return "drained";
+        }
+        if (!links.peers().reachable(node)) {
+            return "unreachable";
+        }
+        return draining ? "draining" : "up";
     }
 
     private static ClusterStatus.StreamStatus stream(Links links, ControlState state, StreamEntry stream) {

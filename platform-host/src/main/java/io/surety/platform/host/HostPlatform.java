@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultEventExecutor;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.surety.platform.Clock;
+import io.surety.platform.Cpu;
 import io.surety.platform.Disk;
 import io.surety.platform.Loop;
 import io.surety.platform.Network;
@@ -29,6 +30,7 @@ public final class HostPlatform implements Platform, AutoCloseable {
     private static final int MAX_WORKERS = 8;
 
     private final Clock clock = new HostClock();
+    private final Cpu cpu = new HostCpu();
     private final RandomGenerator random = new SecureRandom();
     private final ExecutorService blockingCalls = Executors.newCachedThreadPool(threads("blocking"));
     private final Consumer<Throwable> halt;
@@ -78,6 +80,11 @@ public final class HostPlatform implements Platform, AutoCloseable {
     @Override
     public Clock clock() {
         return clock;
+    }
+
+    @Override
+    public Cpu cpu() {
+        return cpu;
     }
 
     @Override

@@ -47,6 +47,10 @@ final class SimulatedLoop implements Loop {
         stalledUntilUs = Math.max(stalledUntilUs, events.usAfter(ms));
     }
 
+    void occupy(long us) {
+        stalledUntilUs = Math.max(stalledUntilUs, events.nowUs()) + us;
+    }
+
     private void awaitTurn(long fromUs) {
         turnDue = true;
         events.at(fromUs + 1 + random.nextInt(MAX_TASK_US), turn);

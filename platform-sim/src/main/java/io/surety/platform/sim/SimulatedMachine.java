@@ -16,6 +16,7 @@ public final class SimulatedMachine {
     private final Traffic sent = new Traffic();
     private final Traffic received = new Traffic();
     private long clockSkewMs;
+    private long taskCostUs;
     private @Nullable SimulatedProcess process;
 
     SimulatedMachine(String address, EventQueue events, SplittableRandom seeds, SimulatedNetwork network) {
@@ -72,6 +73,15 @@ public final class SimulatedMachine {
         if (process != null) {
             process.workerLoop(number).stall(ms);
         }
+    }
+
+    /** Sets the CPU time of each task that the node times, as a slower machine or heavier traffic would. */
+    public void setTaskCostUs(long us) {
+        taskCostUs = us;
+    }
+
+    long taskCostUs() {
+        return taskCostUs;
     }
 
     /** Sets how far this machine's wall clock is ahead of the true time. */

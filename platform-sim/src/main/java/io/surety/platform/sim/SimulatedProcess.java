@@ -1,6 +1,7 @@
 package io.surety.platform.sim;
 
 import io.surety.platform.Clock;
+import io.surety.platform.Cpu;
 import io.surety.platform.Disk;
 import io.surety.platform.Loop;
 import io.surety.platform.Network;
@@ -13,7 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One life of a node's process. Once it is dead, none of its tasks run and nothing that it does has an effect. */
-final class SimulatedProcess implements Platform, Clock, Network {
+final class SimulatedProcess implements Platform, Clock, Cpu, Network {
     private static final int MAIN_LOOP = 0;
     private static final int LOG_LOOP = 1;
     private static final int DISK_COMPLETIONS = 2;
@@ -27,6 +28,7 @@ final class SimulatedProcess implements Platform, Clock, Network {
     private final Disk disk;
     private final long monotonicOriginMs;
     private boolean alive = true;
+    private long computedUs;
     private @Nullable Throwable haltCause;
     private @Nullable SimulatedLoop running;
     private @Nullable Consumer<byte[]> receiver;
@@ -95,6 +97,33 @@ final class SimulatedProcess implements Platform, Clock, Network {
     @Override
     public Clock clock() {
         return this;
+    }
+
+    @Override
+    public Cpu cpu() {
+        return this;
+    }
+
+    @Override
+    public int cores() {
+        return loops.size() - FIRST_WORKER;
+    }
+
+    @Override
+    public long processNanos() {
+        return computedUs * 1_000;
+    }
+
+    /** Only timed tasks cost more than a loop's few microseconds, and they hold their loop for that long. */
+    @Override
+    public long timeNanos(Runnable task) {
+        task.run();
+        long costUs = machine.taskCostUs();
+        if (running != null) {
+            running.occupy(costUs);
+        }
+        computedUs += costUs;
+        return costUs * 1_000;
     }
 
     @Override

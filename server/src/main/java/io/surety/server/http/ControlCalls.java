@@ -57,7 +57,11 @@ record ControlCalls(Gateway gateway) {
         List<NodeAddress> nodes = body.path("nodes")
                 .valueStream()
                 .map(node -> new NodeAddress(
-                        field(node, "id"), field(node, "url"), field(node, "ingest"), field(node, "peer")))
+                        field(node, "id"),
+                        field(node, "url"),
+                        field(node, "ingest"),
+                        field(node, "peer"),
+                        node.path("zone").stringValue("")))
                 .toList();
         return answer(
                 gateway.form(nodes, singleMachine.booleanValue(false)),
@@ -66,6 +70,10 @@ record ControlCalls(Gateway gateway) {
 
     CompletableFuture<Reply> removeNode(Request request) {
         return answer(gateway.removeNode(request.name()), Map.of("removed", request.name()));
+    }
+
+    CompletableFuture<Reply> drainNode(Request request, boolean drain) {
+        return answer(gateway.drainNode(request.name(), drain), Map.of(drain ? "draining" : "kept", request.name()));
     }
 
     CompletableFuture<Reply> deleteTask(Request request) {

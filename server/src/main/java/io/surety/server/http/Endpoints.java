@@ -57,6 +57,8 @@ public final class Endpoints {
                 endpoint(DELETE, "/v1/tasks/NAME", control::deleteTask),
                 endpoint(DELETE, "/v1/streams/NAME", control::deleteStream),
                 endpoint(POST, "/v1/cluster", control::form),
+                endpoint(POST, "/v1/nodes/NAME/drain", request -> control.drainNode(request, true)),
+                endpoint(DELETE, "/v1/nodes/NAME/drain", request -> control.drainNode(request, false)),
                 endpoint(DELETE, "/v1/nodes/NAME", control::removeNode));
     }
 

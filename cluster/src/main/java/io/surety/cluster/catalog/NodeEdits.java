@@ -1,0 +1,26 @@
+package io.surety.cluster.catalog;
+
+import io.surety.cluster.net.Identity;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+
+/** What operators do to nodes, as changes to a {@link Draft}. A refusal throws, and the draft is dropped. */
+public final class NodeEdits {
+    private NodeEdits() {}
+
+    public static void drain(Draft draft, String id, boolean drain) {
+        ClusterMap map = draft.map();
+        if (map.node(id).isEmpty()) {
+            throw new SuretyException(ErrorCode.NOT_FOUND, "there is no node " + id);
+        }
+        if (map.draining().contains(id) == drain) {
+            return;
+        }
+        if (drain && map.nodes().size() - map.draining().size() <= Identity.REPLICAS) {
+            throw new SuretyException(
+                    ErrorCode.CONFLICT, "without " + id + ", fewer than 3 nodes would hold copies; add a node first");
+        }
+        draft.setDraining(id, drain);
+        draft.record((drain ? "began to drain " : "stopped draining ") + id, "requested");
+    }
+}

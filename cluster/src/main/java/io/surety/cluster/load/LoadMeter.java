@@ -1,0 +1,70 @@
+package io.surety.cluster.load;
+
+import io.surety.platform.Loop;
+import io.surety.platform.Platform;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Gives each replica on this node its loop, and measures what they all use. Used on the main loop. */
+public final class LoadMeter {
+    private static final double NANOS_PER_MS = 1e6;
+
+    private final Platform platform;
+    private final List<Worker> workers = new ArrayList<>();
+    private final Map<String, PartLoop> loops = new TreeMap<>();
+    private final Map<Long, Long> nanosByTask = new ConcurrentHashMap<>();
+    private long readAtMs;
+    private long processNanos;
+
+    /** What was used between two readings. Cores are by the name of the part, and by the id of the task. */
+    public record Usage(double busy, Map<String, Double> partCores, SortedMap<Long, Double> taskCores) {}
+
+    public LoadMeter(Platform platform) {
+        this.platform = platform;
+        this.readAtMs = platform.clock().monotonicMs();
+        this.processNanos = platform.cpu().processNanos();
+    }
+
+    public boolean hasHosted(String part) {
+        return loops.containsKey(part);
+    }
+
+    /** A part that returns to this node gets its old loop, so it cannot overtake its own deletion. */
+    public PartLoop loopOf(String part) {
+        return loops.computeIfAbsent(
+                part, _ -> new PartLoop(platform, workerOf(platform.workerLoop(loops.size())), nanosByTask));
+    }
+
+    public Usage read() {
+        long nowMs = platform.clock().monotonicMs();
+        double elapsedMs = (double) Math.max(1, nowMs - readAtMs);
+        long usedNanos = platform.cpu().processNanos() - processNanos;
+        readAtMs = nowMs;
+        processNanos += usedNanos;
+        double busy = usedNanos / NANOS_PER_MS / elapsedMs / platform.cpu().cores();
+        for (Worker worker : workers) {
+            busy = Math.max(busy, worker.busyMs().getAndSet(0) / elapsedMs);
+        }
+        Usage usage = new Usage(Math.min(1, busy), new TreeMap<>(), new TreeMap<>());
+        loops.forEach((part, loop) -> usage.partCores.put(part, loop.takeNanos() / NANOS_PER_MS / elapsedMs));
+        for (long task : List.copyOf(nanosByTask.keySet())) {
+            usage.taskCores.put(task, Objects.requireNonNull(nanosByTask.remove(task)) / NANOS_PER_MS / elapsedMs);
+        }
+        return usage;
+    }
+
+    private Worker workerOf(Loop loop) {
+        for (Worker worker : workers) {
+            if (worker.loop().equals(loop)) {
+                return worker;
+            }
+        }
+        workers.add(new Worker(loop));
+        return workers.getLast();
+    }
+}

@@ -1,0 +1,30 @@
+package io.surety.cluster.load;
+
+import io.surety.cluster.net.Codec;
+import io.surety.cluster.net.Method;
+import io.surety.platform.Network;
+import java.util.List;
+import java.util.SortedMap;
+
+/**
+ * What a node tells the controller of its work since it was last asked.
+ *
+ * @param version of the control state that it acts on
+ * @param busy from 0 to 1: the share of its cores in use, or of its busiest worker's time if that is more
+ * @param replicas by the name of their part
+ * @param taskCores what each task's keyed operators use, by task id
+ */
+public record NodeLoad(
+        long version, int cores, double busy, SortedMap<String, Replica> replicas, SortedMap<Long, Double> taskCores) {
+    public static final Method<Boolean, NodeLoad> ASK =
+            new Method<>("load", Network.Lane.URGENT, Codec.BOOLEAN, Codec.json(NodeLoad.class));
+
+    /**
+     * One replica.
+     *
+     * @param cores the CPU that it uses
+     * @param ready whether it is a full, current copy: it votes, holds its feeds whole and has its operators loaded
+     * @param voters its group's committed members; none where there is no group
+     */
+    public record Replica(double cores, boolean ready, List<String> voters) {}
+}

@@ -1,0 +1,55 @@
+package io.surety.cluster.load;
+
+import io.surety.platform.Loop;
+import io.surety.platform.Platform;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** One replica's view of its worker loop, which charges it for every task that it runs there. */
+public final class PartLoop implements Loop {
+    private final Platform platform;
+    private final Worker worker;
+    private final Map<Long, Long> nanosByTask;
+    private final AtomicLong nanos = new AtomicLong();
+
+    PartLoop(Platform platform, Worker worker, Map<Long, Long> nanosByTask) {
+        this.platform = platform;
+        this.worker = worker;
+        this.nanosByTask = nanosByTask;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        worker.loop().execute(() -> charge(task));
+    }
+
+    @Override
+    public Timer schedule(long delayMs, Runnable task) {
+        return worker.loop().schedule(delayMs, () -> charge(task));
+    }
+
+    /**
+     * Runs a slice of a task's operators, after the loop's other work and the slices of higher priority. Called on this
+     * loop.
+     *
+     * @param loading whether it works through history that no result is waiting for
+     */
+    public void executeSlice(long taskId, int priority, boolean loading, Runnable slice) {
+        worker.submit(priority, loading, () -> {
+            long sliceNanos = charge(slice);
+            nanosByTask.merge(taskId, sliceNanos, Long::sum);
+        });
+    }
+
+    long takeNanos() {
+        return nanos.getAndSet(0);
+    }
+
+    private long charge(Runnable task) {
+        long startMs = platform.clock().monotonicMs();
+        long taskNanos = platform.cpu().timeNanos(task);
+        nanos.addAndGet(taskNanos);
+        worker.busyMs().addAndGet(platform.clock().monotonicMs() - startMs);
+        return taskNanos;
+    }
+}

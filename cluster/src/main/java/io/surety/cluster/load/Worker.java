@@ -1,0 +1,65 @@
+package io.surety.cluster.load;
+
+import io.surety.platform.Loop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * A worker loop's queue of operator slices. Only one slice is ever queued on the loop, so ingest waits for one at most,
+ * and the slice of the highest priority goes first. Used on that loop.
+ */
+final class Worker {
+    /** Loading history gets one turn in this many while live work waits, so that neither can starve the other. */
+    private static final int TURNS_PER_LOADING_TURN = 4;
+
+    private final Loop loop;
+    private final NavigableMap<Integer, Deque<Runnable>> live = new TreeMap<>();
+    private final NavigableMap<Integer, Deque<Runnable>> loading = new TreeMap<>();
+    private final AtomicLong busyMs = new AtomicLong();
+    private boolean queued;
+    private int turn;
+
+    Worker(Loop loop) {
+        this.loop = loop;
+    }
+
+    Loop loop() {
+        return loop;
+    }
+
+    /** The time that it has spent in tasks, waiting for a core or the disk included. Safe on any loop. */
+    AtomicLong busyMs() {
+        return busyMs;
+    }
+
+    void submit(int priority, boolean isLoading, Runnable slice) {
+        (isLoading ? loading : live)
+                .computeIfAbsent(priority, _ -> new ArrayDeque<>())
+                .add(slice);
+        queueTurn();
+    }
+
+    private void queueTurn() {
+        if (!queued && !(live.isEmpty() && loading.isEmpty())) {
+            queued = true;
+            loop.execute(this::takeTurn);
+        }
+    }
+
+    private void takeTurn() {
+        turn = (turn + 1) % TURNS_PER_LOADING_TURN;
+        NavigableMap<Integer, Deque<Runnable>> queues =
+                live.isEmpty() || (turn == 0 && !loading.isEmpty()) ? loading : live;
+        Deque<Runnable> highest = queues.lastEntry().getValue();
+        Runnable slice = highest.remove();
+        if (highest.isEmpty()) {
+            queues.pollLastEntry();
+        }
+        slice.run();
+        queued = false;
+        queueTurn();
+    }
+}

@@ -1,0 +1,134 @@
+package io.surety.cluster.planning;
+
+import io.surety.cluster.api.NodeAddress;
+import io.surety.cluster.catalog.ClusterMap;
+import io.surety.cluster.catalog.Draft;
+import io.surety.cluster.catalog.Part;
+import io.surety.cluster.catalog.Placement;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+
+/** One round's placements as they are being changed, with the load that each node will have once all moves are done. */
+final class Layout {
+    private final Draft draft;
+    private final Loads loads;
+    private final ToDoubleFunction<Part> weights;
+    private final Map<String, Part> parts = new LinkedHashMap<>();
+    private final Map<String, String> domains = new HashMap<>();
+    private final Map<String, Double> carried = new HashMap<>();
+    private final Map<String, Integer> copiesArriving = new HashMap<>();
+    private final List<String> draining;
+    private final List<String> usable;
+
+    Layout(Draft draft, Loads loads, ToDoubleFunction<Part> weights) {
+        ClusterMap map = draft.map();
+        this.draft = draft;
+        this.loads = loads;
+        this.weights = weights;
+        this.draining = map.draining();
+        this.usable = map.nodes().stream()
+                .map(NodeAddress::id)
+                .filter(node -> loads.answered(node) && !draining.contains(node))
+                .toList();
+        map.nodes().forEach(node -> domains.put(node.id(), node.failureDomain()));
+        for (Part part : Part.allOf(map)) {
+            parts.put(part.name(), part);
+            count(part, 1);
+        }
+    }
+
+    Loads loads() {
+        return loads;
+    }
+
+    List<Part> parts() {
+        return List.copyOf(parts.values());
+    }
+
+    /** The nodes that may take copies. */
+    List<String> usable() {
+        return usable;
+    }
+
+    boolean removed(String node) {
+        return !domains.containsKey(node);
+    }
+
+    boolean draining(String node) {
+        return draining.contains(node);
+    }
+
+    double weight(Part part) {
+        return weights.applyAsDouble(part);
+    }
+
+    /** The share of its cores that a node's replicas will use. */
+    double load(String node) {
+        return carried.getOrDefault(node, 0.0) / loads.cores(node);
+    }
+
+    /** The rate limit: a node fills one new copy at a time. */
+    boolean receiving(String node) {
+        return copiesArriving.getOrDefault(node, 0) > 0;
+    }
+
+    long zones(List<String> nodes) {
+        return nodes.stream().map(domains::get).distinct().count();
+    }
+
+    /** How many zones a part would span with {@code to} in place of {@code from}. */
+    long zonesAfter(Part part, String from, String to) {
+        return zones(
+                Stream.concat(part.placement().replicas().stream().filter(node -> !node.equals(from)), Stream.of(to))
+                        .toList());
+    }
+
+    /** The best node to take the place of {@code from}: in a zone of its own, free to start now, and least loaded. */
+    Optional<String> replacementFor(Part part, String from) {
+        return usable.stream()
+                .filter(node -> !part.placement().replicas().contains(node))
+                .min(Comparator.<String>comparingLong(node -> -zonesAfter(part, from, node))
+                        .thenComparing(this::receiving)
+                        .thenComparingDouble(this::load));
+    }
+
+    void place(Part part, Placement placement) {
+        Part placed = part.with(part.started() ? placement : Placement.on(placement.destination()));
+        count(part, -1);
+        count(placed, 1);
+        parts.put(part.name(), placed);
+    }
+
+    void place(Part part, Placement placement, String action, String cause) {
+        place(part, placement);
+        draft.record(action, cause);
+    }
+
+    void startMove(Part part, String from, String to, String cause) {
+        place(
+                part,
+                part.placement().startMove(from, to),
+                "began to move " + part.title() + " from " + from + " to " + to,
+                cause);
+    }
+
+    void save() {
+        Part.placeAll(
+                draft, part -> Objects.requireNonNull(parts.get(part.name())).placement());
+    }
+
+    private void count(Part part, int sign) {
+        part.placement().destination().forEach(node -> carried.merge(node, sign * weight(part), Double::sum));
+        Placement.Move move = part.placement().move();
+        if (move != null && !move.retiring()) {
+            copiesArriving.merge(move.to(), sign, Integer::sum);
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package io.surety.cluster.planning;
+
+import io.surety.cluster.catalog.Part;
+import io.surety.cluster.load.NodeLoad;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One survey's view of the nodes.
+ *
+ * @param nodes those that answered, and that act on a state no older than the survey before
+ * @param absent those that have been unreachable for so long that their copies should be rebuilt
+ */
+public record Loads(SortedMap<String, NodeLoad> nodes, Set<String> absent) {
+    /** A node that is busier than this is short of CPU. */
+    static final double SHORT = 0.85;
+
+    /** Whether every one of these nodes has a full, current copy of the part. */
+    boolean ready(Part part, List<String> hosts) {
+        return hosts.stream().map(node -> replica(part, node)).allMatch(replica -> replica != null && replica.ready());
+    }
+
+    /** Whether the part's replicas all agree that they alone vote. */
+    boolean settled(Part part) {
+        List<String> replicas = part.placement().replicas();
+        return part.kind() == Part.Kind.RANGE
+                || replicas.stream()
+                        .map(node -> replica(part, node))
+                        .allMatch(replica -> replica != null
+                                && replica.voters().size() == replicas.size()
+                                && replica.voters().containsAll(replicas));
+    }
+
+    NodeLoad.@Nullable Replica replica(Part part, String node) {
+        NodeLoad load = nodes.get(node);
+        return load == null ? null : load.replicas().get(part.name());
+    }
+
+    boolean answered(String node) {
+        return nodes.containsKey(node);
+    }
+
+    double busy(String node) {
+        NodeLoad load = nodes.get(node);
+        return load == null ? 1 : load.busy();
+    }
+
+    int cores(String node) {
+        NodeLoad load = nodes.get(node);
+        return load == null ? 1 : load.cores();
+    }
+}

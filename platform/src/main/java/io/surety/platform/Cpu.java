@@ -1,0 +1,12 @@
+package io.surety.platform;
+
+/** How much computing this node does, and could do. Safe on any loop. */
+public interface Cpu {
+    int cores();
+
+    /** The CPU time that the whole process has used. */
+    long processNanos();
+
+    /** Runs a task here and now, and returns the CPU time that it took. */
+    long timeNanos(Runnable task);
+}
