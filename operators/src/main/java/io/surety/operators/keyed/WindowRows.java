@@ -10,11 +10,11 @@ import io.surety.operators.keyed.group.Grouping;
 import io.surety.operators.keyed.threshold.BandLimits;
 import io.surety.operators.stage.Changes;
 import io.surety.operators.stage.Row;
+import io.surety.operators.stage.RowSlots;
 import io.surety.query.plan.WindowAggregation;
 import io.surety.storage.block.BlockSource;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +34,7 @@ final class WindowRows {
     private final IntSet overflowing = new IntOpenHashSet();
     private final boolean[] nulls;
     private final long[] values;
-    private @Nullable Row[] rows = new Row[0];
+    private final RowSlots rows = new RowSlots();
     private int rowCount;
     private int nextChanged = NOT_PUBLISHING;
 
@@ -106,17 +106,13 @@ final class WindowRows {
                 return false;
             }
         }
-        if (rows.length < window.groupCapacity()) {
-            rows = Arrays.copyOf(rows, window.groupCapacity());
-            changed.grow(rows.length);
-        }
-
+        changed.grow(window.groupCapacity());
         aggregates.findChanged(changed);
         return true;
     }
 
     private void refresh(int group, Changes changes, Slice slice) {
-        Row before = rows[group];
+        Row before = rows.get(group);
         Row after = aggregates.hasRow(group) ? rowOf(group, before) : null;
         if (aggregates.overflows(group)) {
             overflowing.add(group);
@@ -125,7 +121,11 @@ final class WindowRows {
         }
         int size = changes.size();
         changes.replace(before, after);
-        rows[group] = after;
+        if (after == null) {
+            rows.clear(group);
+        } else if (changes.size() > size) {
+            rows.set(group, after);
+        }
         rowCount += (after == null ? 0 : 1) - (before == null ? 0 : 1);
         slice.spend(WORK_PER_LOOK + (long) WORK_PER_CHANGE * (changes.size() - size));
     }

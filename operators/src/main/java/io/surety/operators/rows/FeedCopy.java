@@ -2,13 +2,15 @@ package io.surety.operators.rows;
 
 import io.surety.operators.stage.Changes;
 import io.surety.operators.stage.Row;
+import io.surety.operators.stage.RowMap;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 
 /** A reader's copy of one feed at every partition. It turns their items into the changes that stages take. */
 final class FeedCopy {
     private final int keyCount;
-    private final Map<Integer, Map<Row, Row>> partitions = new HashMap<>();
+    private final Map<Integer, RowMap> partitions = new HashMap<>();
     private Changes pending = new Changes();
 
     FeedCopy(int keyCount) {
@@ -16,19 +18,33 @@ final class FeedCopy {
     }
 
     void apply(int partition, boolean base, RowChanges.Delta delta) {
-        Map<Row, Row> before = partitions.computeIfAbsent(partition, _ -> new HashMap<>());
-        Map<Row, Row> after = base ? HashMap.newHashMap(delta.upserted().size()) : before;
+        RowMap rows = partitions.computeIfAbsent(partition, _ -> new RowMap(keyCount));
         for (Row key : delta.removedKeys()) {
-            pending.replace(before.remove(key), null);
+            remove(rows, rows.find(key));
         }
+        BitSet upserted = new BitSet();
         for (Row row : delta.upserted()) {
-            Row key = row.key(keyCount);
-            Row replaced = after.put(key, row);
-            pending.replace(base ? before.remove(key) : replaced, row);
+            int number = rows.find(row);
+            if (number == RowMap.ABSENT) {
+                pending.add(row, 1);
+                number = rows.add(row);
+            } else {
+                pending.replace(rows.get(number), row);
+                rows.replace(number, row);
+            }
+            upserted.set(number);
         }
-        if (base) {
-            before.values().forEach(row -> pending.add(row, -1));
-            partitions.put(partition, after);
+        for (int number = 0; base && number < rows.limit(); number++) {
+            if (!upserted.get(number)) {
+                remove(rows, number);
+            }
+        }
+    }
+
+    private void remove(RowMap rows, int number) {
+        if (number != RowMap.ABSENT && rows.has(number)) {
+            pending.add(rows.get(number), -1);
+            rows.remove(number);
         }
     }
 

@@ -1,39 +1,56 @@
 package io.surety.operators.rows;
 
 import io.surety.operators.stage.Row;
+import io.surety.operators.stage.RowMap;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.query.plan.QueryPlan;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The rows that a subscriber was last told of. Each is rendered once, so writing them all only copies bytes. */
+/** Writes a subscriber's rows. For one who gets them all every time, each is rendered once, and then only copied. */
 final class JsonRows {
     private final List<ColumnType> keyTypes;
     private final List<ColumnType> columnTypes;
-    private final Object2IntOpenHashMap<Row> slotOfKey = new Object2IntOpenHashMap<>();
-    private final List<Row> keys = new ArrayList<>();
-    private final List<byte[]> rendered = new ArrayList<>();
+    // By key number, with null at a free one. There are no keys unless the last result was written whole.
+    private List<byte @Nullable []> rendered = new ArrayList<>();
+    private @Nullable RowMap keys;
 
     JsonRows(QueryPlan plan) {
         keyTypes = plan.gather().keys().stream().map(Column::type).toList();
         columnTypes = plan.columns().stream().map(Column::type).toList();
-        slotOfKey.defaultReturnValue(-1);
     }
 
-    /** Applies the changes and writes {@code "rows":[...]} with every row. */
-    void writeAll(RowChanges.Delta changes, ByteWriter json) {
-        changes.removedKeys().forEach(this::remove);
-        changes.upserted().forEach(this::put);
+    /** Takes the changes and writes {@code "rows":[...]} with every row. */
+    void writeAll(BranchRows rows, ByteWriter json) {
+        RowChanges.Delta changes = rows.takeChanges();
+        if (keys == null) {
+            keys = new RowMap(keyTypes.size());
+            changes = new RowChanges.Delta(rows.rows(), List.of());
+        }
+        for (Row key : changes.removedKeys()) {
+            int number = keys.find(key);
+            keys.remove(number);
+            rendered.set(number, null);
+        }
+        for (Row row : changes.upserted()) {
+            int number = keys.numberOfKey(row);
+            if (number == rendered.size()) {
+                rendered.add(null);
+            }
+            rendered.set(number, render(row));
+        }
         writeList("\"rows\":", rendered, json);
     }
 
-    /** Applies the changes and writes them. */
-    void writeChanges(RowChanges.Delta changes, ByteWriter json) {
-        changes.removedKeys().forEach(this::remove);
-        writeList("\"rows\":", changes.upserted().stream().map(this::put).toList(), json);
+    /** Takes the changes and writes them. */
+    void writeChanges(BranchRows rows, ByteWriter json) {
+        RowChanges.Delta changes = rows.takeChanges();
+        keys = null;
+        rendered = new ArrayList<>();
+        writeList("\"rows\":", changes.upserted().stream().map(this::render).toList(), json);
         writeList(
                 ",\"removed\":",
                 changes.removedKeys().stream()
@@ -42,37 +59,17 @@ final class JsonRows {
                 json);
     }
 
-    private byte[] put(Row row) {
-        byte[] json = JsonValues.array(row, keyTypes.size(), columnTypes);
-        Row key = row.key(keyTypes.size());
-        int slot = slotOfKey.putIfAbsent(key, keys.size());
-        if (slot < 0) {
-            keys.add(key);
-            rendered.add(json);
-        } else {
-            rendered.set(slot, json);
-        }
-        return json;
+    private byte[] render(Row row) {
+        return JsonValues.array(row, keyTypes.size(), columnTypes);
     }
 
-    private void remove(Row key) {
-        int slot = slotOfKey.removeInt(key);
-        Row lastKey = keys.removeLast();
-        byte[] lastJson = rendered.removeLast();
-        if (slot < keys.size()) {
-            keys.set(slot, lastKey);
-            rendered.set(slot, lastJson);
-            slotOfKey.put(lastKey, slot);
-        }
-    }
-
-    private static void writeList(String field, List<byte[]> items, ByteWriter json) {
+    private static void writeList(String field, List<? extends byte @Nullable []> items, ByteWriter json) {
         JsonValues.write(json, field + "[");
-        for (int index = 0; index < items.size(); index++) {
-            if (index > 0) {
-                json.putByte(',');
+        int start = json.size();
+        for (byte[] item : items) {
+            if (item != null) {
+                JsonValues.write(json.size() == start ? json : json.putByte(','), item);
             }
-            JsonValues.write(json, items.get(index));
         }
         json.putByte(']');
     }

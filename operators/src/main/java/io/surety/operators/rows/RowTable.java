@@ -2,40 +2,30 @@ package io.surety.operators.rows;
 
 import io.surety.operators.stage.Changes;
 import io.surety.operators.stage.Row;
+import io.surety.operators.stage.RowMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /** Rows by their key, which can tell their net change since it was last taken. */
 final class RowTable {
     private final int keyCount;
-    private final Map<Row, Entry> entries = new HashMap<>();
-    private Set<Entry> touched = new LinkedHashSet<>();
+    // Also holds the rows that have left since the last take.
+    private final RowMap rows;
+    private final BitSet present = new BitSet();
+    private final BitSet added = new BitSet();
+    // What the last take saw, of the rows that have changed or left since.
+    private Int2ObjectMap<Row> taken = new Int2ObjectOpenHashMap<>();
     private int size;
-
-    private static final class Entry {
-        final Row key;
-
-        @Nullable
-        Row row;
-
-        @Nullable
-        Row taken;
-
-        Entry(Row key) {
-            this.key = key;
-        }
-    }
 
     RowTable(int keyCount) {
         this.keyCount = keyCount;
+        this.rows = new RowMap(keyCount);
     }
 
     int size() {
@@ -45,39 +35,60 @@ final class RowTable {
     void apply(Changes changes, Predicate<Row> wanted) {
         for (int index = 0; index < changes.size(); index++) {
             Row row = changes.row(index);
-            if (!wanted.test(row)) {
-                continue;
+            if (wanted.test(row)) {
+                if (changes.sign(index) > 0) {
+                    enter(row);
+                } else {
+                    leave(row);
+                }
+                size += changes.sign(index);
             }
-            boolean enters = changes.sign(index) > 0;
-            Entry entry = entries.computeIfAbsent(row.key(keyCount), Entry::new);
-            if (enters ? entry.row != null : !row.equals(entry.row)) {
-                throw new IllegalStateException(row + (enters ? " entered" : " left") + " a table with " + entry.row);
-            }
-            entry.row = enters ? row : null;
-            size += changes.sign(index);
-            // A row that came and went between two takes leaves nothing, however rarely they come.
-            if (entry.row == null && entry.taken == null) {
-                entries.remove(entry.key);
-                touched.remove(entry);
-            } else {
-                touched.add(entry);
-            }
+        }
+    }
+
+    private void enter(Row row) {
+        int number = rows.find(row);
+        if (number == RowMap.ABSENT) {
+            number = rows.add(row);
+            added.set(number);
+        } else if (present.get(number)) {
+            throw new IllegalStateException(row + " entered a table with " + rows.get(number));
+        } else {
+            rows.replace(number, row);
+        }
+        present.set(number);
+    }
+
+    private void leave(Row row) {
+        int number = rows.find(row);
+        if (number == RowMap.ABSENT || !present.get(number) || !row.equals(rows.get(number))) {
+            throw new IllegalStateException(row + " left a table that does not have it");
+        }
+        present.clear(number);
+        // A row that came and went between two takes leaves nothing, however rarely they come.
+        if (added.get(number)) {
+            added.clear(number);
+            rows.remove(number);
+        } else {
+            taken.putIfAbsent(number, row);
         }
     }
 
     RowChanges.Delta takeChanges() {
         List<Row> upserted = new ArrayList<>();
         List<Row> removedKeys = new ArrayList<>();
-        for (Entry entry : touched) {
-            if (entry.row == null) {
-                entries.remove(entry.key);
-                removedKeys.add(entry.key);
-            } else if (!Objects.equals(entry.row, entry.taken)) {
-                upserted.add(entry.row);
+        added.stream().forEach(number -> upserted.add(rows.get(number)));
+        for (Int2ObjectMap.Entry<Row> entry : taken.int2ObjectEntrySet()) {
+            Row row = rows.get(entry.getIntKey());
+            if (!present.get(entry.getIntKey())) {
+                rows.remove(entry.getIntKey());
+                removedKeys.add(row.key(keyCount));
+            } else if (!row.equals(entry.getValue())) {
+                upserted.add(row);
             }
-            entry.taken = entry.row;
         }
-        touched = new LinkedHashSet<>();
+        added.clear();
+        taken = new Int2ObjectOpenHashMap<>();
         Collections.sort(upserted);
         Collections.sort(removedKeys);
         return new RowChanges.Delta(upserted, removedKeys);
@@ -85,22 +96,15 @@ final class RowTable {
 
     /** The keys that had rows when the changes were last taken, in order. */
     List<Row> takenKeys() {
-        return entries.values().stream()
-                .filter(entry -> entry.taken != null)
-                .map(entry -> entry.key)
+        return IntStream.range(0, rows.limit())
+                .filter(number -> rows.has(number) && !added.get(number))
+                .mapToObj(number -> rows.key(number, keyCount))
                 .sorted()
                 .toList();
     }
 
     /** Every row, in key order. */
     List<Row> rows() {
-        List<Row> rows = new ArrayList<>(size);
-        for (Entry entry : entries.values()) {
-            if (entry.row != null) {
-                rows.add(entry.row);
-            }
-        }
-        Collections.sort(rows);
-        return rows;
+        return present.stream().mapToObj(rows::get).sorted().toList();
     }
 }

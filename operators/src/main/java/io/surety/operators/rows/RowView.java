@@ -94,12 +94,12 @@ public final class RowView {
 
     /** Writes {@code "rows":[...]}, with every row. */
     public void writeAll(ByteWriter json) {
-        written.writeAll(rows.takeChanges(), json);
+        written.writeAll(rows, json);
     }
 
     /** Writes {@code "rows":[...],"removed":[...]}: the difference from the result that was last written. */
     public void writeChanges(ByteWriter json) {
-        written.writeChanges(rows.takeChanges(), json);
+        written.writeChanges(rows, json);
     }
 
     private void advance(long windowEnd, List<@Nullable Long> globals) {

@@ -101,9 +101,14 @@ public final class Row implements Comparable<Row> {
 
     @Override
     public int hashCode() {
-        long hash = nulls;
-        for (long number : numbers) {
-            hash = Long.rotateLeft(hash + number, 23) * 0x9E3779B97F4A7C15L;
+        return hashOfPrefix(numbers.length);
+    }
+
+    /** A null hashes as 0 does. */
+    int hashOfPrefix(int count) {
+        long hash = 0;
+        for (int column = 0; column < count; column++) {
+            hash = Long.rotateLeft(hash + numbers[column], 23) * 0x9E3779B97F4A7C15L;
         }
         return Long.hashCode(hash);
     }
@@ -117,7 +122,8 @@ public final class Row implements Comparable<Row> {
         return joined.toString();
     }
 
-    private @Nullable String textOrNull(int column) {
+    @Nullable
+    String textOrNull(int column) {
         return texts == null ? null : texts[column];
     }
 }

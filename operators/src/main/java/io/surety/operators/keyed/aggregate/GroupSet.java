@@ -14,9 +14,11 @@ public final class GroupSet {
     private boolean everything;
 
     public void grow(int newGroupLimit) {
-        groupLimit = newGroupLimit;
-        member = Arrays.copyOf(member, groupLimit);
-        members = Arrays.copyOf(members, groupLimit);
+        if (newGroupLimit > groupLimit) {
+            groupLimit = newGroupLimit;
+            member = Arrays.copyOf(member, groupLimit);
+            members = Arrays.copyOf(members, groupLimit);
+        }
     }
 
     public void add(int group) {

@@ -1,37 +1,26 @@
 package io.surety.operators.keyed.group;
 
 import io.surety.operators.stage.Row;
+import io.surety.operators.stage.RowMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import java.util.ArrayList;
-import java.util.List;
 
 /** Dense numbers for group keys. A number is reused once nothing holds it and it has been reclaimed. */
 final class GroupNumbers {
-    private static final int ABSENT = -1;
-
-    private final Object2IntOpenHashMap<Row> numbers = new Object2IntOpenHashMap<>();
-    private final List<Row> keys = new ArrayList<>();
+    private final RowMap keys;
     private final LongArrayList holders = new LongArrayList();
     private final IntArrayList released = new IntArrayList();
-    private final IntArrayList free = new IntArrayList();
+
+    GroupNumbers(int keyCount) {
+        keys = new RowMap(keyCount);
+    }
 
     /** A key's number, which is new if it had none. */
     int numberOf(Row key) {
-        int number = numbers.getOrDefault(key, ABSENT);
-        if (number != ABSENT) {
-            return number;
-        }
-        if (free.isEmpty()) {
-            number = keys.size();
-            keys.add(key);
+        int number = keys.numberOfKey(key);
+        if (number == holders.size()) {
             holders.add(0);
-        } else {
-            number = free.popInt();
-            keys.set(number, key);
         }
-        numbers.put(key, number);
         return number;
     }
 
@@ -44,19 +33,18 @@ final class GroupNumbers {
     }
 
     int limit() {
-        return keys.size();
+        return keys.limit();
     }
 
     Row newRow(int number, int width) {
-        Row key = keys.get(number);
-        return key.prefix(key.width(), width);
+        return keys.key(number, width);
     }
 
     void reclaim() {
         while (!released.isEmpty()) {
             int number = released.popInt();
-            if (holders.getLong(number) == 0 && numbers.remove(keys.get(number), number)) {
-                free.add(number);
+            if (holders.getLong(number) == 0 && keys.has(number)) {
+                keys.remove(number);
             }
         }
     }

@@ -12,7 +12,7 @@ public sealed interface Grouping permits WholeKeyGrouping, PartKeyGrouping, Valu
     static Grouping of(WindowAggregation plan, BlockSource blocks) {
         KeyColumns columns = new KeyColumns(blocks, plan.keyPositions());
         if (!plan.valueGroups().isEmpty()) {
-            return new ValueGrouping(columns);
+            return new ValueGrouping(columns, plan.valueGroups().size());
         }
         boolean whole =
                 plan.keyPositions().size() == blocks.schema().keyColumns().size();

@@ -10,13 +10,14 @@ import java.util.List;
 /** Groups by some key columns. An id's group is looked up whenever the id enters the window, since ids are recycled. */
 final class PartKeyGrouping implements Grouping {
     private final KeyColumns columns;
-    private final GroupNumbers numbers = new GroupNumbers();
+    private final GroupNumbers numbers;
     private int[] groupOfId = new int[0];
     private long[] readingsOfId = new long[0];
     private int[] groups = new int[0];
 
     PartKeyGrouping(KeyColumns columns) {
         this.columns = columns;
+        numbers = new GroupNumbers(columns.count());
     }
 
     @Override

@@ -9,11 +9,12 @@ import java.util.List;
 /** Groups by key columns and by values of the reading, which takes a lookup for each reading. */
 final class ValueGrouping implements Grouping {
     private final KeyColumns columns;
-    private final GroupNumbers numbers = new GroupNumbers();
+    private final GroupNumbers numbers;
     private int[] groups = new int[0];
 
-    ValueGrouping(KeyColumns columns) {
+    ValueGrouping(KeyColumns columns, int valueCount) {
         this.columns = columns;
+        numbers = new GroupNumbers(columns.count() + valueCount);
     }
 
     @Override
