@@ -119,6 +119,6 @@ final class DenseLeaf extends CountNode {
             scratch.counts[slot] = count(slot);
         }
         out.putByte(CountTree.DENSE_LEAF).putVarint(width).putVarint(base);
-        PackedLongs.write(out, scratch.counts, 0, width);
+        PackedLongs.writePlain(out, scratch.counts, 0, width);
     }
 }

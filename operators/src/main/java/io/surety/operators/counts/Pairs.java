@@ -106,7 +106,7 @@ final class Pairs {
         for (int i = 1; i < size; i++) {
             counts[i] = ((offsets[i] - offsets[i - 1] - 1) << countBits) | (counts[i] - 1);
         }
-        PackedLongs.write(out, counts, 0, size);
+        PackedLongs.writePlain(out, counts, 0, size);
     }
 
     /** Appends the {@code count} pairs that one call of {@link #drainTo} wrote. */

@@ -132,7 +132,7 @@ final class BlockWindow {
                 slice.spend(WORK_PER_READ + (long) block.size());
                 Vector values = evaluate(measure, block, slice);
                 int[] groups = grouping.groupsOf(block, valueGroups(block, slice), 0);
-                return select(block.size(), groups, values, sorted);
+                return select(measure, block, groups, values);
             }
         };
     }
@@ -162,7 +162,7 @@ final class BlockWindow {
         touched.addAll(groups, block.size());
         int index = 0;
         for (Map.Entry<Measure, List<Accumulator>> entry : accumulatorsByMeasure.entrySet()) {
-            GroupedValues readings = select(block.size(), groups, measured.get(index++), isSorted(entry.getKey()));
+            GroupedValues readings = select(entry.getKey(), block, groups, measured.get(index++));
             for (Accumulator accumulator : entry.getValue()) {
                 if (delta > 0) {
                     accumulator.add(slide, readings);
@@ -186,9 +186,10 @@ final class BlockWindow {
         }
     }
 
+    /** Leaves the plain sort column undecoded, since most of its users need little of it. */
     private Vector evaluate(Measure measure, Block block, Slice slice) {
-        boolean unfiltered = measure.filter() == null && plan.where() == null;
-        if (unfiltered && measure.value() == null) {
+        boolean unfiltered = isUnfiltered(measure);
+        if (unfiltered && (measure.value() == null || isSorted(measure))) {
             return NO_VALUES;
         }
         if (!unfiltered || !(measure.value() instanceof Expression.Input)) {
@@ -200,7 +201,7 @@ final class BlockWindow {
     private List<Vector> valueGroups(Block block, Slice slice) {
         List<Vector> values = new ArrayList<>();
         for (Expression value : plan.valueGroups()) {
-            values.add(evaluate(new Measure(value, null), block, slice));
+            values.add(new Readings(blocks.schema(), block, blocks.keys()).measure(new Measure(value, null), plan.where()));
             slice.spend((long) WORK_PER_VALUE_GROUP * block.size());
         }
         return values;
@@ -215,12 +216,21 @@ final class BlockWindow {
         }
     }
 
+    private boolean isUnfiltered(Measure measure) {
+        return measure.filter() == null && plan.where() == null;
+    }
+
     private boolean isSorted(Measure measure) {
         return measure.value() instanceof Expression.Input input && input.index() == sortColumn;
     }
 
     /** Leaves out the readings that have no value. */
-    private static GroupedValues select(int size, int[] groups, Vector values, boolean sorted) {
+    private GroupedValues select(Measure measure, Block block, int[] groups, Vector values) {
+        int size = block.size();
+        boolean sorted = isSorted(measure);
+        if (sorted && isUnfiltered(measure)) {
+            return GroupedValues.ofSortColumn(block, sortColumn, groups);
+        }
         if (values.allValues()) {
             return new GroupedValues(size, groups, values.numbers(), sorted);
         }

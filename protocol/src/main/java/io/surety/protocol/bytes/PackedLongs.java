@@ -35,6 +35,20 @@ public final class PackedLongs {
         }
     }
 
+    /** As {@link #write}, for small numbers with no pattern, where looking for one takes longer than packing does. */
+    public static void writePlain(ByteWriter out, long[] values, int from, int count) {
+        long previous = 0;
+        for (int start = from, end = from + count; start < end; start += PAGE) {
+            int size = Math.min(PAGE, end - start);
+            long bits = 0;
+            for (int i = start; i < start + size; i++) {
+                bits |= values[i];
+            }
+            writeFrame(out, 0, BitPacking.widthOf(bits), values, start, size, previous);
+            previous = values[start + size - 1];
+        }
+    }
+
     /**
      * Reads {@code count} values, written by one call of {@link #write}, into values[from...].
      *
@@ -165,14 +179,18 @@ public final class PackedLongs {
 
     private static void writeDense(ByteWriter out, Spread spread, long[] values, int from, int size, long previous) {
         if (spread.frameWidth <= spread.deltaWidth) {
-            out.putByte(FRAME + spread.frameWidth).putSigned(spread.min - previous);
-            BitPacking.pack(out, values, from, size, spread.min, spread.frameWidth);
+writeFrame(out, spread.min, spread.frameWidth, values, from, size, previous);
         } else {
             out.putByte(DELTA + spread.deltaWidth)
                     .putSigned(values[from] - previous)
                     .putSigned(spread.minDelta);
             BitPacking.packDeltas(out, values, from + 1, size - 1, spread.minDelta, spread.deltaWidth);
         }
+    }
+
+    private static void writeFrame(ByteWriter out, long base, int width, long[] values, int from, int size, long previous) {
+        out.putByte(FRAME + width).putSigned(base - previous);
+        BitPacking.pack(out, values, from, size, base, width);
     }
 
     private static void readDense(ByteReader in, int tag, long[] values, int from, int size, long previous) {
@@ -196,16 +214,25 @@ public final class PackedLongs {
         static Spread of(long[] values, int from, int size) {
             long min = values[from];
             long max = min;
+            for (int i = from + 1; i < from + size; i++) {
+                min = Math.min(min, values[i]);
+                max = Math.max(max, values[i]);
+            }
+            int frameWidth = BitPacking.widthOf(max - min);
+            // A few steps are usually enough to show that steps are no narrower.
+            Spread sampled = withSteps(min, frameWidth, values, from, Math.min(size, SAMPLES));
+            return sampled.deltaWidth >= frameWidth ? sampled : withSteps(min, frameWidth, values, from, size);
+        }
+
+        private static Spread withSteps(long min, int frameWidth, long[] values, int from, int size) {
             long minDelta = Long.MAX_VALUE;
             long maxDelta = Long.MIN_VALUE;
             for (int i = from + 1; i < from + size; i++) {
                 long delta = values[i] - values[i - 1];
-                min = Math.min(min, values[i]);
-                max = Math.max(max, values[i]);
                 minDelta = Math.min(minDelta, delta);
                 maxDelta = Math.max(maxDelta, delta);
             }
-            return new Spread(min, BitPacking.widthOf(max - min), minDelta, BitPacking.widthOf(maxDelta - minDelta));
+            return new Spread(min, frameWidth, minDelta, BitPacking.widthOf(maxDelta - minDelta));
         }
 
         int bestWidth() {

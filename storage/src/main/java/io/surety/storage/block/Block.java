@@ -1,5 +1,7 @@
 package io.surety.storage.block;
 
+import java.util.function.IntToLongFunction;
+
 /**
  * One partition's readings for one closed slide, sorted by the stream's first value column. Arrays are shared, may be
  * longer than the block, and must not be changed.
@@ -12,4 +14,10 @@ public interface Block {
 
     /** A column that is not a key, by its index in the schema. Decoded on first use. */
     long[] column(int column);
+
+    /** The same values by row. For the column that the block is sorted by, this decodes only around the rows asked for. */
+    default IntToLongFunction byRow(int column) {
+        long[] values = column(column);
+        return row -> values[row];
+    }
 }

@@ -1,5 +1,6 @@
 package io.surety.storage.block;
 
+import java.util.function.IntToLongFunction;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.PackedLongs;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,8 @@ final class PagedBlock implements Block {
     private final int size;
     private final long[] @Nullable [] columns;
     private int @Nullable [] keyIds;
+    private int @Nullable [] pageStarts;
+    private long[] @Nullable [] firstColumnPages = {};
 
     PagedBlock(BlockColumns layout, long slide, byte[] bytes, int pagesStart, int size) {
         this.layout = layout;
@@ -46,12 +49,12 @@ final class PagedBlock implements Block {
         if (keyIds == null) {
             int[] ids = new int[size];
             long[] page = new long[Math.min(size, BlockFormat.PAGE_ROWS)];
-            forEachChunk(0, (chunk, from, rows) -> {
-                PackedLongs.read(chunk, page, 0, rows);
+            for (int from = 0; from < size; from += BlockFormat.PAGE_ROWS) {
+int rows = readChunk(from, 0, page, 0);
                 for (int i = 0; i < rows; i++) {
                     ids[from + i] = (int) page[i];
                 }
-            });
+            }
             keyIds = ids;
         }
         return keyIds;
@@ -65,7 +68,9 @@ final class PagedBlock implements Block {
             return decoded;
         }
         long[] values = new long[size];
-        forEachChunk(1 + position, (chunk, from, rows) -> PackedLongs.read(chunk, values, from, rows));
+        for (int from = 0; from < size; from += BlockFormat.PAGE_ROWS) {
+readChunk(from, 1 + position, values, from);
+}
         if (column == layout.timeColumn()) {
             long startMs = BlockColumns.startMs(slide);
             for (int row = 0; row < size; row++) {
@@ -76,22 +81,55 @@ final class PagedBlock implements Block {
         return values;
     }
 
-    private interface ChunkReader {
-        void read(ByteReader chunk, int from, int rows);
+    @Override
+    public IntToLongFunction byRow(int column) {
+        if (layout.positionOf(column) > 0 || column == layout.timeColumn() || columns[0] != null) {
+            return Block.super.byRow(column);
+        }
+        if (firstColumnPages.length == 0) {
+            firstColumnPages = new long[pageStarts().length][];
+        }
+        return this::firstColumnAt;
     }
 
-    /** Visits the same chunk of every page. */
-    private void forEachChunk(int wanted, ChunkReader reader) {
-        ByteReader in = new ByteReader(bytes, pagesStart, bytes.length - pagesStart);
-        for (int from = 0; from < size; from += BlockFormat.PAGE_ROWS) {
-            for (int chunk = 0; chunk <= columns.length; chunk++) {
-                int length = BlockFormat.readChunkLength(in);
-                int start = in.skip(length);
-                if (chunk == wanted) {
-                    reader.read(
-                            new ByteReader(bytes, start, length), from, Math.min(BlockFormat.PAGE_ROWS, size - from));
-                }
+    private long firstColumnAt(int row) {
+        long[] page = firstColumnPages[row / BlockFormat.PAGE_ROWS];
+        if (page == null) {
+            page = new long[Math.min(size, BlockFormat.PAGE_ROWS)];
+            readChunk(row, 1, page, 0);
+            firstColumnPages[row / BlockFormat.PAGE_ROWS] = page;
+        }
+        return page[row % BlockFormat.PAGE_ROWS];
+    }
+
+    /** Decodes one chunk of the page that has a row into values[at...], and returns the page's number of rows. */
+    private int readChunk(int row, int chunk, long[] values, int at) {
+        int page = row / BlockFormat.PAGE_ROWS;
+        int start = pageStarts()[page];
+        ByteReader in = new ByteReader(bytes, start, bytes.length - start);
+        skipChunks(in, chunk);
+        int length = BlockFormat.readChunkLength(in);
+        int rows = Math.min(BlockFormat.PAGE_ROWS, size - page * BlockFormat.PAGE_ROWS);
+        PackedLongs.read(new ByteReader(bytes, in.skip(length), length), values, at, rows);
+        return rows;
+    }
+
+    private int[] pageStarts() {
+        if (pageStarts == null) {
+            int[] starts = new int[Math.ceilDiv(size, BlockFormat.PAGE_ROWS)];
+            ByteReader in = new ByteReader(bytes, pagesStart, bytes.length - pagesStart);
+            for (int page = 0; page < starts.length; page++) {
+                starts[page] = in.skip(0);
+                skipChunks(in, 1 + columns.length);
             }
+            pageStarts = starts;
+        }
+        return pageStarts;
+    }
+
+    private static void skipChunks(ByteReader in, int count) {
+        for (int chunk = 0; chunk < count; chunk++) {
+            in.skip(BlockFormat.readChunkLength(in));
         }
     }
 }

@@ -4,36 +4,29 @@ import java.util.Arrays;
 
 /** COUNT. */
 public final class Counts implements Accumulator {
-    private long[] counts = new long[0];
+    private final Counters counts = new Counters();
 
     @Override
     public void grow(int groupLimit) {
-        counts = Arrays.copyOf(counts, groupLimit);
+        counts.grow(groupLimit);
     }
 
     @Override
     public void add(long slide, GroupedValues readings) {
-        tally(counts, readings.groups(), 0, readings.size(), 1);
+        counts.tally(readings.groups(), 0, readings.size(), 1);
     }
 
     @Override
     public void remove(long slide, GroupedValues readings) {
-        tally(counts, readings.groups(), 0, readings.size(), -1);
+        counts.tally(readings.groups(), 0, readings.size(), -1);
     }
 
     @Override
     public boolean isEmpty(int group) {
-        return counts[group] == 0;
+        return counts.get(group) == 0;
     }
 
     public long count(int group) {
-        return counts[group];
-    }
-
-    /** Adds {@code delta} to the count of each group in groups[from, to). */
-    public static void tally(long[] counts, int[] groups, int from, int to, int delta) {
-        for (int i = from; i < to; i++) {
-            counts[groups[i]] += delta;
-        }
+        return counts.get(group);
     }
 }

@@ -1,19 +1,65 @@
 package io.surety.operators.keyed.aggregate;
 
-/**
- * The readings of one slide that count for an aggregate. The arrays are borrowed, and may be longer than {@code size}.
- *
- * @param groups each reading's group
- * @param sorted whether the values ascend
- */
-public record GroupedValues(int size, int[] groups, long[] values, boolean sorted) {
+import io.surety.storage.block.Block;
+import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
+
+/** The readings of one slide that count for an aggregate. The arrays are borrowed, and may be longer than the size. */
+public final class GroupedValues {
+    private final int size;
+    private final int[] groups;
+    private final Supplier<long[]> values;
+    private final IntToLongFunction valueByRow;
+    private final boolean sorted;
+
+    public GroupedValues(int size, int[] groups, long[] values, boolean sorted) {
+        this(size, groups, () -> values, row -> values[row], sorted);
+    }
+
+    private GroupedValues(
+            int size, int[] groups, Supplier<long[]> values, IntToLongFunction valueByRow, boolean sorted) {
+        this.size = size;
+        this.groups = groups;
+        this.values = values;
+        this.valueByRow = valueByRow;
+        this.sorted = sorted;
+    }
+
+    /** All of the column that a block is sorted by. Only the values that are asked for are decoded. */
+    public static GroupedValues ofSortColumn(Block block, int column, int[] groups) {
+        return new GroupedValues(block.size(), groups, () -> block.column(column), block.byRow(column), true);
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** Each reading's group. */
+    public int[] groups() {
+        return groups;
+    }
+
+    public long[] values() {
+        return values.get();
+    }
+
+    /** Cheaper than {@link #values} where few are needed. */
+    public long valueAt(int row) {
+        return valueByRow.applyAsLong(row);
+    }
+
+    /** Whether the values ascend. */
+    public boolean sorted() {
+        return sorted;
+    }
+
     /** The position of the first value above {@code bound}, among sorted readings. */
     public int firstAbove(long bound) {
         int from = 0;
         int to = size;
         while (from < to) {
             int middle = (from + to) >>> 1;
-            if (values[middle] <= bound) {
+            if (valueAt(middle) <= bound) {
                 from = middle + 1;
             } else {
                 to = middle;

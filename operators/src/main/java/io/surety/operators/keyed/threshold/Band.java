@@ -114,7 +114,6 @@ final class Band {
     }
 
     private void forEachRun(GroupedValues readings, RunConsumer consumer) {
-        long[] values = readings.values();
         long low = low();
         long high = high();
         boolean sorted = readings.sorted();
@@ -122,7 +121,7 @@ final class Band {
         int end = sorted ? readings.firstAbove(high) : readings.size();
         int index = 0;
         while (from < end) {
-            long value = values[from];
+            long value = readings.valueAt(from);
             int to = from + 1;
             if (value >= low && value <= high) {
                 index = sorted ? indexFrom(index, value) : indexOf(value);
@@ -130,7 +129,7 @@ final class Band {
                 if (sorted && cell instanceof TieCell) {
                     to = readings.firstAbove(value);
                 }
-                while (to < end && values[to] >= cell.low && values[to] <= cell.high) {
+                while (to < end && cell.covers(readings.valueAt(to))) {
                     to++;
                 }
                 consumer.accept(index, from, to);

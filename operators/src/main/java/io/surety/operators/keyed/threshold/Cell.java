@@ -14,6 +14,10 @@ abstract sealed class Cell permits PostingCell, TieCell {
         this.high = high;
     }
 
+    boolean covers(long value) {
+        return value >= low && value <= high;
+    }
+
     /** Adds readings[from, to), which lie in this cell. */
     abstract void add(GroupedValues readings, int from, int to, int groupLimit);
 

@@ -1,5 +1,6 @@
 package io.surety.operators.keyed.threshold;
 
+import io.surety.operators.keyed.aggregate.Counters;
 import io.surety.operators.keyed.aggregate.GroupedValues;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -36,9 +37,8 @@ final class PostingCell extends Cell {
     void add(GroupedValues readings, int from, int to, int groupLimit) {
         reserve(to - from);
         int[] groups = readings.groups();
-        long[] values = readings.values();
         for (int i = from; i < to; i++) {
-            put(groups[i], values[i]);
+            put(groups[i], readings.valueAt(i));
         }
     }
 
@@ -85,9 +85,10 @@ final class PostingCell extends Cell {
     /** Cells that cover the same values, in order: a tie's counts, or two halves with any common value between them. */
     List<Cell> split(int groupLimit) {
         if (low == high) {
-            long[] counts = new long[groupLimit];
+            Counters counts = new Counters();
+counts.grow(groupLimit);
             for (int at = head; at < tail; at += postingBytes) {
-                counts[groupAt(at)]++;
+                counts.add(groupAt(at), 1);
             }
             return List.of(new TieCell(low, counts, size));
         }

@@ -1,5 +1,6 @@
 package io.surety.operators.keyed.threshold;
 
+import io.surety.operators.keyed.aggregate.Counters;
 import io.surety.operators.keyed.aggregate.GroupSet;
 import io.surety.operators.keyed.aggregate.GroupedValues;
 import io.surety.query.plan.Quantile;
@@ -17,10 +18,10 @@ final class Sides {
     private static final int ABOVE = 1;
 
     private final GroupSet doubtful;
-    private final long aboveWeight;
-    private final long atMostWeight;
+    private final int aboveWeight;
+    private final int atMostWeight;
     // Two for each group, side by side in one cache line.
-    private long[] counts = new long[0];
+    private final Counters counts = new Counters();
     private long readingCount;
 
     /** @param doubtful told of every group whose verdict or emptiness may have changed */
@@ -29,16 +30,16 @@ final class Sides {
         long divisor = BigInteger.valueOf(quantile.billionths())
                 .gcd(BigInteger.valueOf(BILLION))
                 .longValueExact();
-        aboveWeight = quantile.billionths() / divisor;
-        atMostWeight = BILLION / divisor - aboveWeight;
+        aboveWeight = (int) (quantile.billionths() / divisor);
+        atMostWeight = (int) (BILLION / divisor) - aboveWeight;
     }
 
     void grow(int groupLimit) {
-        counts = Arrays.copyOf(counts, 2 * groupLimit);
+        counts.grow(2 * groupLimit);
     }
 
     int groupLimit() {
-        return counts.length / 2;
+        return counts.size() / 2;
     }
 
     long readingCount() {
@@ -46,11 +47,11 @@ final class Sides {
     }
 
     long atMost(int group) {
-        return counts[2 * group + AT_MOST];
+        return counts.get(2 * group + AT_MOST);
     }
 
     long total(int group) {
-        return atMost(group) + counts[2 * group + ABOVE];
+        return atMost(group) + counts.get(2 * group + ABOVE);
     }
 
     void count(GroupedValues readings, long pivot, int delta) {
@@ -66,22 +67,28 @@ final class Sides {
             }
         }
         readingCount += (long) delta * readings.size();
-        doubtAllIfBalancesMayWrap(readings.size());
     }
 
     /** Notes that the pivot rose past {@code readings} of a group, or fell past them if that is negative. */
     void cross(int group, long readings) {
-        counts[2 * group + AT_MOST] += readings;
-        counts[2 * group + ABOVE] -= readings;
+        counts.add(2 * group + AT_MOST, readings);
+        counts.add(2 * group + ABOVE, -readings);
         doubtful.add(group);
     }
 
     void cross(GroupedValues readings, Move move) {
         int[] groups = readings.groups();
-        long[] values = readings.values();
         long low = move.low();
         long high = move.high();
         int direction = move.direction();
+        if (readings.sorted()) {
+            int from = readings.firstAbove(low - 1);
+            int to = readings.firstAbove(high);
+            tally(groups, from, to, AT_MOST, direction);
+            tally(groups, from, to, ABOVE, -direction);
+            return;
+        }
+        long[] values = readings.values();
         for (int i = 0; i < readings.size(); i++) {
             if (values[i] >= low && values[i] <= high) {
                 cross(groups[i], direction);
@@ -90,24 +97,15 @@ final class Sides {
     }
 
     private void tally(int[] groups, int from, int to, int side, int delta) {
-        long[] pairs = counts;
-        long ownWeight = side == ABOVE ? aboveWeight : atMostWeight;
-        long otherWeight = side == ABOVE ? atMostWeight : aboveWeight;
+        int ownWeight = side == ABOVE ? aboveWeight : atMostWeight;
+        int otherWeight = side == ABOVE ? atMostWeight : aboveWeight;
         for (int i = from; i < to; i++) {
             int at = 2 * groups[i] + side;
-            long own = pairs[at] + delta;
-            pairs[at] = own;
-            // Whether the balance is within this step of 0.
-            if (Long.compareUnsigned(own * ownWeight - pairs[at ^ 1] * otherWeight + ownWeight, 2 * ownWeight) <= 0) {
+            int balance = counts.add(at, delta) * ownWeight - counts.lowBits(at ^ 1) * otherWeight;
+            // Whether the balance is within this step of 0. Asking modulo 2^16 only adds a few needless doubts.
+            if ((char) (balance + ownWeight) <= 2 * ownWeight) {
                 doubtful.add(groups[i]);
             }
-        }
-    }
-
-    /** Takes nine billion readings and a quantile of nine digits. */
-    private void doubtAllIfBalancesMayWrap(int justCounted) {
-        if (readingCount + justCounted >= Long.MAX_VALUE / (aboveWeight + atMostWeight)) {
-            doubtful.addEverything();
         }
     }
 }
