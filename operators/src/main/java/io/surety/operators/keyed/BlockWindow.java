@@ -201,7 +201,8 @@ final class BlockWindow {
     private List<Vector> valueGroups(Block block, Slice slice) {
         List<Vector> values = new ArrayList<>();
         for (Expression value : plan.valueGroups()) {
-            values.add(new Readings(blocks.schema(), block, blocks.keys()).measure(new Measure(value, null), plan.where()));
+            values.add(new Readings(blocks.schema(), block, blocks.keys())
+                    .measure(new Measure(value, null), plan.where()));
             slice.spend((long) WORK_PER_VALUE_GROUP * block.size());
         }
         return values;

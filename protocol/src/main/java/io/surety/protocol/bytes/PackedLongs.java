@@ -179,7 +179,7 @@ public final class PackedLongs {
 
     private static void writeDense(ByteWriter out, Spread spread, long[] values, int from, int size, long previous) {
         if (spread.frameWidth <= spread.deltaWidth) {
-writeFrame(out, spread.min, spread.frameWidth, values, from, size, previous);
+            writeFrame(out, spread.min, spread.frameWidth, values, from, size, previous);
         } else {
             out.putByte(DELTA + spread.deltaWidth)
                     .putSigned(values[from] - previous)
@@ -188,7 +188,8 @@ writeFrame(out, spread.min, spread.frameWidth, values, from, size, previous);
         }
     }
 
-    private static void writeFrame(ByteWriter out, long base, int width, long[] values, int from, int size, long previous) {
+    private static void writeFrame(
+            ByteWriter out, long base, int width, long[] values, int from, int size, long previous) {
         out.putByte(FRAME + width).putSigned(base - previous);
         BitPacking.pack(out, values, from, size, base, width);
     }

@@ -15,7 +15,11 @@ class PackedLongsTest {
             long[] padded = new long[values.length + 5];
             System.arraycopy(values, 0, padded, 3, values.length);
             ByteWriter out = new ByteWriter(0);
-            PackedLongs.write(out, padded, 3, values.length);
+            if (seed % 4 == 0) {
+                PackedLongs.writePlain(out, padded, 3, values.length);
+            } else {
+                PackedLongs.write(out, padded, 3, values.length);
+            }
 
             ByteReader in = new ByteReader(out.toBytes());
             long[] read = new long[padded.length];

@@ -1,8 +1,8 @@
 package io.surety.storage.block;
 
-import java.util.function.IntToLongFunction;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.PackedLongs;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A run of pages in {@link BlockFormat}, decoded one column at a time. */
@@ -50,7 +50,7 @@ final class PagedBlock implements Block {
             int[] ids = new int[size];
             long[] page = new long[Math.min(size, BlockFormat.PAGE_ROWS)];
             for (int from = 0; from < size; from += BlockFormat.PAGE_ROWS) {
-int rows = readChunk(from, 0, page, 0);
+                int rows = readChunk(from, 0, page, 0);
                 for (int i = 0; i < rows; i++) {
                     ids[from + i] = (int) page[i];
                 }
@@ -69,8 +69,8 @@ int rows = readChunk(from, 0, page, 0);
         }
         long[] values = new long[size];
         for (int from = 0; from < size; from += BlockFormat.PAGE_ROWS) {
-readChunk(from, 1 + position, values, from);
-}
+            readChunk(from, 1 + position, values, from);
+        }
         if (column == layout.timeColumn()) {
             long startMs = BlockColumns.startMs(slide);
             for (int row = 0; row < size; row++) {

@@ -51,6 +51,9 @@ class BlockFormatTest {
                     (offset, length) -> Arrays.copyOfRange(bytes, offset, Math.min(bytes.length, offset + length));
             for (int trial = 0; trial < 30; trial++) {
                 int first = random.nextInt(values.length);
+                assertThat(BlockFormat.decode(layout, SLIDE, bytes).byRow(2).applyAsLong(first))
+                        .as("seed %d", seed)
+                        .isEqualTo(values[first]);
                 long low = values[first] + random.nextInt(-1, 2);
                 long high = values[Math.min(values.length - 1, first + random.nextInt(600))] + random.nextInt(-1, 2);
                 Block part = BlockFormat.decodeBetween(layout, SLIDE, parts, low, high);

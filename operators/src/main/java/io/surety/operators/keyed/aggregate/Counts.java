@@ -1,7 +1,5 @@
 package io.surety.operators.keyed.aggregate;
 
-import java.util.Arrays;
-
 /** COUNT. */
 public final class Counts implements Accumulator {
     private final Counters counts = new Counters();

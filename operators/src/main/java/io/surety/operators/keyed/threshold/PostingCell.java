@@ -86,7 +86,7 @@ final class PostingCell extends Cell {
     List<Cell> split(int groupLimit) {
         if (low == high) {
             Counters counts = new Counters();
-counts.grow(groupLimit);
+            counts.grow(groupLimit);
             for (int at = head; at < tail; at += postingBytes) {
                 counts.add(groupAt(at), 1);
             }

@@ -5,7 +5,6 @@ import io.surety.operators.keyed.aggregate.GroupSet;
 import io.surety.operators.keyed.aggregate.GroupedValues;
 import io.surety.query.plan.Quantile;
 import java.math.BigInteger;
-import java.util.Arrays;
 
 /**
  * How many of each group's readings lie on either side of a pivot, and which groups' verdicts may have changed. For the

@@ -2,7 +2,6 @@ package io.surety.operators.keyed.threshold;
 
 import io.surety.operators.keyed.aggregate.Counters;
 import io.surety.operators.keyed.aggregate.GroupedValues;
-import java.util.Arrays;
 
 /** One value that so many readings share that a count for each group is smaller than a list of them. */
 final class TieCell extends Cell {
