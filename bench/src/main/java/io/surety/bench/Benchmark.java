@@ -1,8 +1,8 @@
 package io.surety.bench;
 
 import io.surety.bench.check.Findings;
-import io.surety.bench.cluster.Admin;
 import io.surety.bench.cluster.LocalCluster;
+import io.surety.client.ClusterApi;
 import io.surety.workload.Delivery;
 import java.io.IOException;
 import java.util.function.Consumer;
@@ -15,15 +15,15 @@ public final class Benchmark {
     private static final int PAST_SECONDS = 600;
 
     private final Settings settings;
-    private final Admin admin;
+    private final ClusterApi api;
     private final Site site;
     private final Consumer<String> progress;
     private final int latenessSeconds;
     private final Report report = new Report();
 
-    private Benchmark(Settings settings, Admin admin, Site site, Consumer<String> progress) {
+    private Benchmark(Settings settings, ClusterApi api, Site site, Consumer<String> progress) {
         this.settings = settings;
-        this.admin = admin;
+        this.api = api;
         this.site = site;
         this.progress = progress;
         latenessSeconds = settings.voltline().latenessSeconds();
@@ -34,9 +34,7 @@ public final class Benchmark {
         if (settings.faults() > 0 && site.localCluster().isEmpty()) {
             throw new IllegalArgumentException("faults need a cluster that the benchmark has started itself");
         }
-        try (Admin admin = new Admin(site.urls())) {
-            return new Benchmark(settings, admin, site, progress).run();
-        }
+        return new Benchmark(settings, site.api(), site, progress).run();
     }
 
     private Report run() throws IOException, InterruptedException {
@@ -44,7 +42,7 @@ public final class Benchmark {
         boolean live = settings.scenario().live();
         long fillSeconds = settings.scenario() == Scenario.REPLAY ? 0 : settings.windowSeconds();
         long start = Session.nowSecond() - fillSeconds - (live ? latenessSeconds : settings.seconds() + PAST_SECONDS);
-        try (Session session = new Session(admin, settings, start, progress)) {
+        try (Session session = new Session(api, settings, start, progress)) {
             long lastEnd = live ? timeLive(session) : timeFlatOut(session, start + fillSeconds);
             site.localCluster().ifPresent(cluster -> report.put("disk_mb", cluster.diskBytes() / 1e6, 0));
             report.put("refused", session.tally().refused().values().stream().reduce(0L, Long::sum));
@@ -66,11 +64,12 @@ public final class Benchmark {
         report.put("scenario", settings.scenario());
         report.put("profile", settings.profile());
         report.put("seed", settings.seed());
-        report.put("nodes", admin.urls().size());
+        report.put("nodes", api.urls().size());
         report.put("plugs", settings.plugs());
         report.put("homes", settings.homes());
         report.put("window_s", settings.windowSeconds());
         report.put("protocol", settings.protocol());
+        report.put("tls", api.credentials().tls().isPresent());
         report.put("rows", settings.rows());
         report.put("faults", settings.faults());
         progress.accept(report.toString());
@@ -86,7 +85,7 @@ public final class Benchmark {
         session.awaitResults(from - latenessSeconds - 1);
         sleepUntil(from);
         Faults faults = new Faults();
-        try (Stopwatch stopwatch = new Stopwatch(admin, session.tally())) {
+        try (Stopwatch stopwatch = new Stopwatch(api, session.tally())) {
             if (settings.faults() > 0) {
                 LocalCluster cluster = site.localCluster().orElseThrow();
                 faults.inflict(cluster, settings.faults(), settings.seed(), progress);
@@ -111,7 +110,7 @@ public final class Benchmark {
         session.subscribeAsSet();
         long lastEnd = from + settings.seconds();
         progress.accept("timing starts");
-        try (Stopwatch stopwatch = new Stopwatch(admin, session.tally())) {
+        try (Stopwatch stopwatch = new Stopwatch(api, session.tally())) {
             session.finish(lastEnd);
             stopwatch.addRates(report);
             stopwatch.addAcknowledgements(report);

@@ -4,13 +4,13 @@ import io.surety.bench.check.AnswerCheck;
 import io.surety.bench.check.Findings;
 import io.surety.bench.check.Task;
 import io.surety.bench.check.TaskRecord;
-import io.surety.bench.cluster.Admin;
 import io.surety.bench.feed.Feeder;
 import io.surety.bench.feed.HttpSink;
 import io.surety.bench.feed.Ledger;
 import io.surety.bench.feed.NativeSink;
 import io.surety.bench.feed.Sink;
 import io.surety.bench.feed.Tally;
+import io.surety.client.ClusterApi;
 import io.surety.client.Results;
 import io.surety.workload.PlugStream;
 import io.surety.workload.Schedule;
@@ -34,7 +34,7 @@ public final class Session implements AutoCloseable {
     private static final long STALL_MS = 120_000;
     private static final long CAUGHT_UP_SECONDS = 3;
 
-    private final Admin admin;
+    private final ClusterApi api;
     private final Settings settings;
     private final Voltline voltline;
     private final Consumer<String> progress;
@@ -49,9 +49,9 @@ public final class Session implements AutoCloseable {
     private final Feeder feeder;
 
     /** Applies the manifest and subscribes. Nothing is sent until {@link #feed}. */
-    public Session(Admin admin, Settings settings, long startSecond, Consumer<String> progress)
+    public Session(ClusterApi api, Settings settings, long startSecond, Consumer<String> progress)
             throws IOException, InterruptedException {
-        this.admin = admin;
+        this.api = api;
         this.settings = settings;
         this.progress = progress;
         this.startSecond = startSecond;
@@ -59,10 +59,10 @@ public final class Session implements AutoCloseable {
         firstEnd = startSecond - voltline.latenessSeconds() + 1;
         Trace trace = Trace.of(
                 new TraceSpec(settings.seed(), settings.profile(), settings.homes(), settings.plugs(), startSecond));
-        admin.apply(voltline.manifest("manual"));
+        api.apply(voltline.manifest("manual"), false);
         ledger = new Ledger(trace);
         tally = new Tally(voltline.latenessSeconds() * 1000L);
-        sink = settings.protocol() == Settings.Protocol.HTTP ? new HttpSink(admin) : new NativeSink(admin);
+        sink = settings.protocol() == Settings.Protocol.HTTP ? new HttpSink(api) : new NativeSink(api);
         Schedule schedule =
                 new Schedule(trace, settings.delivery(), settings.batchPlugs(), startSecond, Long.MAX_VALUE);
         feeder = new Feeder(trace, schedule, sink, List.of(ledger, tally));
@@ -76,14 +76,14 @@ public final class Session implements AutoCloseable {
     /** Starts the clock and sends in the background, up to a second, or the present if that comes first. */
     public void feed(long untilSecond) throws IOException, InterruptedException {
         feeder.holdAt(untilSecond == Long.MAX_VALUE ? Long.MAX_VALUE : untilSecond * 1000);
-        feeder.start(nowMs -> admin.advanceClock(PlugStream.NAME, nowMs));
+        feeder.start(nowMs -> api.advanceClock(PlugStream.NAME, nowMs));
     }
 
     /** Waits until the feed and the results have reached the present, then moves the stream to the wall clock. */
     public void goLive() throws IOException, InterruptedException {
         await("the present", () -> nowSecond() - voltline.latenessSeconds() - newest() - CAUGHT_UP_SECONDS);
         feeder.releaseClock();
-        admin.apply(voltline.manifest("wall"));
+        api.apply(voltline.manifest("wall"), false);
     }
 
     /** Adds the further subscribers, and has all ask for rows as the settings say. */
@@ -161,8 +161,9 @@ public final class Session implements AutoCloseable {
     }
 
     private void subscribe(Task task, long from, long first, Results.RowMode rows, Consumer<Results.Line> consumer) {
-        Results.Builder request =
-                Results.of(admin.urls(), task.name()).from(from).connections(settings.connections());
+        Results.Builder request = Results.of(api.urls(), api.credentials(), task.name())
+                .from(from)
+                .connections(settings.connections());
         subscribers.add(new Subscriber(task, request, first, rows, consumer).start());
     }
 
@@ -177,8 +178,8 @@ public final class Session implements AutoCloseable {
                 nearest = left;
                 nearerAtMs = nowMs;
             } else if (nowMs - nearerAtMs > STALL_MS) {
-                throw new IOException("came no nearer to " + goal + " in " + STALL_MS / 1000 + " s; the status is "
-                        + admin.get(admin.urls().getFirst(), "/v1/status").body());
+                throw new IOException(
+                        "came no nearer to " + goal + " in " + STALL_MS / 1000 + " s; the status is " + api.view());
             }
             if (nowMs - shownAtMs >= PROGRESS_EVERY_MS) {
                 progress.accept(left + " s of results to go until " + goal + "; saving "

@@ -1,22 +1,25 @@
 package io.surety.bench;
 
 import io.surety.bench.check.Task;
-import io.surety.bench.cluster.Admin;
 import io.surety.bench.cluster.Directories;
 import io.surety.bench.cluster.ExitHooks;
 import io.surety.bench.cluster.LocalCluster;
+import io.surety.client.ClusterApi;
 import io.surety.workload.PlugStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The cluster that a benchmark runs on. Closing it, or the end of this JVM, removes what the benchmark left there. */
 public final class Site implements AutoCloseable {
@@ -24,9 +27,11 @@ public final class Site implements AutoCloseable {
         void run() throws IOException, InterruptedException;
     }
 
+    public static final Duration PATIENCE = Duration.ofMinutes(2);
+
     private final Deque<Cleanup> cleanups = new ArrayDeque<>();
     private final Thread exitHook = new Thread(this::close, "benchmark-exit");
-    private List<String> urls = List.of();
+    private @Nullable ClusterApi api;
     private @Nullable LocalCluster cluster;
 
     private Site() {
@@ -35,12 +40,12 @@ public final class Site implements AutoCloseable {
 
     /** Starts a cluster in a new directory under {@code parent}. Arguments are as for {@link LocalCluster#start}. */
     public static Site local(
-            List<String> surety, Path parent, int nodeCount, int port, int nodeCores, boolean keepFiles)
+            List<String> surety, Path parent, int nodeCount, int port, int nodeCores, boolean keepFiles, boolean tls)
             throws IOException, InterruptedException {
         Path dir = Files.createTempDirectory(Files.createDirectories(parent), "surety-bench-");
         Site site = new Site();
         try {
-            site.startCluster(surety, dir, nodeCount, port, nodeCores, keepFiles);
+            site.startCluster(surety, dir, nodeCount, port, nodeCores, keepFiles, tls);
             return site;
         } catch (IOException | InterruptedException | RuntimeException e) {
             site.close();
@@ -49,31 +54,28 @@ public final class Site implements AutoCloseable {
     }
 
     /** Uses a running cluster, which must have no stream or task with one of Voltline's names. */
-    public static Site remote(List<String> urls, Settings settings) throws IOException, InterruptedException {
+    public static Site remote(ClusterApi api, Settings settings) throws IOException, InterruptedException {
         List<String> paths = Stream.concat(
                         settings.voltline().tasks().stream().map(Task::name).map("/v1/tasks/"::concat),
                         Stream.of("/v1/streams/" + PlugStream.NAME))
                 .toList();
-        try (Admin admin = new Admin(urls)) {
-            List<String> taken = existing(admin, paths);
-            if (!taken.isEmpty()) {
-                throw new IOException("the benchmark needs names that the cluster already uses: " + taken);
-            }
+        List<String> taken = existing(api, paths);
+        if (!taken.isEmpty()) {
+            throw new IOException("the benchmark needs names that the cluster already uses: " + taken);
         }
         Site site = new Site();
-        site.urls = urls;
+        site.api = api;
         site.cleanups.push(() -> {
-            try (Admin admin = new Admin(urls)) {
-                for (String path : existing(admin, paths)) {
-                    admin.delete(path);
-                }
+            for (String path : existing(api, paths)) {
+                api.delete(path);
             }
         });
         return site;
     }
 
-    public List<String> urls() {
-        return urls;
+    /** Its calls outlast any fault that a benchmark inflicts. */
+    public ClusterApi api() {
+        return Objects.requireNonNull(api).withPatience(PATIENCE);
     }
 
     public Optional<LocalCluster> localCluster() {
@@ -96,19 +98,19 @@ public final class Site implements AutoCloseable {
 
     /** Holds the lock, so that the files are not deleted under nodes that are starting. */
     private synchronized void startCluster(
-            List<String> surety, Path dir, int nodeCount, int port, int nodeCores, boolean keepFiles)
+            List<String> surety, Path dir, int nodeCount, int port, int nodeCores, boolean keepFiles, boolean tls)
             throws IOException, InterruptedException {
         if (!keepFiles) {
             cleanups.push(() -> Directories.delete(dir));
         }
-        LocalCluster started = LocalCluster.start(surety, dir, nodeCount, port, nodeCores);
+        LocalCluster started = LocalCluster.start(surety, dir, nodeCount, port, nodeCores, tls);
         cleanups.push(started::close);
         cluster = started;
-        urls = started.urls();
+        api = started.api();
     }
 
-    private static List<String> existing(Admin admin, List<String> paths) throws IOException, InterruptedException {
-        JsonNode status = admin.status();
+    private static List<String> existing(ClusterApi api, List<String> paths) throws InterruptedException {
+        JsonNode status = JsonMapper.shared().readTree(api.status());
         List<String> all = Stream.of("tasks", "streams")
                 .flatMap(kind -> status.required(kind)
                         .valueStream()

@@ -1,8 +1,8 @@
 package io.surety.bench;
 
-import io.surety.bench.cluster.Admin;
 import io.surety.bench.cluster.UsageMeter;
 import io.surety.bench.feed.Tally;
+import io.surety.client.ClusterApi;
 import java.io.IOException;
 import org.HdrHistogram.Histogram;
 
@@ -13,9 +13,9 @@ final class Stopwatch implements AutoCloseable {
     private final long startedNs;
     private final long savedBefore;
 
-    Stopwatch(Admin admin, Tally tally) throws IOException, InterruptedException {
+    Stopwatch(ClusterApi api, Tally tally) throws IOException, InterruptedException {
         this.tally = tally;
-        meter = new UsageMeter(admin);
+        meter = new UsageMeter(api);
         var _ = tally.takeDelaysMs();
         savedBefore = tally.saved();
         startedNs = System.nanoTime();

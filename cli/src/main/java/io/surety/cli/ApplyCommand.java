@@ -1,5 +1,7 @@
 package io.surety.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.surety.cluster.api.Applied;
 import io.surety.query.Json;
 import java.io.IOException;
@@ -27,7 +29,7 @@ final class ApplyCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         byte[] manifest = file.equals("-") ? System.in.readAllBytes() : Files.readAllBytes(Path.of(file));
-        JsonNode reply = cluster.api().apply(manifest, dryRun);
+        JsonNode reply = Json.MAPPER.readTree(cluster.api().apply(new String(manifest, UTF_8), dryRun));
         Applied applied = Json.MAPPER.treeToValue(reply, Applied.class);
         Table table = new Table("kind", "name", dryRun ? "would be" : "outcome", "from window_end");
         add(table, "stream", applied.streams());

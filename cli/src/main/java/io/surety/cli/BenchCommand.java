@@ -85,6 +85,12 @@ final class BenchCommand implements Callable<Integer> {
             description = "Use this running cluster instead of starting one. List every node.")
     private @Nullable List<String> urls;
 
+    @Mixin
+    private CredentialOptions credentials = new CredentialOptions();
+
+    @Option(names = "--tls", description = "Start the nodes with TLS and tokens.")
+    private boolean tls;
+
     @Option(names = "--node-count", paramLabel = "N", description = "Nodes to start. Default: ${DEFAULT-VALUE}.")
     private int nodeCount = 3;
 
@@ -108,8 +114,8 @@ final class BenchCommand implements Callable<Integer> {
         Settings settings = settings();
         Report report;
         try (Site site = urls != null
-                ? Site.remote(urls, settings)
-                : Site.local(ProcessCluster.suretyCommand(), dir, nodeCount, port, nodeCores, keep)) {
+                ? Site.remote(credentials.api(urls), settings)
+                : Site.local(ProcessCluster.suretyCommand(), dir, nodeCount, port, nodeCores, keep, tls)) {
             report = Benchmark.run(
                     settings, site, line -> System.err.printf("%tT %s%n", LocalTime.now(ZoneId.systemDefault()), line));
         }

@@ -24,11 +24,14 @@ final class ClusterUpCommand implements Callable<Integer> {
     @Nullable
     Integer port;
 
+    @Option(names = "--tls", description = "Form it with TLS and tokens, which are put in DIR/secrets.")
+    boolean tls;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         Layout usual = ProcessCluster.formedLayout(directory).orElse(Layout.DEFAULT);
         Layout layout = new Layout(requireNonNullElse(nodes, usual.nodes()), requireNonNullElse(port, usual.port()));
-        ProcessCluster cluster = new ProcessCluster(directory, layout, System.err::println);
+        ProcessCluster cluster = new ProcessCluster(directory, layout, tls, System.err::println);
         Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
         cluster.start();
         System.out.println("Serving at " + String.join(" ", cluster.urls()) + ". Ctrl-C stops the cluster.");

@@ -1,13 +1,12 @@
 package io.surety.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.surety.bench.Voltline;
 import io.surety.bench.cluster.Directories;
-import io.surety.cli.http.ClusterApi;
 import io.surety.cli.local.Layout;
 import io.surety.cli.local.NodePorts;
 import io.surety.cli.local.ProcessCluster;
+import io.surety.client.ClusterApi;
+import io.surety.client.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,11 +35,11 @@ final class DemoCommand implements Callable<Integer> {
         }
         Layout layout = new Layout(Layout.DEFAULT.nodes(), port);
         Path directory = Files.createTempDirectory("surety-demo-");
-        ProcessCluster cluster = new ProcessCluster(directory, layout, System.err::println);
+        ProcessCluster cluster = new ProcessCluster(directory, layout, false, System.err::println);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> discard(cluster, directory)));
         System.out.println("Starting " + layout.nodes() + " nodes in " + directory);
         cluster.start();
-        new ClusterApi(cluster.urls()).apply(Voltline.example().getBytes(UTF_8), false);
+        new ClusterApi(cluster.urls(), Credentials.NONE).apply(Voltline.example(), false);
 
         String urls = String.join(",", cluster.urls());
         System.out.println("Applied examples/voltline.yaml at " + urls);

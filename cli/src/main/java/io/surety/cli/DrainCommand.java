@@ -1,7 +1,9 @@
 package io.surety.cli;
 
-import io.surety.cli.http.ClusterApi;
+import io.surety.cli.http.Documents;
+import io.surety.client.ClusterApi;
 import io.surety.cluster.api.ClusterStatus;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -25,7 +27,7 @@ final class DrainCommand implements Callable<Integer> {
     NodeUrls cluster = new NodeUrls();
 
     @Override
-    public Integer call() throws InterruptedException {
+    public Integer call() throws IOException, InterruptedException {
         ClusterApi api = cluster.api();
         api.drainNode(id, !cancel);
         if (cancel) {
@@ -34,7 +36,7 @@ final class DrainCommand implements Callable<Integer> {
         }
         System.out.println("Draining " + id + ". That goes on even if this command is interrupted.");
         String shown = "";
-        for (ClusterStatus status = api.status(); !isDrained(status); status = api.status()) {
+        for (ClusterStatus status = Documents.status(api); !isDrained(status); status = Documents.status(api)) {
             String progress = progress(status);
             if (!progress.equals(shown)) {
                 System.out.println(progress);

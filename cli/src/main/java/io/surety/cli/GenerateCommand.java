@@ -2,11 +2,12 @@ package io.surety.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.surety.bench.cluster.Admin;
+import io.surety.bench.Site;
 import io.surety.bench.feed.Feeder;
 import io.surety.bench.feed.NativeSink;
 import io.surety.bench.feed.Sink;
 import io.surety.bench.feed.Tally;
+import io.surety.client.ClusterApi;
 import io.surety.protocol.ReadingBatch;
 import io.surety.workload.Parcel;
 import io.surety.workload.PlugStream;
@@ -64,6 +65,9 @@ final class GenerateCommand implements Callable<Integer> {
     @Option(names = "--url", paramLabel = "URL", split = ",", description = "Send to this cluster.")
     private @Nullable List<String> urls;
 
+    @Mixin
+    private CredentialOptions credentials = new CredentialOptions();
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (seconds == null ? accelerated : seconds < 1) {
@@ -108,12 +112,12 @@ final class GenerateCommand implements Callable<Integer> {
     }
 
     private void send(Trace trace, Schedule schedule, List<String> nodes) throws IOException, InterruptedException {
-        try (Admin admin = new Admin(nodes);
-                Sink sink = new NativeSink(admin)) {
+        ClusterApi api = credentials.api(nodes).withPatience(Site.PATIENCE);
+        try (Sink sink = new NativeSink(api)) {
             Tally tally = new Tally(sink.schema().latenessMs());
             try (Feeder feeder = new Feeder(trace, schedule, sink, List.of(tally))) {
                 if (accelerated) {
-                    feeder.start(nowMs -> admin.advanceClock(PlugStream.NAME, nowMs));
+                    feeder.start(nowMs -> api.advanceClock(PlugStream.NAME, nowMs));
                 } else {
                     feeder.start();
                 }

@@ -1,12 +1,13 @@
 package io.surety.cli;
 
-import io.surety.cli.http.ClusterApi;
+import io.surety.cli.http.Documents;
 import io.surety.cli.ingest.Destination;
 import io.surety.cli.ingest.Loader;
 import io.surety.cli.ingest.Replay;
 import io.surety.cli.ingest.Report;
 import io.surety.cli.ingest.Source;
 import io.surety.client.ClientOptions;
+import io.surety.client.ClusterApi;
 import io.surety.client.StreamWriter;
 import io.surety.client.SuretyClient;
 import io.surety.cluster.api.ClusterStatus;
@@ -76,11 +77,13 @@ final class IngestCommand implements Callable<Integer> {
         TextOptions options = layout.toOptions(refusedFile != null);
         List<Source> sources = files.stream().map(Source::new).toList();
         checkArguments(sources);
-        ClusterStatus status = cluster.api().status();
-        try (SuretyClient client = SuretyClient.connect(List.of(status.node().ingest()), IN_ORDER)) {
+        ClusterApi api = cluster.wholeCluster();
+        ClusterStatus status = Documents.status(api);
+        try (SuretyClient client =
+                SuretyClient.connect(List.of(status.node().ingest()), IN_ORDER.withCredentials(api.credentials()))) {
             StreamWriter writer = client.writer(stream);
             StreamSchema schema = writer.schema();
-            Destination destination = Destination.of(writer, new ClusterApi(cluster.wholeCluster()), stream);
+            Destination destination = Destination.of(writer, api, stream);
             Replay clock = replay ? new Replay(schema, manualClockMs(status), Duration.ofDays(maxGapDays)) : null;
             Report report = new Report(schema, refusedFile == null ? null : Files.newBufferedWriter(refusedFile));
             try (report) {

@@ -1,36 +1,115 @@
 package io.surety.cli;
 
-import io.surety.cli.http.ClusterApi;
+import io.surety.cli.http.Documents;
+import io.surety.client.ClusterApi;
+import io.surety.client.Credentials;
 import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.NodeAddress;
+import io.surety.protocol.SuretyException;
+import io.surety.server.access.ClusterSecrets;
+import io.surety.server.access.Role;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "init", description = "Form running nodes, each on its own machine, into a cluster. Do it once.")
+@Command(
+        name = "init",
+        description =
+                "Form nodes, each on its own machine, into a cluster. With --secrets, first make its certificates and tokens.")
 final class InitCommand implements Callable<Integer> {
-    @Parameters(arity = "3..*", paramLabel = "URL", description = "Every node's HTTP address.")
+    private static final Duration POLL = Duration.ofMillis(500);
+
+    @Parameters(arity = "1..*", paramLabel = "URL", description = "Every node's HTTP address.")
     List<String> urls = List.of();
+
+    @Option(
+            names = "--secrets",
+            paramLabel = "DIR",
+            description =
+                    "Make what is missing of the secrets in DIR, then wait for the nodes to be started with them.")
+    @Nullable
+    Path secretsDirectory;
+
+    @Option(names = "--secrets-only", description = "Stop once the secrets are made, as for a node that joins later.")
+    boolean secretsOnly;
 
     @Option(names = "--single-machine", description = "For tests: let nodes on one machine count as separate machines.")
     boolean singleMachine;
 
     @Override
-    public Integer call() throws InterruptedException {
+    public Integer call() throws IOException, InterruptedException {
+        checkArguments();
+        Credentials credentials =
+                secretsDirectory == null ? Credentials.NONE : provide(new ClusterSecrets(secretsDirectory));
+        if (secretsOnly) {
+            return 0;
+        }
+        ClusterApi api = new ClusterApi(urls, credentials);
         List<NodeAddress> nodes = new ArrayList<>();
         for (String url : urls) {
-            ClusterStatus status = new ClusterApi(List.of(url)).status();
+            ClusterStatus status = awaitStatus(api.at(List.of(url)));
             if (status.cluster() != null) {
                 throw new IllegalStateException(url + " already belongs to cluster " + status.cluster());
             }
             nodes.add(status.node());
         }
-        new ClusterApi(urls.subList(0, 1)).form(nodes, singleMachine);
+        Documents.form(api, nodes, singleMachine);
         System.out.println("Formed a cluster of "
                 + String.join(", ", nodes.stream().map(NodeAddress::id).toList()) + ".");
         return 0;
+    }
+
+    private void checkArguments() {
+        if (secretsOnly ? secretsDirectory == null : urls.size() < 3) {
+            throw new IllegalArgumentException(
+                    secretsOnly ? "--secrets-only needs --secrets" : "a cluster needs at least 3 nodes");
+        }
+        for (String url : urls) {
+            if (secretsDirectory == null && url.startsWith("https:")) {
+                throw new IllegalArgumentException(url + " needs --secrets DIR");
+            }
+            if (secretsDirectory != null
+                    && (!url.matches("https://[^/@]+:\\d+/?") || URI.create(url).getHost() == null)) {
+                throw new IllegalArgumentException(
+                        "with --secrets, a node's URL looks like https://10.0.0.1:7400, not " + url);
+            }
+        }
+    }
+
+    private Credentials provide(ClusterSecrets secrets) throws IOException {
+        for (String url : urls) {
+            String host = URI.create(url).getHost().replaceAll("[\\[\\]]", "");
+            System.out.println("Copy " + secrets.provide(host) + " to " + host
+                    + ", and give it to `surety node` there as --secrets.");
+        }
+        System.out.println("Clients need " + secrets.authorityFile() + " and one of the .token files beside it.");
+        return Credentials.read(secrets.authorityFile(), secrets.tokenFile(Role.ADMIN));
+    }
+
+    /** Nodes with secrets cannot have been started before those were made, so they are waited for. */
+    private ClusterStatus awaitStatus(ClusterApi node) throws InterruptedException {
+        String shown = "";
+        while (true) {
+            try {
+                return Documents.status(node);
+            } catch (SuretyException e) {
+                if (secretsDirectory == null || !e.code().retryable()) {
+                    throw e;
+                }
+                if (!e.detail().equals(shown)) {
+                    shown = e.detail();
+                    System.out.println("Waiting: " + shown);
+                }
+            }
+            Thread.sleep(POLL);
+        }
     }
 }

@@ -7,9 +7,11 @@ import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.api.NodeSettings;
 import io.surety.platform.host.HostPlatform;
 import io.surety.server.Server;
+import io.surety.server.access.Access;
+import io.surety.server.access.NodeSecrets;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -51,6 +53,13 @@ final class NodeCommand implements Callable<Integer> {
             description = "Other nodes' peer addresses, from which a node with an empty disk learns of its cluster.")
     List<String> seeds = List.of();
 
+    @Option(
+            names = "--secrets",
+            paramLabel = "DIR",
+            description = "Its certificate and keys, from `surety init --secrets`. Turns on TLS and tokens.")
+    @Nullable
+    Path secretsDirectory;
+
     @Option(names = "--insecure", description = "Listen beyond loopback with no TLS and no tokens.")
     boolean insecure;
 
@@ -61,14 +70,25 @@ final class NodeCommand implements Callable<Integer> {
     String zone = "";
 
     @Override
-    public Integer call() throws UnknownHostException, InterruptedException {
+    public Integer call() throws IOException, InterruptedException {
         InetAddress listenAddress = InetAddress.getByName(listenHost);
         requireSound(listenAddress);
+        NodeSecrets secrets = secretsDirectory == null ? null : NodeSecrets.read(secretsDirectory);
         NodePorts ports = new NodePorts(port);
-        NodeAddress address = ports.address(id, advertisedHost == null ? listenHost : advertisedHost)
+
+        NodeAddress address = ports.address(id, advertisedHost == null ? listenHost : advertisedHost, secrets != null)
                 .inZone(zone);
-        HostPlatform platform = new HostPlatform(directory, new InetSocketAddress(listenAddress, ports.peer()));
-        Server.start(start(platform, new NodeSettings(address, seeds)), listenHost, ports.http(), ports.ingest());
+        HostPlatform platform = new HostPlatform(
+                directory,
+                new InetSocketAddress(listenAddress, ports.peer()),
+                secrets == null ? null : secrets.peers());
+        Server.start(
+                start(platform, new NodeSettings(address, seeds)),
+                secrets == null ? Access.OPEN : secrets.clients(),
+                listenHost,
+                ports.http(),
+                ports.ingest());
+
         LoggerFactory.getLogger(NodeCommand.class)
                 .info("Node {} is at {}, with data in {}", id, address.url(), directory);
         // A node has no orderly way to stop: every stop is a crash, so recovery is the one path and is always tested.
@@ -86,6 +106,10 @@ final class NodeCommand implements Callable<Integer> {
         if (listenAddress.isAnyLocalAddress() && advertisedHost == null) {
             throw new IllegalArgumentException("--listen " + listenHost + " needs --advertise, to tell others where");
         }
+        if (insecure && secretsDirectory != null) {
+            throw new IllegalArgumentException("give --secrets or --insecure, not both");
+        }
+
         for (String seed : seeds) {
             if (!seed.matches("[^/]+:\\d{1,5}")) {
                 throw new IllegalArgumentException("a seed is a peer address such as 10.0.0.1:7402, not " + seed);

@@ -1,5 +1,6 @@
 package io.surety.cli;
 
+import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -14,7 +15,7 @@ final class RemoveCommand implements Callable<Integer> {
     NodeUrls cluster = new NodeUrls();
 
     @Override
-    public Integer call() throws InterruptedException {
+    public Integer call() throws IOException, InterruptedException {
         cluster.api().removeNode(id);
         System.out.println("Removed " + id + ". `surety status` lists the replicas that are still missing.");
         return 0;

@@ -1,6 +1,8 @@
 package io.surety.cli;
 
+import io.surety.client.ClusterApi;
 import io.surety.client.Results;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -47,7 +49,7 @@ final class ResultsCommand implements Callable<Integer> {
     NodeUrls cluster = new NodeUrls();
 
     @Override
-    public Integer call() throws InterruptedException {
+    public Integer call() throws IOException, InterruptedException {
         if (format == ResultPrinter.Format.CSV && rows != Results.RowMode.ALL) {
             throw new IllegalArgumentException("CSV holds whole rows only. Use --format json with that --rows.");
         }
@@ -65,8 +67,9 @@ final class ResultsCommand implements Callable<Integer> {
         return 0;
     }
 
-    private Results.Builder subscription() throws InterruptedException {
-        Results.Builder builder = Results.of(cluster.wholeCluster(), task)
+    private Results.Builder subscription() throws IOException, InterruptedException {
+        ClusterApi api = cluster.wholeCluster();
+        Results.Builder builder = Results.of(api.urls(), api.credentials(), task)
                 .until(until)
                 .limit(limit)
                 .step(step)

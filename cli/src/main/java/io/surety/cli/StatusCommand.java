@@ -2,6 +2,7 @@ package io.surety.cli;
 
 import io.surety.cluster.api.ClusterStatus;
 import io.surety.query.Json;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -22,8 +23,8 @@ final class StatusCommand implements Callable<Integer> {
     NodeUrls cluster = new NodeUrls();
 
     @Override
-    public Integer call() throws InterruptedException {
-        ClusterStatus status = cluster.api().status();
+    public Integer call() throws IOException, InterruptedException {
+        ClusterStatus status = cluster.status();
         if (json) {
             System.out.println(Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(status));
         } else {

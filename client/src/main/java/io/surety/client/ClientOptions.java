@@ -10,11 +10,17 @@ import java.time.Duration;
  * @param maxPendingBytes for each writer: the memory of readings with no verdict yet, past which sending blocks
  * @param silence how long a node may leave a ping unanswered before its batches go to another
  * @param giveUpAfter how long a batch is resent before its sends fail with their outcome unknown
+ * @param credentials for nodes that want TLS and an ingest token
  */
 public record ClientOptions(
-        Duration batchInterval, int batchesInFlight, long maxPendingBytes, Duration silence, Duration giveUpAfter) {
-    public static final ClientOptions DEFAULTS =
-            new ClientOptions(Duration.ofMillis(30), 4, 128 << 20, Duration.ofMillis(200), Duration.ofMinutes(5));
+        Duration batchInterval,
+        int batchesInFlight,
+        long maxPendingBytes,
+        Duration silence,
+        Duration giveUpAfter,
+        Credentials credentials) {
+    public static final ClientOptions DEFAULTS = new ClientOptions(
+            Duration.ofMillis(30), 4, 128 << 20, Duration.ofMillis(200), Duration.ofMinutes(5), Credentials.NONE);
 
     public ClientOptions {
         if (batchInterval.isNegative()
@@ -27,22 +33,26 @@ public record ClientOptions(
     }
 
     public ClientOptions withBatchInterval(Duration value) {
-        return new ClientOptions(value, batchesInFlight, maxPendingBytes, silence, giveUpAfter);
+        return new ClientOptions(value, batchesInFlight, maxPendingBytes, silence, giveUpAfter, credentials);
     }
 
     public ClientOptions withBatchesInFlight(int value) {
-        return new ClientOptions(batchInterval, value, maxPendingBytes, silence, giveUpAfter);
+        return new ClientOptions(batchInterval, value, maxPendingBytes, silence, giveUpAfter, credentials);
     }
 
     public ClientOptions withMaxPendingBytes(long value) {
-        return new ClientOptions(batchInterval, batchesInFlight, value, silence, giveUpAfter);
+        return new ClientOptions(batchInterval, batchesInFlight, value, silence, giveUpAfter, credentials);
     }
 
     public ClientOptions withSilence(Duration value) {
-        return new ClientOptions(batchInterval, batchesInFlight, maxPendingBytes, value, giveUpAfter);
+        return new ClientOptions(batchInterval, batchesInFlight, maxPendingBytes, value, giveUpAfter, credentials);
     }
 
     public ClientOptions withGiveUpAfter(Duration value) {
-        return new ClientOptions(batchInterval, batchesInFlight, maxPendingBytes, silence, value);
+        return new ClientOptions(batchInterval, batchesInFlight, maxPendingBytes, silence, value, credentials);
+    }
+
+    public ClientOptions withCredentials(Credentials value) {
+        return new ClientOptions(batchInterval, batchesInFlight, maxPendingBytes, silence, giveUpAfter, value);
     }
 }

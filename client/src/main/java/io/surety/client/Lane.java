@@ -3,6 +3,8 @@ package io.surety.client;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdict;
+import io.surety.protocol.merge.MergedBatch;
 import io.surety.protocol.wire.Message;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,6 +33,9 @@ final class Lane {
         NodeLink node;
 
         int attempt;
+
+        /** Attempts that could still be judged: all but those that were turned away as overload. */
+        int atLarge;
 
         Flight(MergedBatch batch, Message.Ingest request, long startedNs) {
             this.batch = batch;
@@ -132,6 +137,7 @@ final class Lane {
         if (node != null) {
             flight.node = node;
             int attempt = ++flight.attempt;
+            flight.atLarge++;
             node.request(flight.request, reply -> receive(flight, attempt, reply));
         }
     }
@@ -140,10 +146,17 @@ final class Lane {
         if (!flights.contains(flight)) {
             return;
         }
+        if (reply instanceof Message.Failure failure && failure.code() == ErrorCode.OVERLOADED) {
+            flight.atLarge--;
+        }
         if (reply instanceof Message.Judged judged && judged.verdicts().rows() == flight.batch.size()) {
             flights.remove(flight);
             backoffNs = 0;
-            outbox.complete(flight.batch, judged.verdicts());
+            if (flight.atLarge > 1 && judged.verdicts().count(Verdict.FUTURE) > 0) {
+                outbox.completeExceptFuture(flight.batch, judged.verdicts());
+            } else {
+                outbox.complete(flight.batch, judged.verdicts());
+            }
             dispatch();
         } else if (attempt == flight.attempt) {
             failed(

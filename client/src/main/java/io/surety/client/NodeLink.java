@@ -29,6 +29,7 @@ final class NodeLink {
     private final InetSocketAddress address;
     private final Executor loop;
     private final long silenceNs;
+    private final Credentials credentials;
     private final Map<Long, Consumer<Message>> requests = new LinkedHashMap<>();
     private @Nullable Connection connection;
     private long generation;
@@ -39,11 +40,12 @@ final class NodeLink {
     private long brokenNs = NEVER;
     private long judgedNs = NEVER;
 
-    NodeLink(String name, Executor loop, Duration silence, long nowNs) {
+    NodeLink(String name, Executor loop, ClientOptions options, long nowNs) {
         this.name = name;
         this.address = parse(name);
         this.loop = loop;
-        this.silenceNs = silence.toNanos();
+        this.silenceNs = options.silence().toNanos();
+        this.credentials = options.credentials();
         this.nowNs = nowNs;
     }
 
@@ -113,6 +115,7 @@ final class NodeLink {
             long opened = generation;
             connection = new Connection(
                     address,
+                    credentials,
                     reply -> whileCurrent(opened, () -> receive(reply)),
                     reason -> whileCurrent(opened, () -> close(reason)));
         }

@@ -1,6 +1,5 @@
 package io.surety.client;
 
-import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,12 +11,12 @@ import org.jspecify.annotations.Nullable;
 final class Nodes {
     private final Map<String, NodeLink> links = new LinkedHashMap<>();
     private final Executor loop;
-    private final Duration silence;
+    private final ClientOptions options;
     private long nowNs;
 
-    Nodes(List<String> seeds, Executor loop, Duration silence) {
+    Nodes(List<String> seeds, Executor loop, ClientOptions options) {
         this.loop = loop;
-        this.silence = silence;
+        this.options = options;
         learn(seeds);
     }
 
@@ -32,7 +31,7 @@ final class Nodes {
     }
 
     void learn(Collection<String> addresses) {
-        addresses.forEach(address -> links.computeIfAbsent(address, _ -> new NodeLink(address, loop, silence, nowNs)));
+        addresses.forEach(address -> links.computeIfAbsent(address, _ -> new NodeLink(address, loop, options, nowNs)));
     }
 
     /** The node at this address, if it is known and alive. */

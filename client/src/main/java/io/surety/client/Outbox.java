@@ -6,7 +6,10 @@ import io.surety.protocol.Routing;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
+import io.surety.protocol.merge.MergedBatch;
+import io.surety.protocol.merge.Send;
 import io.surety.protocol.wire.Frame;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -114,6 +117,16 @@ final class Outbox {
 
     void complete(MergedBatch batch, Verdicts verdicts) {
         finish(batch, () -> batch.complete(verdicts));
+    }
+
+    /** Completes a batch that has another attempt at large. Of all refusals, only `future` can lapse and let it save a row. */
+    void completeExceptFuture(MergedBatch batch, Verdicts verdicts) {
+        SuretyException unknown = SuretyException.unavailable(
+                "a reading is too far ahead of the clock, but an unanswered attempt might still save it later");
+        finish(batch, () -> {
+            batch.failSendsWith(Verdict.FUTURE, verdicts, unknown);
+            batch.complete(verdicts);
+        });
     }
 
     void fail(MergedBatch batch, SuretyException failure) {

@@ -9,7 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The parts of a subscription that are the same on every connection. */
 record ResultQuery(
-        String task, long until, long limit, long step, Results.RowMode rows, List<String> key, boolean skipEmpty) {
+        String task,
+        long until,
+        long limit,
+        long step,
+        Results.RowMode rows,
+        List<String> key,
+        boolean skipEmpty,
+        Credentials credentials) {
 
     URI uri(URI node, @Nullable Long from) {
         StringBuilder path = new StringBuilder("/v1/tasks/" + encode(task) + "/results?step=" + step);

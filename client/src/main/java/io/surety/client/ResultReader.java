@@ -17,6 +17,7 @@ import java.time.Instant;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.net.ssl.HttpsURLConnection;
 
 /** Keeps one connection to some node open, and feeds its lines to the sequence. */
 final class ResultReader implements Runnable {
@@ -25,10 +26,8 @@ final class ResultReader implements Runnable {
     private static final int CONNECT_MS = 1000;
     private static final long MOST_PAUSE_MS = 250;
     private static final long MOST_DOUBLINGS = 6;
-    // The client depends on no JSON library. Neither pattern can match inside a string, where quotes are escaped.
+    // The client depends on no JSON library. The pattern cannot match inside a string, where quotes are escaped.
     private static final Pattern WINDOW_END = Pattern.compile("\"window_end\":\\s*(-?\\d+)");
-    private static final Pattern ERROR =
-            Pattern.compile("\\{\"error\":\"(\\w+)\",\"detail\":\"((?:[^\"\\\\]++|\\\\.)*+)\"");
 
     private final ResultQuery query;
     private final ResultSequence sequence;
@@ -56,7 +55,7 @@ final class ResultReader implements Runnable {
                 try {
                     follow(node);
                 } catch (IOException e) {
-                    failed(SuretyException.unavailable("cannot reach " + node + ": " + e));
+                    failed(HttpFailures.unreachable(node, e));
                 } catch (SuretyException e) {
                     failed(e);
                 }
@@ -78,12 +77,19 @@ final class ResultReader implements Runnable {
     private void follow(URI node) throws IOException, InterruptedException {
         HttpURLConnection http =
                 (HttpURLConnection) query.uri(node, sequence.next()).toURL().openConnection(Proxy.NO_PROXY);
+        if (http instanceof HttpsURLConnection https) {
+            query.credentials().tls().ifPresent(tls -> {
+                https.setSSLSocketFactory(tls.getSocketFactory());
+                https.setRequestProperty(
+                        "Authorization", "Bearer " + query.credentials().token());
+            });
+        }
         http.setConnectTimeout(CONNECT_MS);
         http.setReadTimeout((int) Math.min(SILENCE_MS, patience().toMillis()));
         try {
             if (http.getResponseCode() != HttpURLConnection.HTTP_OK) {
                 InputStream body = Objects.requireNonNullElseGet(http.getErrorStream(), InputStream::nullInputStream);
-                throw error(new String(body.readNBytes(1 << 16), UTF_8));
+                throw HttpFailures.ofReply(new String(body.readNBytes(1 << 16), UTF_8));
             }
             readLines(new BufferedReader(new InputStreamReader(http.getInputStream(), UTF_8), 1 << 16));
         } catch (SocketTimeoutException e) {
@@ -105,7 +111,7 @@ final class ResultReader implements Runnable {
             } else if (!json.isEmpty()) {
                 Matcher result = WINDOW_END.matcher(json);
                 if (!result.find()) {
-                    throw error(json);
+                    throw HttpFailures.ofReply(json);
                 }
                 boolean whole =
                         query.rows() == Results.RowMode.ALL || (first && query.rows() == Results.RowMode.CHANGES);
@@ -124,13 +130,5 @@ final class ResultReader implements Runnable {
 
     private Duration patience() {
         return overdue.multipliedBy(1L << Math.min(fruitlessWaits, MOST_DOUBLINGS));
-    }
-
-    private static SuretyException error(String json) {
-        Matcher error = ERROR.matcher(json);
-        return error.lookingAt()
-                ? new SuretyException(
-                        ErrorCode.ofWireName(error.group(1)), error.group(2).replaceAll("\\\\([\"\\\\])", "$1"))
-                : SuretyException.unavailable("unexpected reply: " + json.substring(0, Math.min(200, json.length())));
     }
 }

@@ -30,7 +30,14 @@ public final class Results implements AutoCloseable {
 
     private Results(Builder builder) {
         ResultQuery query = new ResultQuery(
-                builder.task, builder.until, builder.limit, builder.step, builder.rows, builder.key, builder.skipEmpty);
+                builder.task,
+                builder.until,
+                builder.limit,
+                builder.step,
+                builder.rows,
+                builder.key,
+                builder.skipEmpty,
+                builder.credentials);
         sequence = new ResultSequence(query, builder.from, builder.nodes);
         for (int index = 0; index < Math.min(builder.connections, builder.nodes.size()); index++) {
             Thread.ofPlatform()
@@ -42,7 +49,12 @@ public final class Results implements AutoCloseable {
 
     /** Starts to describe a subscription, given nodes' HTTP addresses such as http://127.0.0.1:7400. */
     public static Builder of(List<String> nodeUrls, String task) {
-        return new Builder(nodeUrls, task);
+        return new Builder(nodeUrls, Credentials.NONE, task);
+    }
+
+    /** The same, for nodes that want TLS and a read token. */
+    public static Builder of(List<String> nodeUrls, Credentials credentials, String task) {
+        return new Builder(nodeUrls, credentials, task);
     }
 
     /**
@@ -64,6 +76,7 @@ public final class Results implements AutoCloseable {
     public static final class Builder {
         private final List<URI> nodes;
         private final String task;
+        private final Credentials credentials;
         private @Nullable Long from;
         private long until = Long.MAX_VALUE;
         private long limit = Long.MAX_VALUE;
@@ -75,14 +88,10 @@ public final class Results implements AutoCloseable {
         private Duration overdue = Duration.ofSeconds(5);
         private Duration giveUpAfter = Duration.ofMinutes(5);
 
-        private Builder(List<String> nodeUrls, String task) {
-            this.nodes = nodeUrls.stream().map(URI::create).toList();
+        private Builder(List<String> nodeUrls, Credentials credentials, String task) {
+            this.nodes = credentials.nodes(nodeUrls);
+            this.credentials = credentials;
             this.task = task;
-            if (nodes.isEmpty()
-                    || nodes.stream()
-                            .anyMatch(node -> !String.valueOf(node.getScheme()).matches("https?"))) {
-                throw new IllegalArgumentException("give node URLs such as http://127.0.0.1:7400, not " + nodeUrls);
-            }
         }
 
         public Builder from(long windowEnd) {

@@ -38,7 +38,7 @@ public final class SuretyClient implements AutoCloseable {
             throw new IllegalArgumentException("give at least one node's ingest address");
         }
         this.options = options;
-        this.nodes = new Nodes(ingestAddresses, loop, options.silence());
+        this.nodes = new Nodes(ingestAddresses, loop, options);
     }
 
     /** Takes the host:port of one or more nodes' ingest ports. The others are learnt from them. */

@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.surety.cluster.api.Gateway;
+import io.surety.server.access.Access;
 import io.surety.server.binary.BinaryConnection;
 import io.surety.server.http.BrowserGuard;
 import io.surety.server.http.Endpoints;
@@ -42,24 +43,33 @@ public final class Server implements AutoCloseable {
             Executors.newFixedThreadPool(Math.min(CORES, 4), new DefaultThreadFactory("http-parse", true));
     private final ExecutorService compiler =
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("http-compile", true));
+    private final Access access;
     private int httpPort;
     private int ingestPort;
 
-    private Server() {}
+    private Server(Access access) {
+        this.access = access;
+    }
 
     /**
      * Starts listening. A port of 0 means any free one.
      *
      * @throws UncheckedIOException if a port cannot be bound
      */
-    public static Server start(Gateway gateway, String bindHost, int httpPort, int ingestPort) {
-        return start(gateway, bindHost, httpPort, ingestPort, HTTP_BUDGET_BYTES, BINARY_BUDGET_BYTES);
+    public static Server start(Gateway gateway, Access access, String bindHost, int httpPort, int ingestPort) {
+        return start(gateway, access, bindHost, httpPort, ingestPort, HTTP_BUDGET_BYTES, BINARY_BUDGET_BYTES);
     }
 
     static Server start(
-            Gateway gateway, String bindHost, int httpPort, int ingestPort, long httpBytes, long binaryBytes) {
+            Gateway gateway,
+            Access access,
+            String bindHost,
+            int httpPort,
+            int ingestPort,
+            long httpBytes,
+            long binaryBytes) {
         InetSocketAddress httpAddress = new InetSocketAddress(bindHost, httpPort);
-        Server server = new Server();
+        Server server = new Server(access);
         Endpoints endpoints = new Endpoints(gateway, server.parsers, server.compiler);
         BrowserGuard guard = new BrowserGuard(httpAddress);
         MemoryBudget httpBudget = new MemoryBudget(httpBytes);
@@ -69,11 +79,11 @@ public final class Server implements AutoCloseable {
                 httpAddress,
                 pipeline -> pipeline.addLast(
                         new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(1 << 16)),
-                        new HttpConnection(endpoints, guard, httpBudget)));
+                        new HttpConnection(endpoints, guard, access, httpBudget)));
         server.ingestPort = server.listen(
                 server.binaryLoops,
                 new InetSocketAddress(bindHost, ingestPort),
-                pipeline -> pipeline.addLast(new BinaryConnection(gateway, binaryBudget)));
+                pipeline -> pipeline.addLast(new BinaryConnection(gateway, access, binaryBudget)));
         return server;
     }
 
@@ -102,6 +112,7 @@ public final class Server implements AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        access.secure(channel);
                         protocol.accept(channel.pipeline().addLast(new IdleStateHandler(0, 0, IDLE_SECONDS)));
                     }
                 })

@@ -55,6 +55,7 @@ final class FakeGateway implements Gateway {
     volatile Supplier<CompletableFuture<Void>> beforeIngest = () -> completedFuture(null);
     volatile List<String> nodes = List.of("127.0.0.1:0");
     volatile int leader;
+    volatile long horizonMs = Long.MAX_VALUE;
     volatile boolean serving = true;
     volatile ResultQuery query;
     volatile String padding = "";
@@ -94,6 +95,10 @@ final class FakeGateway implements Gateway {
             long load = batch.longs(2)[row];
             if (batch.longs(0)[row] < 0) {
                 verdicts.add(row, Verdict.LATE, "closed");
+                continue;
+            }
+            if (batch.longs(0)[row] > horizonMs) {
+                verdicts.add(row, Verdict.FUTURE, "ahead");
                 continue;
             }
             Long earlier = saved.putIfAbsent(List.of(batch.longs(0)[row], batch.longs(1)[row]), load);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.SuretyException;
+import io.surety.server.access.Access;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -31,7 +32,7 @@ class HttpTest {
     private static final String CSV = "Content-Type: text/csv";
 
     private final FakeGateway gateway = new FakeGateway();
-    private final Server server = Server.start(gateway, "127.0.0.1", 0, 0, 8 << 20, 1 << 20);
+    private final Server server = Server.start(gateway, Access.OPEN, "127.0.0.1", 0, 0, 8 << 20, 1 << 20);
 
     @AfterEach
     void close() {

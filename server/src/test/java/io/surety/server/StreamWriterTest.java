@@ -93,6 +93,35 @@ class StreamWriterTest {
     }
 
     @Test
+    void neverSaysFutureWhileAnEarlierAttemptCouldStillLand() throws Exception {
+        StreamWriter writer = open(ClientOptions.DEFAULTS.withSilence(Duration.ofSeconds(1)));
+        cluster.gateways.forEach(gateway -> gateway.horizonMs = 1000);
+        ReadingBatch ahead = readings(1, 1);
+        ahead.longs(0)[0] = 2000;
+        assertThat(writer.send(ahead).join().of(0)).isEqualTo(Verdict.FUTURE);
+
+        FakeGateway stalled = cluster.gateways.getFirst();
+        CompletableFuture<Void> arrived = new CompletableFuture<>();
+        CompletableFuture<Void> resumed = new CompletableFuture<>();
+        stalled.beforeIngest = () -> {
+            arrived.complete(null);
+            return resumed;
+        };
+        CompletableFuture<Verdicts> doubtful = writer.send(ahead);
+        CompletableFuture<Verdicts> timely = writer.send(readings(1, 1));
+        arrived.join();
+        cluster.ingest.getFirst().close();
+        assertThatThrownBy(doubtful::join).hasMessageContaining("might still save it");
+        assertThat(timely.join().refused()).isZero();
+
+        stalled.horizonMs = 2000;
+        resumed.complete(null);
+        while (!cluster.saved.containsKey(List.of(2000L, 1L))) {
+            Thread.sleep(10);
+        }
+    }
+
+    @Test
     void outlivesAPausedNodeAndThenAKilledOne() throws IOException {
         StreamWriter writer = open(ClientOptions.DEFAULTS);
         writer.send(readings(0, 100)).join();

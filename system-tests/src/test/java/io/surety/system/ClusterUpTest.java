@@ -2,8 +2,10 @@ package io.surety.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.surety.cli.http.ClusterApi;
+import io.surety.cli.http.Documents;
 import io.surety.cli.local.ProcessCluster;
+import io.surety.client.ClusterApi;
+import io.surety.client.Credentials;
 import io.surety.cluster.api.ClusterStatus;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
@@ -102,7 +104,7 @@ class ClusterUpTest {
     private static ClusterStatus awaitServing(Node node) throws InterruptedException {
         while (true) {
             try {
-                ClusterStatus status = new ClusterApi(List.of(node.url())).status();
+                ClusterStatus status = Documents.status(new ClusterApi(List.of(node.url()), Credentials.NONE));
                 if (status.serving()) {
                     return status;
                 }

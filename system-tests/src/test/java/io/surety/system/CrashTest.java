@@ -6,7 +6,6 @@ import io.surety.bench.Scenario;
 import io.surety.bench.Session;
 import io.surety.bench.Settings;
 import io.surety.bench.Site;
-import io.surety.bench.cluster.Admin;
 import io.surety.bench.cluster.LocalCluster;
 import io.surety.workload.Profile;
 import java.nio.file.Path;
@@ -25,8 +24,7 @@ class CrashTest {
         // The day's window is 8 minutes, so that it expires slides from before each crash.
         Settings settings = RealCluster.settings(Scenario.FLAT_OUT, Profile.MESSY, 4_000, 20, STAGE_SECONDS);
         try (Site site = RealCluster.start(dir);
-                Admin admin = new Admin(site.urls());
-                Session session = new Session(admin, settings, START, _ -> {})) {
+                Session session = new Session(site.api(), settings, START, _ -> {})) {
             LocalCluster cluster = site.localCluster().orElseThrow();
             session.feed(Long.MAX_VALUE);
 

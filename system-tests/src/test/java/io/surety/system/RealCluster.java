@@ -18,7 +18,7 @@ final class RealCluster {
     private RealCluster() {}
 
     static Site start(Path dir) throws IOException, InterruptedException {
-        return Site.local(ProcessCluster.suretyCommand(), dir, 3, PORT, 0, true);
+        return Site.local(ProcessCluster.suretyCommand(), dir, 3, PORT, 0, true, false);
     }
 
     static Settings settings(Scenario scenario, Profile profile, int plugs, int windowSeconds, int seconds) {

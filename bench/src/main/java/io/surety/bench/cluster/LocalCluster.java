@@ -1,5 +1,7 @@
 package io.surety.bench.cluster;
 
+import io.surety.client.ClusterApi;
+import io.surety.client.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -48,10 +50,13 @@ public final class LocalCluster implements AutoCloseable {
      * @param surety the command that runs the command line
      * @param nodeCores how many cores each node has to itself; 0 leaves them unpinned
      */
-    public static LocalCluster start(List<String> surety, Path dir, int nodeCount, int port, int nodeCores)
+    public static LocalCluster start(List<String> surety, Path dir, int nodeCount, int port, int nodeCores, boolean tls)
             throws IOException, InterruptedException {
         List<String> up = new ArrayList<>(surety);
         up.addAll(List.of("cluster", "up", "--nodes", "" + nodeCount, "--dir", dir.toString(), "--port", "" + port));
+        if (tls) {
+            up.add("--tls");
+        }
         LocalCluster cluster =
                 new LocalCluster(dir, up, nodeCores == 0 ? List.of() : Cores.pinningCommands(nodeCount, nodeCores));
         Runtime.getRuntime().addShutdownHook(cluster.exitHook);
@@ -94,10 +99,17 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    public ClusterApi api() throws IOException {
+        Path secrets = dir.resolve("secrets");
+        return new ClusterApi(
+                urls(),
+                Files.exists(secrets)
+                        ? Credentials.read(secrets.resolve("ca.pem"), secrets.resolve("admin.token"))
+                        : Credentials.NONE);
+    }
+
     public void awaitServing() throws IOException, InterruptedException {
-        try (Admin admin = new Admin(urls())) {
-            admin.awaitServing(START_PATIENCE);
-        }
+        api().withPatience(START_PATIENCE).awaitServing();
     }
 
     /** Freezes a node for a time, as a long collection or a stalled machine would. */

@@ -1,5 +1,7 @@
 package io.surety.bench.cluster;
 
+import io.surety.client.ClusterApi;
+import io.surety.protocol.SuretyException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,13 +14,13 @@ public final class UsageMeter implements AutoCloseable {
     /** Summed over the nodes; for memory, each node's peak. */
     public record Usage(double cpuSeconds, double residentBytes) {}
 
-    private final Admin admin;
+    private final ClusterApi api;
     private final List<NodeMeter> meters = new ArrayList<>();
     private final List<Thread> samplers;
 
-    public UsageMeter(Admin admin) throws IOException, InterruptedException {
-        this.admin = admin;
-        for (String url : admin.urls()) {
+    public UsageMeter(ClusterApi api) throws IOException, InterruptedException {
+        this.api = api;
+        for (String url : api.urls()) {
             meters.add(new NodeMeter(url));
             meters.getLast().sample();
         }
@@ -56,7 +58,7 @@ public final class UsageMeter implements AutoCloseable {
                 try {
                     Thread.sleep(INTERVAL);
                     sample();
-                } catch (IOException _) {
+                } catch (IOException | SuretyException _) {
                     // The node is down; its next answer accounts for the time since it started.
                 } catch (InterruptedException _) {
                     return;
@@ -65,7 +67,7 @@ public final class UsageMeter implements AutoCloseable {
         }
 
         synchronized Usage sample() throws IOException, InterruptedException {
-            String metrics = admin.get(url, "/metrics").body();
+            String metrics = api.at(List.of(url)).withPatience(Duration.ZERO).get("/metrics");
             double started = value(metrics, "process_start_time_seconds");
             double cpuSeconds = value(metrics, "process_cpu_seconds_total");
             double used = startedAt < 0 ? 0 : started == startedAt ? cpuSeconds - lastCpuSeconds : cpuSeconds;

@@ -1,32 +1,32 @@
 package io.surety.bench.feed;
 
-import io.surety.bench.cluster.Admin;
+import io.surety.client.ClusterApi;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.workload.PlugStream;
 import io.surety.workload.TextFormat;
-import java.io.IOException;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** One CSV request for each batch, to each node in turn. A reply does not say which rows were duplicates. */
 public final class HttpSink implements Sink {
     private static final int MAX_REQUESTS = 64;
 
-    private final Admin admin;
+    private final ClusterApi api;
     private final StreamSchema schema;
     private final Semaphore room = new Semaphore(MAX_REQUESTS);
     private final ExecutorService requests = Executors.newVirtualThreadPerTaskExecutor();
 
-    public HttpSink(Admin admin) throws IOException, InterruptedException {
-        this.admin = admin;
-        try (Sink route = new NativeSink(admin)) {
+    public HttpSink(ClusterApi api) throws InterruptedException {
+        this.api = api;
+        try (Sink route = new NativeSink(api)) {
             schema = route.schema();
         }
     }
@@ -46,14 +46,15 @@ public final class HttpSink implements Sink {
         requests.execute(() -> {
             try {
                 String path = "/v1/streams/" + PlugStream.NAME + "/readings";
-                JsonNode reply = admin.post(path, TextFormat.CSV.mediaType(), text.toString());
+                JsonNode reply =
+                        JsonMapper.shared().readTree(api.post(path, TextFormat.CSV.mediaType(), text.toString()));
                 verdicts.complete(new Verdicts(
                         rows,
                         reply.required("rejections")
                                 .valueStream()
                                 .map(HttpSink::run)
                                 .toList()));
-            } catch (IOException | InterruptedException | RuntimeException e) {
+            } catch (InterruptedException | RuntimeException e) {
                 verdicts.completeExceptionally(e);
             } finally {
                 room.release();

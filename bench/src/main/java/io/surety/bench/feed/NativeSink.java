@@ -1,22 +1,28 @@
 package io.surety.bench.feed;
 
-import io.surety.bench.cluster.Admin;
+import io.surety.client.ClientOptions;
+import io.surety.client.ClusterApi;
 import io.surety.client.StreamWriter;
 import io.surety.client.SuretyClient;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdicts;
 import io.surety.workload.PlugStream;
-import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The Java client with its default options. */
 public final class NativeSink implements Sink {
     private final SuretyClient client;
     private final StreamWriter writer;
 
-    public NativeSink(Admin admin) throws IOException, InterruptedException {
-        client = SuretyClient.connect(admin.ingestAddresses());
+    public NativeSink(ClusterApi api) throws InterruptedException {
+        String seed = JsonMapper.shared()
+                .readTree(api.view())
+                .requiredAt("/node/ingest")
+                .asString();
+        client = SuretyClient.connect(List.of(seed), ClientOptions.DEFAULTS.withCredentials(api.credentials()));
         try {
             writer = client.writer(PlugStream.NAME);
             if (!writer.schema().columns().equals(PlugStream.SCHEMA.columns())) {

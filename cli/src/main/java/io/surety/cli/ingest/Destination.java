@@ -1,6 +1,6 @@
 package io.surety.cli.ingest;
 
-import io.surety.cli.http.ClusterApi;
+import io.surety.client.ClusterApi;
 import io.surety.client.StreamWriter;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Verdicts;

@@ -23,9 +23,9 @@ public record Layout(int nodes, int port) {
         return new NodePorts(port + PORTS_PER_NODE * node);
     }
 
-    public List<NodeAddress> addresses() {
+    public List<NodeAddress> addresses(boolean tls) {
         return IntStream.range(0, nodes)
-                .mapToObj(node -> ports(node).address("node" + (node + 1), NodePorts.LOOPBACK))
+                .mapToObj(node -> ports(node).address("node" + (node + 1), NodePorts.LOOPBACK, tls))
                 .toList();
     }
 }

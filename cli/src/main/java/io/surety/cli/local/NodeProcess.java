@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One node of a local cluster, as a child process. */
 final class NodeProcess {
@@ -32,13 +33,13 @@ final class NodeProcess {
     private final List<String> command = new ArrayList<>();
     private final Process process;
 
-    NodeProcess(Path clusterDirectory, Layout layout, int node) throws IOException {
+    NodeProcess(Path clusterDirectory, Layout layout, int node, @Nullable Path secrets) throws IOException {
         NodePorts ports = layout.ports(node);
         requireFree(ports);
-        address = layout.addresses().get(node);
+        address = layout.addresses(secrets != null).get(node);
         directory = clusterDirectory.resolve(address.id());
         log = clusterDirectory.resolve(address.id() + ".log");
-        String seeds = layout.addresses().stream()
+        String seeds = layout.addresses(secrets != null).stream()
                 .filter(other -> !other.equals(address))
                 .limit(MAX_SEEDS)
                 .map(NodeAddress::peer)
@@ -46,6 +47,9 @@ final class NodeProcess {
         command.addAll(javaCommand());
         command.addAll(List.of("node", "--id", address.id(), "--dir", directory.toString()));
         command.addAll(List.of("--port", Integer.toString(ports.http()), "--seeds", seeds));
+        if (secrets != null) {
+            command.addAll(List.of("--secrets", secrets.toString()));
+        }
         process = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
@@ -54,7 +58,7 @@ final class NodeProcess {
 
     /** Otherwise another cluster's nodes could be taken for these. */
     private static void requireFree(NodePorts ports) {
-        for (int port : new int[] {ports.http(), ports.ingest(), ports.peer()}) {
+        for (int port : new int[] {ports.http(), ports.ingest(), ports.peer(), ports.mqtt()}) {
             try {
                 new ServerSocket(port, 1, InetAddress.ofLiteral(NodePorts.LOOPBACK)).close();
             } catch (IOException e) {

@@ -5,11 +5,16 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 
-import io.surety.cli.http.ClusterApi;
+import io.surety.cli.http.Documents;
+import io.surety.client.ClusterApi;
+import io.surety.client.Credentials;
 import io.surety.cluster.api.ClusterStatus;
+import io.surety.cluster.api.NodeAddress;
 import io.surety.platform.host.DirectoryLock;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
+import io.surety.server.access.ClusterSecrets;
+import io.surety.server.access.Role;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -23,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Node processes on loopback, with their data and logs in one directory. */
 public final class ProcessCluster implements AutoCloseable {
@@ -38,10 +44,12 @@ public final class ProcessCluster implements AutoCloseable {
     private final Layout layout;
     private final Consumer<String> notices;
     private final DirectoryLock lock;
+    private final @Nullable Path nodeSecrets;
+    private final ClusterApi api;
     private final List<NodeProcess> nodes = new ArrayList<>();
     private volatile boolean closed;
 
-    public ProcessCluster(Path directory, Layout layout, Consumer<String> notices) throws IOException {
+    public ProcessCluster(Path directory, Layout layout, boolean tls, Consumer<String> notices) throws IOException {
         this.directory = directory.toAbsolutePath().normalize();
         this.layout = layout;
         this.notices = notices;
@@ -50,7 +58,20 @@ public final class ProcessCluster implements AutoCloseable {
             throw new IllegalArgumentException(directory + " holds a cluster made with --nodes " + formed.nodes()
                     + " --port " + formed.port() + ". Give those, or another --dir.");
         }
+        ClusterSecrets secrets = new ClusterSecrets(this.directory.resolve("secrets"));
+        boolean secured = Files.exists(secrets.directory());
+        if (tls && !secured && formedLayout(directory).isPresent()) {
+            throw new IllegalArgumentException(directory + " holds a cluster made without --tls. Give another --dir.");
+        }
         this.lock = new DirectoryLock(this.directory);
+        this.nodeSecrets = tls || secured ? secrets.provide(NodePorts.LOOPBACK) : null;
+        this.api = new ClusterApi(
+                layout.addresses(nodeSecrets != null).stream()
+                        .map(NodeAddress::url)
+                        .toList(),
+                nodeSecrets == null
+                        ? Credentials.NONE
+                        : Credentials.read(secrets.authorityFile(), secrets.tokenFile(Role.ADMIN)));
         Files.deleteIfExists(directory.resolve(DESCRIPTION_FILE));
     }
 
@@ -70,7 +91,7 @@ public final class ProcessCluster implements AutoCloseable {
         if (formedLayout(directory).isEmpty()) {
             // An earlier start may have been stopped between forming the cluster and recording it.
             if (awaitAll(status -> true).stream().allMatch(status -> status.cluster() == null)) {
-                new ClusterApi(urls().subList(0, 1)).form(layout.addresses(), true);
+                Documents.form(api, layout.addresses(nodeSecrets != null), true);
             }
             publish(LAYOUT_FILE, layout);
         }
@@ -88,12 +109,12 @@ public final class ProcessCluster implements AutoCloseable {
     }
 
     public List<String> urls() {
-        return layout.addresses().stream().map(address -> address.url()).toList();
+        return api.urls();
     }
 
     private synchronized void launch() throws IOException {
         for (int node = 0; node < layout.nodes() && !closed; node++) {
-            nodes.add(new NodeProcess(directory, layout, node));
+            nodes.add(new NodeProcess(directory, layout, node, nodeSecrets));
         }
     }
 
@@ -107,7 +128,8 @@ public final class ProcessCluster implements AutoCloseable {
             NodeProcess next = nodes.get(statuses.size());
             String reason;
             try {
-                ClusterStatus status = new ClusterApi(List.of(next.address().url())).status();
+                ClusterStatus status =
+                        Documents.status(api.at(List.of(next.address().url())));
                 if (condition.test(status)) {
                     statuses.add(status);
                     continue;

@@ -162,6 +162,9 @@ public final class Leaders {
                     && platform.clock().monotonicMs() < deadlineMs
                     && !peers.cutOff()) {
                 loop.schedule(RETRY_DELAY_MS, this::attempt);
+            } else if (failure.code() == ErrorCode.OVERLOADED && failures > 1) {
+                // Callers take overload to mean that no attempt can still run.
+                result.completeExceptionally(SuretyException.unavailable(failure.detail()));
             } else {
                 result.completeExceptionally(failure);
             }

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,7 +15,11 @@ import org.slf4j.LoggerFactory;
 final class CloseOnFailure extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(CloseOnFailure.class);
 
+    /** A peer with the wrong certificate tries again many times a second. */
+    private static final long WARNING_INTERVAL_NS = Duration.ofSeconds(5).toNanos();
+
     private final Consumer<Throwable> halt;
+    private long nextWarningNs = System.nanoTime();
 
     CloseOnFailure(Consumer<Throwable> halt) {
         this.halt = halt;
@@ -23,8 +28,13 @@ final class CloseOnFailure extends ChannelInboundHandlerAdapter {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (cause instanceof DecoderException) {
-            LOG.warn(
-                    "Closing the peer connection from {}: {}", context.channel().remoteAddress(), cause.getMessage());
+            if (System.nanoTime() - nextWarningNs >= 0) {
+                nextWarningNs = System.nanoTime() + WARNING_INTERVAL_NS;
+                LOG.warn(
+                        "Closing the peer connection from {}: {}",
+                        context.channel().remoteAddress(),
+                        cause.getMessage());
+            }
         } else if (!(cause instanceof IOException)) {
             halt.accept(cause);
         }

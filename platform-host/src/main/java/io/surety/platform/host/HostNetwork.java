@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Peer messages over TCP. A node sends on connections that it opened, and receives on those that it accepted. */
 final class HostNetwork implements Network {
@@ -21,15 +22,22 @@ final class HostNetwork implements Network {
 
     private final EventLoop eventLoop;
     private final HostLoop mainLoop;
-    private final Executor nameLookups;
+    private final Executor slowCalls;
+    private final @Nullable PeerTls tls;
     private final ChannelHandler closeOnFailure;
     private final Map<Route, PeerConnection> connections = new HashMap<>();
     private volatile Consumer<byte[]> receiver = unheard -> {};
 
-    HostNetwork(EventLoop eventLoop, HostLoop mainLoop, Executor nameLookups, Consumer<Throwable> halt) {
+    HostNetwork(
+            EventLoop eventLoop,
+            HostLoop mainLoop,
+            Executor slowCalls,
+            @Nullable PeerTls tls,
+            Consumer<Throwable> halt) {
+        this.tls = tls;
         this.eventLoop = eventLoop;
         this.mainLoop = mainLoop;
-        this.nameLookups = nameLookups;
+        this.slowCalls = slowCalls;
         this.closeOnFailure = new CloseOnFailure(halt);
     }
 
@@ -38,6 +46,9 @@ final class HostNetwork implements Network {
                 .childHandler(new ChannelInitializer<Channel>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        if (tls != null) {
+                            channel.pipeline().addLast(tls.accepting().newHandler(channel.alloc(), slowCalls));
+                        }
                         channel.pipeline().addLast(Frames.newSplitter(), new Delivery(), closeOnFailure);
                     }
                 })
@@ -65,7 +76,7 @@ final class HostNetwork implements Network {
     }
 
     private PeerConnection newConnection(Route route) {
-        return new PeerConnection(route.address, route.lane, eventLoop, mainLoop, nameLookups, closeOnFailure);
+        return new PeerConnection(route.address, route.lane, eventLoop, mainLoop, slowCalls, tls, closeOnFailure);
     }
 
     @Override

@@ -18,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,10 +43,16 @@ public final class HostPlatform implements Platform, AutoCloseable {
 
     /** Locks the data directory, creating it if needed, and listens for peers. Throws if either is in use. */
     public HostPlatform(Path dataDirectory, InetSocketAddress peerBindAddress) {
-        this(dataDirectory, peerBindAddress, HostPlatform::haltProcess);
+        this(dataDirectory, peerBindAddress, null);
     }
 
-    HostPlatform(Path dataDirectory, InetSocketAddress peerBindAddress, Consumer<Throwable> halt) {
+    /** The same, with TLS between peers unless it is null. */
+    public HostPlatform(Path dataDirectory, InetSocketAddress peerBindAddress, @Nullable PeerTls tls) {
+        this(dataDirectory, peerBindAddress, tls, HostPlatform::haltProcess);
+    }
+
+    HostPlatform(
+            Path dataDirectory, InetSocketAddress peerBindAddress, @Nullable PeerTls tls, Consumer<Throwable> halt) {
         this.halt = halt;
         this.disk = new HostDisk(dataDirectory, blockingCalls);
         EventLoop eventLoop = Transport.newEventLoop(threads("main"));
@@ -56,7 +63,7 @@ public final class HostPlatform implements Platform, AutoCloseable {
                         0, Math.min(MAX_WORKERS, Runtime.getRuntime().availableProcessors()))
                 .mapToObj(unused -> new HostLoop(new DefaultEventExecutor(workerThreads), halt))
                 .toList();
-        this.network = new HostNetwork(eventLoop, mainLoop, blockingCalls, halt);
+        this.network = new HostNetwork(eventLoop, mainLoop, blockingCalls, tls, halt);
         try {
             network.bind(peerBindAddress);
         } catch (RuntimeException e) {

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.SslHandler;
 import io.surety.platform.Network.Lane;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -41,7 +42,10 @@ final class PeerConnection {
     private final String address;
     private final Lane lane;
     private final HostLoop loop;
-    private final Executor nameLookups;
+    /** Name lookups and the sums of TLS handshakes, either of which would hold up the main loop. */
+    private final Executor slowCalls;
+
+    private final @Nullable PeerTls tls;
     private final Bootstrap bootstrap;
     private final List<byte[]> waiting = new ArrayList<>();
     private long waitingBytes;
@@ -53,12 +57,14 @@ final class PeerConnection {
             Lane lane,
             EventLoop eventLoop,
             HostLoop loop,
-            Executor nameLookups,
+            Executor slowCalls,
+            @Nullable PeerTls tls,
             ChannelHandler closeOnFailure) {
+        this.tls = tls;
         this.address = address;
         this.lane = lane;
         this.loop = loop;
-        this.nameLookups = nameLookups;
+        this.slowCalls = slowCalls;
         this.bootstrap = Transport.client(
                         eventLoop, lane == Lane.URGENT ? URGENT_UNACKNOWLEDGED_MS : BULK_UNACKNOWLEDGED_MS)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
@@ -95,7 +101,7 @@ final class PeerConnection {
     }
 
     private void connect() {
-        loop.when(CompletableFuture.supplyAsync(this::resolve, nameLookups), this::connectTo, this::failed);
+        loop.when(CompletableFuture.supplyAsync(this::resolve, slowCalls), this::connectTo, this::failed);
     }
 
     private InetSocketAddress resolve() {
@@ -111,12 +117,28 @@ final class PeerConnection {
     private void connectTo(InetSocketAddress resolved) {
         ChannelFuture attempt = bootstrap.connect(resolved);
         var unused = attempt.addListener(done -> loop.runNow(() -> {
-            if (attempt.isSuccess()) {
+            if (!attempt.isSuccess()) {
+                failed(attempt.cause());
+            } else if (tls == null) {
                 connected(attempt.channel());
             } else {
-                failed(attempt.cause());
+                shakeHands(attempt.channel(), tls, resolved);
             }
         }));
+    }
+
+    private void shakeHands(Channel fresh, PeerTls peerTls, InetSocketAddress peer) {
+        SslHandler handler =
+                peerTls.connecting().newHandler(fresh.alloc(), peer.getHostString(), peer.getPort(), slowCalls);
+        fresh.pipeline().addFirst(handler);
+        var unused = handler.handshakeFuture()
+                .addListener(handshake -> loop.runNow(() -> {
+                    if (handshake.isSuccess()) {
+                        connected(fresh);
+                    } else {
+                        failed(handshake.cause());
+                    }
+                }));
     }
 
     private void connected(Channel fresh) {

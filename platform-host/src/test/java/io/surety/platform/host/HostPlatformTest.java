@@ -50,7 +50,7 @@ class HostPlatformTest {
 
     private HostPlatform start(String name, int peerPort) {
         HostPlatform platform =
-                new HostPlatform(directory.resolve(name), new InetSocketAddress(LOOPBACK, peerPort), halts::add);
+                new HostPlatform(directory.resolve(name), new InetSocketAddress(LOOPBACK, peerPort), null, halts::add);
         platform.network().listen(received::add);
         platforms.add(platform);
         return platform;

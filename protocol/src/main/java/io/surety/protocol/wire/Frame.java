@@ -32,6 +32,7 @@ public record Frame(long requestId, Message message) {
     private static final int INGEST = 5;
     private static final int JUDGED = 6;
     private static final int FAILURE = 7;
+    private static final int HELLO = 8;
 
     /** How many of a stream's readings surely fit in one frame. */
     public static int maxRows(StreamSchema schema) {
@@ -47,6 +48,7 @@ public record Frame(long requestId, Message message) {
         switch (message) {
             case Message.Ping _ -> out.putByte(PING);
             case Message.Pong _ -> out.putByte(PONG);
+            case Message.Hello hello -> out.putByte(HELLO).putString(hello.token());
             case Message.FindRoute find -> out.putByte(FIND_ROUTE).putString(find.stream());
             case Message.Route found -> RouteCodec.write(out.putByte(ROUTE), found.route());
             case Message.Ingest ingest ->
@@ -81,6 +83,7 @@ public record Frame(long requestId, Message message) {
         Message message = switch (kind) {
             case PING -> new Message.Ping();
             case PONG -> new Message.Pong();
+            case HELLO -> new Message.Hello(in.getString());
             case FIND_ROUTE -> new Message.FindRoute(in.getString());
             case ROUTE -> new Message.Route(RouteCodec.read(in));
             case INGEST -> new Message.Ingest(in.getVarint(), in.getCount(Integer.MAX_VALUE), in.getBytes());

@@ -13,6 +13,14 @@ public sealed interface Message {
     /** Shows that the node is running and hears the sender. Also sent unasked while a long frame arrives. */
     record Pong() implements Message {}
 
+    /** A sender's first message to a node that wants tokens. The reply is a {@link Pong}, whatever the token. */
+    record Hello(String token) implements Message {
+        @Override
+        public String toString() {
+            return "Hello";
+        }
+    }
+
     /** Asks for a {@link Route}. */
     record FindRoute(String stream) implements Message {}
 

@@ -13,9 +13,13 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.MalformedBytesException;
 import io.surety.protocol.wire.Frame;
 import io.surety.protocol.wire.Message;
+import io.surety.server.access.Access;
+import io.surety.server.access.Role;
 import io.surety.server.request.Failures;
 import io.surety.server.request.MemoryBudget;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -24,13 +28,14 @@ import org.jspecify.annotations.Nullable;
  * behind batches, and senders would take a busy node for a dead one.
  */
 public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf> {
-    /** Enough for a ping, or for the id of any frame. */
-    private static final int HEAD_BYTES = 16;
+    /** Enough for a ping, a hello, or the id of any frame. */
+    private static final int HEAD_BYTES = 256;
 
     private static final int REQUEST_OVERHEAD_BYTES = 1024;
     private static final long UNASKED_PONG_NS = Duration.ofMillis(40).toNanos();
 
     private final Gateway gateway;
+    private final Access access;
     private final MemoryBudget budget;
     private int lengthBytesRead;
     private int length;
@@ -39,10 +44,23 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
     private MemoryBudget.@Nullable Lease lease;
     private long repliedNs = System.nanoTime();
     private boolean broken;
+    /** Why requests are refused, until a good token is shown. A stranger holds no memory from the budget. */
+    private @Nullable SuretyException refusal;
 
-    public BinaryConnection(Gateway gateway, MemoryBudget budget) {
+    public BinaryConnection(Gateway gateway, Access access, MemoryBudget budget) {
         this.gateway = gateway;
+        this.access = access;
         this.budget = budget;
+        admit("");
+    }
+
+    private void admit(String token) {
+        try {
+            access.roleOf(token).require(Set.of(Role.INGEST));
+            refusal = null;
+        } catch (SuretyException e) {
+            refusal = e;
+        }
     }
 
     @Override
@@ -69,8 +87,9 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
             if (++lengthBytesRead < Frame.LENGTH_BYTES) {
                 return;
             }
+            long bytes = (long) Frame.checkLength(length) + REQUEST_OVERHEAD_BYTES;
             lease = budget.lease();
-            if (!lease.tryTake((long) Frame.checkLength(length) + REQUEST_OVERHEAD_BYTES)) {
+            if (refusal != null || !lease.tryTake(bytes)) {
                 lease = null;
             }
             frame = new byte[lease == null ? Math.min(length, HEAD_BYTES) : length];
@@ -94,11 +113,16 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
     private void serve(ChannelHandlerContext context) {
         MemoryBudget.Lease held = lease;
         if (held == null) {
+            if (frame.length == length && Frame.decode(frame).message() instanceof Message.Hello(String token)) {
+                admit(token);
+            }
             long requestId = Frame.readRequestId(new ByteReader(frame));
             reply(
                     context,
                     requestId,
-                    requestId == Frame.NO_REQUEST ? new Message.Pong() : failure(MemoryBudget.exhausted()));
+                    requestId == Frame.NO_REQUEST
+                            ? new Message.Pong()
+                            : failure(Objects.requireNonNullElseGet(refusal, MemoryBudget::exhausted)));
             return;
         }
         Frame request = Frame.decode(frame);
@@ -114,7 +138,7 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
 
     private CompletableFuture<Message> answer(Message request) {
         return switch (request) {
-            case Message.Ping _ -> CompletableFuture.completedFuture(new Message.Pong());
+            case Message.Ping _, Message.Hello _ -> CompletableFuture.completedFuture(new Message.Pong());
             case Message.FindRoute find -> gateway.route(find.stream()).thenApply(Message.Route::new);
             case Message.Ingest ingest ->
                 gateway.ingest(ingest.streamId(), ingest.partition(), ingest.batch())

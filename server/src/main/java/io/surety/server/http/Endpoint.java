@@ -1,7 +1,9 @@
 package io.surety.server.http;
 
 import io.netty.handler.codec.http.HttpMethod;
+import io.surety.server.access.Role;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -10,10 +12,12 @@ import java.util.regex.Pattern;
  * One call of the HTTP interface. Its handler starts on an I/O thread, so it must hand any real work to another.
  *
  * @param path whose one group, if any, is the request's name
+ * @param roles any of which may call it
  */
 record Endpoint(
         HttpMethod method,
         Pattern path,
+        Set<Role> roles,
         List<String> parameters,
         long maxBodyBytes,
         Function<Request, CompletableFuture<Reply>> handler) {}

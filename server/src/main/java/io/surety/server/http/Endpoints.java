@@ -7,9 +7,11 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import io.netty.handler.codec.http.HttpMethod;
 import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.ResultQuery;
+import io.surety.server.access.Role;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -35,6 +37,7 @@ public final class Endpoints {
                 new Endpoint(
                         POST,
                         path("/v1/streams/NAME/readings"),
+                        Set.of(Role.INGEST),
                         ReadingsCall.PARAMETERS,
                         MAX_READINGS_BYTES,
                         readings::post),
@@ -50,7 +53,14 @@ public final class Endpoints {
                         "key",
                         "empty"),
                 endpoint(POST, "/v1/streams/NAME/clock", control::advanceClock),
-                endpoint(GET, "/v1/status", _ -> control.status()),
+                // Senders need it too, to find the binary port.
+                new Endpoint(
+                        GET,
+                        path("/v1/status"),
+                        Set.of(Role.values()),
+                        List.of(),
+                        MAX_DOCUMENT_BYTES,
+                        _ -> control.status()),
                 endpoint(GET, "/metrics", _ -> metrics.get()),
                 endpoint(POST, "/v1/apply", manifests::apply, "dry_run"),
                 endpoint(GET, "/v1/manifest", _ -> manifests.show()),
@@ -90,7 +100,8 @@ public final class Endpoints {
 
     private static Endpoint endpoint(
             HttpMethod method, String path, Function<Request, CompletableFuture<Reply>> handler, String... parameters) {
-        return new Endpoint(method, path(path), List.of(parameters), MAX_DOCUMENT_BYTES, handler);
+        Role role = method.equals(GET) ? Role.READ : Role.ADMIN;
+        return new Endpoint(method, path(path), Set.of(role), List.of(parameters), MAX_DOCUMENT_BYTES, handler);
     }
 
     private static Pattern path(String template) {

@@ -24,6 +24,8 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
+import io.surety.server.access.Access;
+import io.surety.server.access.Role;
 import io.surety.server.request.Failures;
 import io.surety.server.request.MemoryBudget;
 import java.util.ArrayDeque;
@@ -42,6 +44,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private final Endpoints endpoints;
     private final BrowserGuard guard;
+    private final Access access;
     private final MemoryBudget budget;
     /** Pipelined requests. Reading stops while there are any. */
     private final ArrayDeque<HttpObject> backlog = new ArrayDeque<>();
@@ -51,7 +54,8 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     private boolean answering;
     private boolean closing;
 
-    public HttpConnection(Endpoints endpoints, BrowserGuard guard, MemoryBudget budget) {
+    public HttpConnection(Endpoints endpoints, BrowserGuard guard, Access access, MemoryBudget budget) {
+        this.access = access;
         this.endpoints = endpoints;
         this.guard = guard;
         this.budget = budget;
@@ -102,6 +106,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void begin(Channel channel, HttpRequest head) {
         guard.check(head.headers());
+        Role role = access.roleOf(Authorization.token(head.headers()));
         QueryStringDecoder uri = new QueryStringDecoder(head.uri());
         List<Endpoint> atPath = endpoints.at(uri.rawPath());
         if (atPath.isEmpty()) {
@@ -119,6 +124,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
             refuse(channel, response);
             return;
         }
+        role.require(endpoint.roles());
         Matcher path = endpoint.path().matcher(uri.rawPath());
         String name = path.matches() && path.groupCount() > 0
                 ? Parameters.decode(path.group(1).replace("+", "%2B"))
@@ -211,6 +217,8 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (reply.status() == ErrorCode.OVERLOADED.httpStatus()
                 || reply.status() == ErrorCode.UNAVAILABLE.httpStatus()) {
             response.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);
+        } else if (reply.status() == ErrorCode.UNAUTHORIZED.httpStatus()) {
+            response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, Authorization.CHALLENGES);
         }
         return response;
     }

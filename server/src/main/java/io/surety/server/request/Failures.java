@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +38,10 @@ public final class Failures {
 
     /** Logs why a connection is being closed, unless its client merely went away. */
     public static void logClosing(Throwable failure) {
-        if (!(failure instanceof IOException)) {
+        if (failure.getCause() instanceof SSLException tls) {
+            // Only the kind of failure: its message may quote what the client sent.
+            LOG.debug("Closing a client's connection: {}", tls.getClass().getSimpleName());
+        } else if (!(failure instanceof IOException)) {
             LOG.warn("Closing a client's connection", failure);
         }
     }

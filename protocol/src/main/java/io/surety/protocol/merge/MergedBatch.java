@@ -1,53 +1,55 @@
-package io.surety.client;
+package io.surety.protocol.merge;
 
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** One partition's rows from any number of sends, and the way back from its verdicts to theirs. */
-final class MergedBatch {
+public final class MergedBatch {
     /** A send's rows in this batch, which start at {@code first}. */
     private record Piece(Send send, int first) {}
 
-    final ReadingBatch readings;
-    final CompletableFuture<Void> answered = new CompletableFuture<>();
+    public final ReadingBatch readings;
+    public final CompletableFuture<Void> answered = new CompletableFuture<>();
 
     /** Whether it holds later rows of a send than the batch before it, and so must not overtake that one. */
-    final boolean continuation;
+    public final boolean continuation;
 
     private final List<Piece> pieces = new ArrayList<>();
     private int[] rowsInSend;
     private boolean sealed;
 
-    MergedBatch(StreamSchema schema, int expectedRows, boolean continuation) {
+    public MergedBatch(StreamSchema schema, int expectedRows, boolean continuation) {
         this.readings = new ReadingBatch(schema, expectedRows);
         this.rowsInSend = new int[expectedRows];
         this.continuation = continuation;
     }
 
-    int size() {
+    public int size() {
         return readings.size();
     }
 
     /** Takes no more rows, and leaves without waiting for the batch interval. */
-    void seal() {
+    public void seal() {
         sealed = true;
     }
 
-    boolean sealed() {
+    public boolean sealed() {
         return sealed;
     }
 
-    boolean endsWith(Send send) {
+    public boolean endsWith(Send send) {
         return !pieces.isEmpty() && pieces.getLast().send() == send;
     }
 
-    void add(Send send, ReadingBatch from, int row) {
+    public void add(Send send, ReadingBatch from, int row) {
         int index = size();
         if (!endsWith(send)) {
             pieces.add(new Piece(send, index));
@@ -59,7 +61,7 @@ final class MergedBatch {
         readings.addRow(from, row);
     }
 
-    void complete(Verdicts verdicts) {
+    public void complete(Verdicts verdicts) {
         int piece = 0;
         for (Verdicts.Run run : verdicts.runs()) {
             for (int row = run.first(); row <= run.last(); row++) {
@@ -75,7 +77,17 @@ final class MergedBatch {
         answered.complete(null);
     }
 
-    void fail(SuretyException failure) {
+    /** Fails the sends that have a row with this verdict. The others can still be completed. */
+    public void failSendsWith(Verdict doubted, Verdicts verdicts, SuretyException failure) {
+        for (int index = 0; index < pieces.size(); index++) {
+            Piece piece = pieces.get(index);
+            if (IntStream.range(piece.first(), end(index)).anyMatch(row -> verdicts.of(row) == doubted)) {
+                piece.send().future.completeExceptionally(failure);
+            }
+        }
+    }
+
+    public void fail(SuretyException failure) {
         pieces.forEach(piece -> piece.send().future.completeExceptionally(failure));
         answered.completeExceptionally(failure);
     }

@@ -1,0 +1,171 @@
+package io.surety.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.surety.protocol.SuretyException;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * A cluster's HTTP calls, with JSON replies as text. A call whose outcome is unknown is repeated on the next node, since
+ * an election makes any of them say "send it again". Calls fail with {@link SuretyException}. Thread-safe.
+ */
+public final class ClusterApi {
+    private static final String STATUS = "/v1/status";
+    private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(10);
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration VIEW_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
+
+    private final List<URI> nodes;
+    private final Credentials credentials;
+    private final Duration patience;
+    private final HttpClient http;
+    private final AtomicInteger turn = new AtomicInteger();
+
+    /** Takes the HTTP addresses of one or more of the cluster's nodes. */
+    public ClusterApi(List<String> urls, Credentials credentials) {
+        this(urls, credentials, DEFAULT_PATIENCE, newHttpClient(credentials));
+    }
+
+    private ClusterApi(List<String> urls, Credentials credentials, Duration patience, HttpClient http) {
+        this.nodes = credentials.nodes(urls);
+        this.credentials = credentials;
+        this.patience = patience;
+        this.http = http;
+    }
+
+    /** The same cluster, through these nodes only. */
+    public ClusterApi at(List<String> urls) {
+        return new ClusterApi(urls, credentials, patience, http);
+    }
+
+    /** Repeats a call for this long, in place of 10 seconds. */
+    public ClusterApi withPatience(Duration value) {
+        return new ClusterApi(urls(), credentials, value, http);
+    }
+
+    public List<String> urls() {
+        return nodes.stream().map(URI::toString).toList();
+    }
+
+    public Credentials credentials() {
+        return credentials;
+    }
+
+    public String apply(String manifest, boolean dryRun) throws InterruptedException {
+        return post("/v1/apply" + (dryRun ? "?dry_run=true" : ""), "application/yaml", manifest);
+    }
+
+    public void advanceClock(String stream, long nowMs) throws InterruptedException {
+        String now = BigDecimal.valueOf(nowMs, 3).toPlainString();
+        post(
+                "/v1/streams/" + URLEncoder.encode(stream, UTF_8) + "/clock",
+                "application/json",
+                "{\"now\": " + now + "}");
+    }
+
+    public void removeNode(String id) throws InterruptedException {
+        delete("/v1/nodes/" + URLEncoder.encode(id, UTF_8));
+    }
+
+    /** Starts to move everything off a node, or with false, cancels that. */
+    public void drainNode(String id, boolean drain) throws InterruptedException {
+        call(
+                "/v1/nodes/" + URLEncoder.encode(id, UTF_8) + "/drain",
+                HttpRequest.newBuilder().method(drain ? "POST" : "DELETE", HttpRequest.BodyPublishers.noBody()));
+    }
+
+    /** The status, from a node that serves. */
+    public String status() throws InterruptedException {
+        return get(STATUS);
+    }
+
+    /** The status as the first node that answers sees it, whether or not it serves. Each is asked once. */
+    public String view() throws InterruptedException {
+        for (int index = 0; ; index++) {
+            try {
+                HttpResponse<String> reply =
+                        send(nodes.get(index), STATUS, HttpRequest.newBuilder().timeout(VIEW_TIMEOUT));
+                return reply.body().contains("\"serving\":") ? reply.body() : accepted(reply);
+            } catch (SuretyException e) {
+                if (index + 1 == nodes.size()) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** Waits until each node has said that it has caught up. */
+    public void awaitServing() throws InterruptedException {
+        for (String url : urls()) {
+            at(List.of(url)).status();
+        }
+    }
+
+    public String get(String path) throws InterruptedException {
+        return call(path, HttpRequest.newBuilder());
+    }
+
+    public String post(String path, String mediaType, String body) throws InterruptedException {
+        return call(
+                path,
+                HttpRequest.newBuilder()
+                        .header("Content-Type", mediaType)
+                        .POST(HttpRequest.BodyPublishers.ofString(body)));
+    }
+
+    public void delete(String path) throws InterruptedException {
+        call(path, HttpRequest.newBuilder().DELETE());
+    }
+
+    private String call(String path, HttpRequest.Builder request) throws InterruptedException {
+        long deadlineNs = System.nanoTime() + patience.toNanos();
+        int first = turn.getAndIncrement();
+        for (int attempt = 0; ; attempt++) {
+            try {
+                URI node = nodes.get(Math.floorMod(first + attempt, nodes.size()));
+                return accepted(send(node, path, request.timeout(REPLY_TIMEOUT)));
+            } catch (SuretyException e) {
+                if (!e.code().retryable() || (attempt + 1 >= nodes.size() && System.nanoTime() - deadlineNs >= 0)) {
+                    throw e;
+                }
+            }
+            Thread.sleep(RETRY_PAUSE);
+        }
+    }
+
+    private HttpResponse<String> send(URI node, String path, HttpRequest.Builder request) throws InterruptedException {
+        if (credentials.tls().isPresent()) {
+            request.setHeader("Authorization", "Bearer " + credentials.token());
+        }
+        try {
+            return http.send(request.uri(node.resolve(path)).build(), HttpResponse.BodyHandlers.ofString());
+        } catch (IOException e) {
+            throw HttpFailures.unreachable(node, e);
+        }
+    }
+
+    private static String accepted(HttpResponse<String> reply) {
+        if (reply.statusCode() / 100 != 2) {
+            throw HttpFailures.ofReply(reply.body());
+        }
+        return reply.body();
+    }
+
+    private static HttpClient newHttpClient(Credentials credentials) {
+        HttpClient.Builder builder =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);
+        credentials.tls().ifPresent(builder::sslContext);
+        return builder.build();
+    }
+}

@@ -1,0 +1,43 @@
+package io.surety.client;
+
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import java.io.IOException;
+import java.net.URI;
+import java.security.cert.CertificateException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Turns what went wrong with an HTTP call into an exception that says whether to try again. */
+final class HttpFailures {
+    // The client depends on no JSON library, and a node always writes these two members first.
+    private static final Pattern ERROR =
+            Pattern.compile("\\{\"error\":\"(\\w+)\",\"detail\":\"((?:[^\"\\\\]++|\\\\.)*+)\"");
+    private static final Pattern ESCAPE = Pattern.compile("\\\\[\"\\\\nrt]");
+
+    private HttpFailures() {}
+
+    static SuretyException ofReply(String json) {
+        Matcher error = ERROR.matcher(json);
+        if (!error.lookingAt()) {
+            return SuretyException.unavailable(
+                    "the reply is not a Surety node's: " + json.substring(0, Math.min(200, json.length())));
+        }
+        String detail = ESCAPE.matcher(error.group(2))
+                .replaceAll(escape -> Matcher.quoteReplacement(escape.group().translateEscapes()));
+        return new SuretyException(ErrorCode.ofWireName(error.group(1)), detail);
+    }
+
+    static SuretyException unreachable(URI node, IOException failure) {
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            if (cause instanceof CertificateException) {
+                return new SuretyException(
+                        ErrorCode.UNAUTHORIZED,
+                        "the certificate of " + node
+                                + " is not trusted; give the cluster's ca.pem, and the host that the certificate names ("
+                                + cause.getMessage() + ")");
+            }
+        }
+        return SuretyException.unavailable("cannot reach a node at " + node + " (" + failure + ")");
+    }
+}
