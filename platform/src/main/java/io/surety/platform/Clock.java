@@ -7,4 +7,9 @@ public interface Clock {
 
     /** Milliseconds since an arbitrary origin. Never goes back, and runs on while the process is paused. */
     long monotonicMs();
+
+    /** The CPU time that the calling thread has used, in nanoseconds. A simulation takes none. */
+    default long threadCpuNs() {
+        return 0;
+    }
 }

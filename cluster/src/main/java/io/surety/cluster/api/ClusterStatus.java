@@ -2,6 +2,7 @@ package io.surety.cluster.api;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +39,26 @@ public record ClusterStatus(
     public record PartitionStatus(
             int partition, List<String> replicas, @Nullable String leader) {}
 
-    /** Who owns the counts of a measure's unscaled values from low to high. */
-    public record RangeStatus(long measure, long low, long high, List<String> replicas) {}
+    /**
+     * Who owns the counts of a measure's unscaled values from low to high, in the slides from {@code fromSlide} on.
+     *
+     * @param load null where every node holds every range
+     */
+    public record RangeStatus(
+            long measure,
+            long low,
+            long high,
+            long fromSlide,
+            List<String> replicas,
+            @Nullable RangeLoad load) {}
+
+    /**
+     * What a value range costs.
+     *
+     * @param pairsPerSlide the (value, count) pairs that it has lately merged and stored
+     * @param cpuUs by owner, a running total of the CPU time spent on the range
+     */
+    public record RangeLoad(long pairsPerSlide, SortedMap<String, Long> cpuUs) {}
 
     /** A task, whose state is running, warming_up, waiting or delayed. Lag counts closed seconds with no result yet. */
     public record TaskStatus(

@@ -122,6 +122,7 @@ public record ClusterMap(
             case BLOCKS, ROWS -> partitionOf(feed).map(PartitionEntry::placement);
             case COUNTS ->
                 counts(feed.owner())
+                        .filter(counts -> feed.part() < counts.ranges().size())
                         .map(counts -> counts.ranges().get(feed.part()).placement());
 
             case GLOBALS, RESULTS -> task(feed.owner()).map(_ -> control);

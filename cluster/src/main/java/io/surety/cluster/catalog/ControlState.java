@@ -16,11 +16,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clocks the manual clocks, in epoch milliseconds, by stream id
  * @param marks by feed family
+ * @param settled by stream id, the slide up to which its value-range boundaries are final
  */
-public record ControlState(long version, ClusterMap map, SortedMap<Long, Long> clocks, SortedMap<String, Mark> marks) {
+public record ControlState(
+        long version,
+        ClusterMap map,
+        SortedMap<Long, Long> clocks,
+        SortedMap<String, Mark> marks,
+        SortedMap<Long, Long> settled) {
     /** A later state, without its map if the receiver has that already. */
     public record Update(
-            long version, @Nullable ClusterMap map, SortedMap<Long, Long> clocks, SortedMap<String, Mark> marks) {}
+            long version,
+            @Nullable ClusterMap map,
+            SortedMap<Long, Long> clocks,
+            SortedMap<String, Mark> marks,
+            SortedMap<Long, Long> settled) {}
 
     public static ControlState founding(Identity identity) {
         ClusterMap map = new ClusterMap(
@@ -35,16 +45,22 @@ public record ControlState(long version, ClusterMap map, SortedMap<Long, Long> c
                 List.of(),
                 List.of(),
                 List.of());
-        return new ControlState(0, map, new TreeMap<>(), new TreeMap<>());
+        return new ControlState(0, map, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
     }
 
     /** This state, for someone who has the given version. */
     public Update since(long knownVersion) {
-        return new Update(version, map.version() > knownVersion ? map : null, clocks, marks);
+        return new Update(version, map.version() > knownVersion ? map : null, clocks, marks, settled);
     }
 
     public ControlState apply(Update update) {
-        return new ControlState(update.version, update.map == null ? map : update.map, update.clocks, update.marks);
+        return new ControlState(
+                update.version, update.map == null ? map : update.map, update.clocks, update.marks, update.settled);
+    }
+
+    /** For a started stream. It only grows, and is always past the clock as of this state's commit. */
+    public long settledThrough(long streamId) {
+        return Objects.requireNonNull(settled.get(streamId));
     }
 
     /** The mark of a feed that exists. */

@@ -65,7 +65,12 @@ public final class Draft {
 
     public ControlState state() {
         ClusterMap map = map().equals(base.map()) ? base.map() : mapAt(version());
-        return new ControlState(version(), map, new TreeMap<>(clocks), new TreeMap<>(marks));
+        SortedMap<Long, Long> settled = new TreeMap<>();
+        for (StreamEntry stream : map.startedStreams()) {
+            long ahead = stream.schema().closedThrough(clockMs(stream)) + BoundaryMoves.leadSlides(map, stream);
+            settled.put(stream.id(), Math.max(ahead, settledBefore(stream)));
+        }
+        return new ControlState(version(), map, new TreeMap<>(clocks), new TreeMap<>(marks), settled);
     }
 
     public long newId() {
@@ -126,7 +131,12 @@ public final class Draft {
     }
 
     public long clockMs(StreamEntry stream) {
-        return new ControlState(version(), base.map(), clocks, marks).clockMs(stream, clusterTimeMs);
+        return new ControlState(version(), base.map(), clocks, marks, base.settled()).clockMs(stream, clusterTimeMs);
+    }
+
+    /** The last slide whose boundaries an owner may already rely on. */
+    long settledBefore(StreamEntry stream) {
+        return base.settled().getOrDefault(stream.id(), Long.MIN_VALUE);
     }
 
     public void setClock(long streamId, long nowMs) {

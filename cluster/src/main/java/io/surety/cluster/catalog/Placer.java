@@ -32,6 +32,11 @@ public final class Placer {
                                 * Math.max(Identity.REPLICAS, nodesFor(draft).size())));
     }
 
+    /** How many value ranges a measure may grow to. */
+    static int rangeCount(ClusterMap map) {
+        return Math.min(MAX_RANGES, map.nodes().size() - map.draining().size());
+    }
+
     static List<CountsEntry.Range> placeRanges(Draft draft, Measure measure) {
         List<ValueRange> ranges =
                 ValueRange.split(measure, Math.min(MAX_RANGES, nodesFor(draft).size()));

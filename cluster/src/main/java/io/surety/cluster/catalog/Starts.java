@@ -56,7 +56,7 @@ final class Starts {
     private static void ensureCounts(Draft draft, long streamId, Measure measure, long start) {
         StreamEntry stream = draft.map().stream(streamId).orElseThrow();
         if (stream.countsOf(measure).isEmpty()) {
-            CountsEntry counts = new CountsEntry(draft.newId(), measure, start, Placer.placeRanges(draft, measure));
+            CountsEntry counts = CountsEntry.of(draft.newId(), measure, start, Placer.placeRanges(draft, measure));
             draft.put(stream.withLayout(
                     stream.partitions(),
                     Stream.concat(stream.counts().stream(), Stream.of(counts)).toList()));

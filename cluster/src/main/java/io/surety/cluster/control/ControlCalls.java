@@ -25,9 +25,12 @@ public final class ControlCalls {
 
     /** Whether a node is to give up all that it holds. */
     public record Drain(String node, boolean drain) {}
+    /** The last measurement of one value range. */
+    public record RangeLoad(long countsId, int range, ClusterStatus.RangeLoad load) {}
 
     /** What only the controller knows. */
-    public record Report(List<ClusterStatus.TaskStatus> tasks, List<String> missingReplicas) {}
+    public record Report(
+            List<ClusterStatus.TaskStatus> tasks, List<String> missingReplicas, List<RangeLoad> rangeLoads) {}
 
     // Each of these replies with a version of the control state that includes the change.
     public static final Method<NodeAddress, Long> JOIN = edit("join", Codec.json(NodeAddress.class));

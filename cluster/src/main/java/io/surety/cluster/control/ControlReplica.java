@@ -3,6 +3,7 @@ package io.surety.cluster.control;
 import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.catalog.CatalogEdits;
 import io.surety.cluster.catalog.ControlState;
+import io.surety.cluster.catalog.Draft;
 import io.surety.cluster.catalog.NodeEdits;
 import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
@@ -19,6 +20,7 @@ import io.surety.protocol.SuretyException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,8 @@ public final class ControlReplica {
         void stateChanged();
 
         List<ClusterStatus.TaskStatus> status();
+
+        List<ControlCalls.RangeLoad> rangeLoads();
 
         void stop();
     }
@@ -94,6 +98,11 @@ public final class ControlReplica {
         return links.peers().hasMajority()
                 ? group.propose(ControlMachine.decide(decisions))
                 : CompletableFuture.failedFuture(links.peers().cutOffError());
+    }
+
+    /** Commits a change to the control state, if this node leads. */
+    public CompletableFuture<Long> edit(Consumer<Draft> change) {
+        return Async.call(loop, () -> controller().edit(change));
     }
 
     public List<String> waitingFor() {

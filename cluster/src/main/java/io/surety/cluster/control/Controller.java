@@ -151,7 +151,8 @@ final class Controller {
     }
 
     ControlCalls.Report report() {
-        return new ControlCalls.Report(roots.status(), survey == null ? List.of() : survey.missingReplicas());
+        return new ControlCalls.Report(
+                roots.status(), survey == null ? List.of() : survey.missingReplicas(), roots.rangeLoads());
     }
 
     private Draft draft() {
@@ -182,7 +183,7 @@ final class Controller {
                 commit(draft.state().since(base.version()), edit.version, null);
             } catch (SuretyException refusal) {
                 commit(
-                        new ControlState.Update(base.version() + 1, null, base.clocks(), base.marks()),
+                        new ControlState.Update(base.version() + 1, null, base.clocks(), base.marks(), base.settled()),
                         edit.version,
                         refusal);
             }

@@ -20,23 +20,28 @@ import java.util.TreeMap;
 
 /**
  * Fills a ring from the partitions. A slide goes in only once every partition's counts for it are here, and each
- * partition is asked only for what follows its last answer, so no contribution can count twice.
+ * partition is asked only for what follows its last answer, so no contribution can count twice. It goes no further than the
+ * boundaries are settled, and uses an answer only for the slides whose range it asked for.
  */
 final class CountsCollector {
     private final NodeServices services;
     private final Loop loop;
-    private final CountsEntry counts;
     private final Feed ring;
     private final Runnable onGrowth;
     private final long streamId;
     private final Map<Integer, Input> inputs = new TreeMap<>();
     private final Slices slices;
+    private final RecentSlides recent = new RecentSlides();
+    private CountsEntry counts;
+    private long settled = Long.MIN_VALUE;
+    private RangeCalls.Collected lastCollected = new RangeCalls.Collected(Long.MIN_VALUE, Long.MIN_VALUE);
     private long position;
     private boolean stopped;
 
     private static final class Input {
         final FeedId blocks;
         Span pending = Span.empty(Long.MIN_VALUE, Long.MIN_VALUE);
+        ValueRange pendingRange = ValueRange.ALL;
         boolean pulling;
 
         Input(FeedId blocks) {
@@ -60,6 +65,24 @@ final class CountsCollector {
         return position;
     }
 
+    RangeCalls.Collected lastCollected() {
+        return lastCollected;
+    }
+
+    List<RangeCalls.BucketPairs> recentPairs() {
+        return recent.pairs(position);
+    }
+
+    /** Takes the boundaries, and the slide up to which they are final, from one control state. */
+    void follow(CountsEntry current, long settledThrough) {
+        if (current.movedAfter() != counts.movedAfter() && current.movedAfter() < lastCollected.slide()) {
+            throw new IllegalStateException(
+                    "the boundaries of " + ring.id() + " moved under slide " + lastCollected.slide());
+        }
+        counts = current;
+        settled = settledThrough;
+    }
+
     /** Leaves the slides that two peers hold to be copied from them, which costs less, and whose blocks may be gone. */
     void skipTo(long safe) {
         long before = position;
@@ -78,10 +101,15 @@ final class CountsCollector {
         if (stopped || !followOwners()) {
             return false;
         }
-        long through = inputs.values().stream()
-                .mapToLong(input -> input.pending.through())
-                .min()
-                .orElseThrow();
+        CountsEntry.Layout layout = counts.layoutAt(position + 1).orElseThrow();
+        ValueRange range = layout.values().get(ring.id().part());
+        long through = Math.min(settled, layout.through());
+        for (Input input : inputs.values()) {
+            if (!input.pendingRange.equals(range)) {
+                input.pending = Span.empty(Long.MIN_VALUE, Long.MIN_VALUE);
+            }
+            through = Math.min(through, input.pending.through());
+        }
         if (through > position) {
             SortedMap<Long, List<byte[]>> contributions = new TreeMap<>();
             for (Input input : inputs.values()) {
@@ -92,15 +120,22 @@ final class CountsCollector {
                 }
             }
             List<Span.Item> merged = new ArrayList<>();
-            contributions.forEach((slide, parts) -> merged.add(new Span.Item(slide, SlideCounts.merge(parts))));
+            contributions.forEach((slide, parts) -> {
+                merged.add(new Span.Item(slide, SlideCounts.merge(parts)));
+                recent.add(slide, parts, merged.getLast().value());
+            });
             ring.append(new Span(position, through, merged));
             position = through;
+            lastCollected = new RangeCalls.Collected(through, layout.after());
             onGrowth.run();
+            if (through == layout.through()) {
+                return true;
+            }
             followOwners();
         }
         inputs.values().stream()
                 .filter(input -> !input.pulling && input.pending.through() <= position)
-                .forEach(this::pull);
+                .forEach(input -> pull(input, range));
         return false;
     }
 
@@ -117,9 +152,8 @@ final class CountsCollector {
         return !owners.isEmpty();
     }
 
-    private void pull(Input input) {
+    private void pull(Input input, ValueRange range) {
         input.pulling = true;
-        ValueRange range = counts.ranges().get(ring.id().part()).values();
         Async.insist(
                 loop,
                 () -> !stopped && inputs.get(input.blocks.part()) == input,
@@ -133,6 +167,7 @@ final class CountsCollector {
                 answer -> {
                     input.pulling = false;
                     input.pending = answer.value();
+                    input.pendingRange = range;
                     slices.wake();
                 });
     }

@@ -60,20 +60,24 @@ public final class Dataflow {
                 request -> on(
                         request.window().ring(),
                         RangeHost.class,
-                        host -> CompletableFuture.completedFuture(
-                                host.window(request.window()).overlays().ranked(request.token(), request.rank()))));
+                        host -> CompletableFuture.completedFuture(host.window(request.window())
+                                .overlays()
+                                .ranked(request.token(), request.questions()))));
         rpc.serve(
                 RangeCalls.TOTALS,
                 request -> on(
                         request.window().ring(),
                         RangeHost.class,
-                        host -> host.window(request.window()).totals(request.slide())));
+                        host -> host.totals(request.window(), request.slide())));
         rpc.serve(
                 RangeCalls.RANKS,
                 request -> on(
                         request.window().ring(),
                         RangeHost.class,
-                        host -> host.window(request.window()).values(request.ranks())));
+                        host -> host.window(request.window()).values(request.questions())));
+        rpc.serve(
+                RangeCalls.LOAD,
+                ring -> on(ring, RangeHost.class, host -> CompletableFuture.completedFuture(host.load())));
     }
 
     public void update(ControlState state) {

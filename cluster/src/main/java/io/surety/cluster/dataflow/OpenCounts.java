@@ -1,11 +1,13 @@
 package io.surety.cluster.dataflow;
 
+import io.surety.cluster.catalog.CountsEntry;
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.net.Async;
 import io.surety.operators.counts.ValueRange;
 import io.surety.platform.Loop;
+import io.surety.protocol.SuretyException;
 import io.surety.storage.Span;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,21 +31,50 @@ final class OpenCounts {
     private final NodeServices services;
     private final Loop loop;
     private final long streamId;
-    private final long countsId;
-    private final ValueRange range;
+    private final int range;
     private final Map<Integer, NavigableMap<Long, PartitionCalls.Piece>> byPartition = new TreeMap<>();
+    private CountsEntry counts;
 
-    OpenCounts(NodeServices services, Loop loop, StreamEntry stream, long countsId, ValueRange range) {
+    OpenCounts(NodeServices services, Loop loop, StreamEntry stream, CountsEntry counts, int range) {
         this.services = services;
         this.loop = loop;
         this.streamId = stream.id();
-        this.countsId = countsId;
+        this.counts = counts;
         this.range = range;
+    }
+
+    /** Forgets what it has of the slides whose boundaries have changed. */
+    void follow(CountsEntry current) {
+        if (current.movedAfter() != counts.movedAfter()) {
+            byPartition
+                    .values()
+                    .forEach(pieces -> pieces.keySet().removeIf(slide -> !sameLayout(counts, current, slide)));
+        }
+        counts = current;
+    }
+
+    /** Where the layout starts by which a slide is sliced here. */
+    long layoutAt(long slide) {
+        return counts.layoutAt(slide)
+                .orElseThrow(() -> SuretyException.unavailable("slide " + slide + " is long closed"))
+                .after();
     }
 
     /** Asks every partition what has changed in (after, through], and waits only briefly for each. */
     CompletableFuture<List<Boolean>> refresh(long after, long through) {
         dropThrough(after);
+        List<CompletableFuture<Boolean>> answers = new ArrayList<>();
+        for (long from = after; from < through; ) {
+            CountsEntry.Layout layout = counts.layoutAt(from + 1).orElseThrow();
+            answers.addAll(ask(
+                    from, Math.min(through, layout.through()), layout.values().get(range)));
+            from = layout.through();
+        }
+        return Async.all(loop, answers);
+    }
+
+    private List<CompletableFuture<Boolean>> ask(long after, long through, ValueRange values) {
+        CountsEntry askedBy = counts;
         List<CompletableFuture<Boolean>> answers = new ArrayList<>();
         List<PartitionEntry> partitions = services.control().map().stream(streamId)
                 .map(StreamEntry::partitions)
@@ -66,7 +97,7 @@ final class OpenCounts {
                     .map(piece -> piece == null ? 0 : piece.version())
                     .toList();
             PartitionCalls.OpenRequest request = new PartitionCalls.OpenRequest(
-                    new PartitionCalls.CountsRequest(blocks, countsId, range, from), known);
+                    new PartitionCalls.CountsRequest(blocks, counts.id(), values, from), known);
             CompletableFuture<Boolean> taken = Async.map(
                     loop,
                     services.links()
@@ -77,7 +108,8 @@ final class OpenCounts {
                                     PartitionCalls.OPEN_COUNTS,
                                     request),
                     answer -> {
-                        answer.value()
+                        answer.value().stream()
+                                .filter(piece -> sameLayout(askedBy, counts, piece.slide()))
                                 .forEach(piece -> pieces.merge(
                                         piece.slide(),
                                         piece,
@@ -86,7 +118,13 @@ final class OpenCounts {
                     });
             answers.add(Async.orElse(Async.within(loop, PATIENCE_MS, blocks.toString(), taken), false));
         }
-        return Async.all(loop, answers);
+        return answers;
+    }
+
+    private static boolean sameLayout(CountsEntry one, CountsEntry other, long slide) {
+        return one.layoutAt(slide)
+                .map(CountsEntry.Layout::after)
+                .equals(other.layoutAt(slide).map(CountsEntry.Layout::after));
     }
 
     List<Span.Item> between(long after, long through) {

@@ -10,7 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** Disposable views of one window at slides that have not closed, kept between the root's two questions about each. */
+/** Disposable views of one window at slides that have not closed, kept between the root's questions about each. */
 final class Overlays {
     private static final int KEPT = 8;
     private static final int MAX_RING_SLIDES_AHEAD = 16;
@@ -53,15 +53,17 @@ final class Overlays {
         if (byToken.size() > KEPT) {
             byToken.pollFirstEntry();
         }
-        return new RangeCalls.Overlay(token, overlay.total().count(), complete, openCount);
+        return new RangeCalls.Overlay(token, overlay.total().count(), complete, openCount, open.layoutAt(slide));
     }
 
-    RangeCalls.Ranked ranked(long token, long rank) {
+    List<List<RangeCalls.Ranked>> ranked(long token, List<RangeCalls.Question> questions) {
         WindowOverlay overlay = byToken.get(token);
         if (overlay == null) {
             throw SuretyException.unavailable("the window has moved on");
         }
-        return RangeCalls.Ranked.of(overlay.valueAtRank(rank), overlay::countAtMost);
+        return questions.stream()
+                .map(question -> question.answer(overlay::valueAtRank, overlay::countAtMost))
+                .toList();
     }
 
     /** Called whenever the window moves. */

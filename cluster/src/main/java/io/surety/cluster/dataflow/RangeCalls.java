@@ -4,10 +4,13 @@ import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.net.Codec;
 import io.surety.cluster.net.Method;
 import io.surety.operators.counts.RangeWindow;
+import io.surety.operators.counts.ValueCell;
+import io.surety.operators.counts.ValueRange;
 import io.surety.operators.counts.WindowTotal;
 import io.surety.platform.Network;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 
@@ -27,13 +30,24 @@ public final class RangeCalls {
     /** Asks what the range holds: in the windows that end past a slide, or as an overlay, in the one that ends at it. */
     public record TotalsRequest(Window window, long slide) {}
 
-    /** A value, with the range's readings below it and up to it. */
-    public record Ranked(long value, long below, long atMost) {
-        static Ranked of(long value, LongUnaryOperator countAtMost) {
-            return new Ranked(
-                    value,
-                    value == Long.MIN_VALUE ? 0 : countAtMost.applyAsLong(value - 1),
-                    countAtMost.applyAsLong(value));
+    /** A value, or the part of a cell that starts at it, with the readings below it and up to its end. */
+    public record Ranked(long value, long below, long atMost) {}
+
+    /** The last slide that an owner has counted itself, and where the layout that it used starts. */
+    public record Collected(long slide, long layout) {}
+
+    /** A range's totals, with proof of the boundaries behind them. */
+    public record Totals(RangeWindow.Totals windows, Collected lastCollected) {}
+
+    /** The pairs that fell into one bucket. */
+    public record BucketPairs(int bucket, long pairs) {}
+
+    /** The pairs of an owner's newest {@link #SLIDES} slides, and a running total of its CPU time. */
+    public record Load(long through, List<BucketPairs> buckets, long cpuNs) {
+        public static final int SLIDES = 2;
+
+        public long pairs() {
+            return buckets.stream().mapToLong(BucketPairs::pairs).sum();
         }
     }
 
@@ -43,21 +57,64 @@ public final class RangeCalls {
      * @param token names this view, at that owner
      * @param completeThrough the slides up to this one are counted in full
      * @param openCount how many of the counted readings lie in later slides
+     * @param layout where the layout of the last slide starts, which also identifies all before it
      */
-    public record Overlay(long token, long count, long completeThrough, long openCount) {}
+    public record Overlay(long token, long count, long completeThrough, long openCount, long layout) {}
 
-    /** Asks for the value at a rank of an overlay. */
-    public record OverlayRank(Window window, long token, long rank) {}
+    /** Puts questions to an overlay. */
+    public record OverlayRank(Window window, long token, List<Question> questions) {}
 
-    /** A rank within the range, from 1, in the window that ends at a slide. */
-    public record Rank(long slide, long rank) {}
+    /** About the range's readings in the window that ends at a slide. */
+    public sealed interface Question {
+        long slide();
 
-    /** Asks for the values at ranks, which are in slide order. */
-    public record RanksRequest(Window window, List<Rank> ranks) {}
+        List<Ranked> answer(LongUnaryOperator valueAtRank, LongUnaryOperator countAtMost);
+    }
 
-    private static final Codec<List<Rank>> RANK_LIST = new Codec<Rank>(
-                    (out, rank) -> out.putSigned(rank.slide).putVarint(rank.rank),
-                    in -> new Rank(in.getSigned(), in.getVarint()))
+    /** Asks for the value at a rank, from 1. */
+    public record ValueAt(long slide, long rank) implements Question {
+        @Override
+        public List<Ranked> answer(LongUnaryOperator valueAtRank, LongUnaryOperator countAtMost) {
+            long value = valueAtRank.applyAsLong(rank);
+            return List.of(new Ranked(
+                    value,
+                    value == Long.MIN_VALUE ? 0 : countAtMost.applyAsLong(value - 1),
+                    countAtMost.applyAsLong(value)));
+        }
+    }
+
+    /** Asks for the counts of a cell's parts. */
+    public record PartsOf(long slide, ValueCell cell) implements Question {
+        @Override
+        public List<Ranked> answer(LongUnaryOperator valueAtRank, LongUnaryOperator countAtMost) {
+            List<Ranked> parts = new ArrayList<>();
+            cell.countParts(countAtMost, (lowest, below, atMost) -> parts.add(new Ranked(lowest, below, atMost)));
+            return parts;
+        }
+    }
+
+    /** Puts questions, which are in slide order. */
+    public record RanksRequest(Window window, List<Question> questions) {}
+
+    private static final Codec<List<Question>> QUESTIONS = new Codec<Question>(
+                    (out, question) -> {
+                        switch (question) {
+                            case ValueAt(long slide, long rank) ->
+                                out.putBoolean(true).putSigned(slide).putVarint(rank);
+                            case PartsOf(long slide, ValueCell cell) ->
+                                out.putBoolean(false)
+                                        .putSigned(slide)
+                                        .putSigned(cell.lowest())
+                                        .putSigned(cell.highest());
+                        }
+                    },
+                    in -> in.getBoolean()
+                            ? new ValueAt(in.getSigned(), in.getVarint())
+                            : new PartsOf(in.getSigned(), new ValueCell(in.getSigned(), in.getSigned())))
+            .list();
+    private static final Codec<List<BucketPairs>> BUCKETS = new Codec<BucketPairs>(
+                    (out, bucket) -> out.putVarint(bucket.bucket).putVarint(bucket.pairs),
+                    in -> new BucketPairs(in.getCount(ValueRange.BUCKETS - 1), in.getVarint()))
             .list();
     private static final Codec<List<WindowTotal>> TOTAL_LIST =
             new Codec<WindowTotal>((out, total) -> total.write(out), WindowTotal::read).list();
@@ -77,34 +134,52 @@ public final class RangeCalls {
                     (out, overlay) -> out.putLong(overlay.token)
                             .putVarint(overlay.count)
                             .putSigned(overlay.completeThrough)
-                            .putVarint(overlay.openCount),
-                    in -> new Overlay(in.getLong(), in.getVarint(), in.getSigned(), in.getVarint())));
+                            .putVarint(overlay.openCount)
+                            .putSigned(overlay.layout),
+                    in -> new Overlay(in.getLong(), in.getVarint(), in.getSigned(), in.getVarint(), in.getSigned())));
 
-    public static final Method<OverlayRank, Ranked> OVERLAY_RANK = new Method<>(
+    public static final Method<OverlayRank, List<List<Ranked>>> OVERLAY_RANK = new Method<>(
             "range.overlay-rank",
             Network.Lane.URGENT,
             new Codec<>(
                     (out, request) ->
-                            request.window.write(out).putLong(request.token).putVarint(request.rank),
-                    in -> new OverlayRank(Window.read(in), in.getLong(), in.getVarint())),
-            RANKED);
+                            QUESTIONS.write(request.window.write(out).putLong(request.token), request.questions),
+                    in -> new OverlayRank(Window.read(in), in.getLong(), QUESTIONS.read(in))),
+            RANKED.list().list());
 
-    public static final Method<TotalsRequest, RangeWindow.Totals> TOTALS = new Method<>(
+    public static final Method<TotalsRequest, Totals> TOTALS = new Method<>(
             "range.totals",
             Network.Lane.URGENT,
             TOTALS_REQUEST,
             new Codec<>(
-                    (out, totals) -> TOTAL_LIST.write(
-                            out.putSigned(totals.after()).putSigned(totals.through()), totals.changes()),
-                    in -> new RangeWindow.Totals(in.getSigned(), in.getSigned(), TOTAL_LIST.read(in))));
+                    (out, totals) -> {
+                        TOTAL_LIST.write(
+                                out.putSigned(totals.windows.after()).putSigned(totals.windows.through()),
+                                totals.windows.changes());
+                        out.putSigned(totals.lastCollected.slide).putSigned(totals.lastCollected.layout);
+                    },
+                    in -> new Totals(
+                            new RangeWindow.Totals(in.getSigned(), in.getSigned(), TOTAL_LIST.read(in)),
+                            new Collected(in.getSigned(), in.getSigned()))));
 
-    public static final Method<RanksRequest, List<Ranked>> RANKS = new Method<>(
+    public static final Method<RanksRequest, List<List<Ranked>>> RANKS = new Method<>(
             "range.ranks",
             Network.Lane.URGENT,
             new Codec<>(
-                    (out, request) -> RANK_LIST.write(request.window.write(out), request.ranks),
-                    in -> new RanksRequest(Window.read(in), RANK_LIST.read(in))),
-            RANKED.list());
+                    (out, request) -> QUESTIONS.write(request.window.write(out), request.questions),
+                    in -> new RanksRequest(Window.read(in), QUESTIONS.read(in))),
+            RANKED.list().list());
+
+    public static final Method<FeedId, Load> LOAD = new Method<>(
+            "range.load",
+            Network.Lane.URGENT,
+            new Codec<>((out, ring) -> ring.write(out), FeedId::read),
+            new Codec<>(
+                    (out, load) -> {
+                        BUCKETS.write(out.putSigned(load.through), load.buckets);
+                        out.putVarint(load.cpuNs);
+                    },
+                    in -> new Load(in.getSigned(), BUCKETS.read(in), in.getVarint())));
 
     private RangeCalls() {}
 }

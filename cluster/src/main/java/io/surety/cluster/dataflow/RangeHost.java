@@ -11,6 +11,7 @@ import io.surety.cluster.feed.Mark;
 import io.surety.cluster.net.Async;
 import io.surety.platform.Loop;
 import io.surety.protocol.SuretyException;
+import io.surety.storage.Span;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,24 +24,23 @@ import java.util.stream.Stream;
 /** One owner of a value range: its ring of per-slide counts, and a prefix-count tree for each window over it. */
 final class RangeHost implements Hosted, Feed.Owner {
     private final NodeServices services;
-    private final Loop loop;
+    private final MeteredLoop loop;
     private final long streamId;
-    private final CountsEntry counts;
+    private final long countsId;
     private final Feed ring;
     private final CountsCollector collector;
     private final OpenCounts open;
     private final Map<Long, WindowOperator> windows = new TreeMap<>();
 
     /** Called on the main loop. */
-    RangeHost(NodeServices services, Loop loop, StreamEntry stream, CountsEntry counts, int range) {
+    RangeHost(NodeServices services, Loop shared, StreamEntry stream, CountsEntry counts, int range) {
         this.services = services;
-        this.loop = loop;
+        this.loop = new MeteredLoop(shared, services.links().platform().clock());
         this.streamId = stream.id();
-        this.counts = counts;
+        this.countsId = counts.id();
         this.ring = services.feeds().open(FeedId.counts(counts.id(), range), loop, this);
         this.collector = new CountsCollector(services, loop, stream, counts, ring, this::ringGrew);
-        this.open = new OpenCounts(
-                services, loop, stream, counts.id(), counts.ranges().get(range).values());
+        this.open = new OpenCounts(services, loop, stream, counts, range);
     }
 
     @Override
@@ -51,7 +51,14 @@ final class RangeHost implements Hosted, Feed.Owner {
     @Override
     public void update(ControlState state) {
         Mark mark = state.markOf(ring.id());
-        collector.skipTo(mark.safe());
+        CountsEntry counts = state.map().counts(countsId).orElseThrow();
+        long addedAfter = counts.addedAfter().get(ring.id().part());
+        if (ring.log().heldThrough(mark.floor()) < addedAfter) {
+            ring.append(Span.empty(mark.floor(), addedAfter));
+        }
+        collector.follow(counts, state.settledThrough(streamId));
+        collector.skipTo(Math.max(mark.safe(), addedAfter));
+        open.follow(counts);
         List<TaskEntry> tasks = state.map().tasksOf(streamId);
         Set<Long> unwanted = new TreeSet<>(windows.keySet());
         for (GlobalWindow window : state.map().windowsOf(streamId, counts.measure())) {
@@ -80,6 +87,17 @@ final class RangeHost implements Hosted, Feed.Owner {
         }
         unwanted.forEach(
                 seconds -> Objects.requireNonNull(windows.remove(seconds)).stop());
+    }
+
+    CompletableFuture<RangeCalls.Totals> totals(RangeCalls.Window window, long after) {
+        // The future completes on this loop.
+        return window(window)
+                .totals(after)
+                .thenApply(totals -> new RangeCalls.Totals(totals, collector.lastCollected()));
+    }
+
+    RangeCalls.Load load() {
+        return new RangeCalls.Load(collector.position(), collector.recentPairs(), loop.cpuNs());
     }
 
     CompletableFuture<RangeCalls.Overlay> overlay(RangeCalls.Window window, long slide) {

@@ -41,9 +41,9 @@ final class WindowOperator {
     private boolean stopped;
 
     private record Query(
-            List<RangeCalls.Rank> ranks,
-            List<RangeCalls.Ranked> values,
-            CompletableFuture<List<RangeCalls.Ranked>> reply) {}
+            List<RangeCalls.Question> questions,
+            List<List<RangeCalls.Ranked>> values,
+            CompletableFuture<List<List<RangeCalls.Ranked>>> reply) {}
 
     WindowOperator(
             Platform platform, Loop loop, Feed ring, LongSupplier ringEnd, long floor, long seconds, boolean ranks) {
@@ -104,7 +104,7 @@ final class WindowOperator {
         return loaded;
     }
 
-    CompletableFuture<List<RangeCalls.Ranked>> values(List<RangeCalls.Rank> wanted) {
+    CompletableFuture<List<List<RangeCalls.Ranked>>> values(List<RangeCalls.Question> wanted) {
         if (!ranks || queries.size() >= MAX_WAITING_QUERIES) {
             throw SuretyException.unavailable("this owner cannot answer ranks just now");
         }
@@ -159,12 +159,12 @@ final class WindowOperator {
 
     private void answer(Query query) {
         long deadlineMs = platform.clock().monotonicMs() + SLICE_MS;
-        while (query.values.size() < query.ranks.size()) {
-            RangeCalls.Rank next = query.ranks.get(query.values.size());
+        while (query.values.size() < query.questions.size()) {
+            RangeCalls.Question next = query.questions.get(query.values.size());
             if (platform.clock().monotonicMs() > deadlineMs || !seek(next.slide())) {
                 return;
             }
-            query.values.add(RangeCalls.Ranked.of(window.valueAtRank(next.rank()), window::countAtMost));
+            query.values.add(next.answer(window::valueAtRank, window::countAtMost));
         }
         queries.remove().reply.complete(query.values);
     }

@@ -18,8 +18,10 @@ import io.surety.cluster.net.Links;
 import io.surety.platform.Loop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Builds what a node says of itself and of its cluster. */
@@ -73,7 +75,12 @@ public final class StatusReport {
                                                     services.control().controllers()),
                             nodes(links, identity, state.map()),
                             state.map().streams().stream()
-                                    .map(stream -> stream(links, state, stream))
+                                    .map(stream -> stream(
+                                            links,
+                                            state,
+                                            stream,
+                                            report.map(ControlCalls.Report::rangeLoads)
+                                                    .orElse(List.of())))
                                     .toList(),
                             report.map(ControlCalls.Report::tasks).orElse(List.of()),
                             report.map(ControlCalls.Report::missingReplicas).orElse(List.of()),
@@ -103,7 +110,7 @@ public final class StatusReport {
         return draining ? "draining" : "up";
     }
 
-    private static ClusterStatus.StreamStatus stream(Links links, ControlState state, StreamEntry stream) {
+    private static ClusterStatus.StreamStatus stream(Links links, ControlState state, StreamEntry stream, List<ControlCalls.RangeLoad> loads) {
         List<ClusterStatus.PartitionStatus> partitions = new ArrayList<>();
         for (PartitionEntry partition : stream.partitions()) {
             partitions.add(new ClusterStatus.PartitionStatus(
@@ -113,12 +120,18 @@ public final class StatusReport {
         }
         List<ClusterStatus.RangeStatus> ranges = new ArrayList<>();
         for (CountsEntry counts : stream.counts()) {
-            for (CountsEntry.Range range : counts.ranges()) {
+            Map<Integer, ClusterStatus.RangeLoad> measured = loads.stream()
+                    .filter(load -> load.countsId() == counts.id())
+                    .collect(Collectors.toMap(ControlCalls.RangeLoad::range, ControlCalls.RangeLoad::load));
+            for (int index = 0; index < counts.ranges().size(); index++) {
+                CountsEntry.Range range = counts.ranges().get(index);
                 ranges.add(new ClusterStatus.RangeStatus(
                         counts.id(),
                         range.values().lowestValue(),
                         range.values().highestValue(),
-                        range.placement().replicas()));
+                        counts.movedAfter() + 1,
+                        range.placement().replicas(),
+                        measured.get(index)));
             }
         }
         long clockMs = state.clockMs(stream, links.clock().nowMs());

@@ -1,5 +1,6 @@
 package io.surety.cluster.root;
 
+import io.surety.cluster.dataflow.RangeCalls;
 import io.surety.operators.counts.RankBounds;
 import java.math.BigDecimal;
 
@@ -11,6 +12,10 @@ import java.math.BigDecimal;
  * @param atMost at most as many as the present readings up to the value
  */
 record RankEvidence(long value, long below, long atMost, long present, long maxMissing) {
+    static RankEvidence of(RangeCalls.Ranked found, long present, long maxMissing) {
+        return new RankEvidence(found.value(), found.below(), found.atMost(), present, maxMissing);
+    }
+
     /** The proven rank error of the value as a quantile; 0 where a tie absorbs whatever is missing. */
     double error(BigDecimal quantile) {
         return present < 1

@@ -4,6 +4,7 @@ import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
+import io.surety.cluster.control.ControlCalls;
 import io.surety.cluster.control.ControlReplica;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.net.ClusterClock;
@@ -17,10 +18,12 @@ public final class Roots implements ControlReplica.TaskRoots {
     private final NodeServices services;
     private final ControlReplica control;
     private final Map<Long, StreamRoots> streams = new TreeMap<>();
+    private final RangeBalancer balancer;
 
     public Roots(NodeServices services, ControlReplica control) {
         this.services = services;
         this.control = control;
+        this.balancer = new RangeBalancer(services.links(), control);
     }
 
     @Override
@@ -44,7 +47,13 @@ public final class Roots implements ControlReplica.TaskRoots {
     }
 
     @Override
+    public List<ControlCalls.RangeLoad> rangeLoads() {
+        return balancer.loads();
+    }
+
+    @Override
     public void stop() {
+        balancer.stop();
         streams.values().forEach(StreamRoots::stop);
         streams.clear();
     }

@@ -30,8 +30,7 @@ final class StreamRoots {
                                 window,
                                 _ -> new WindowSeries(
                                         services,
-                                        control.loop(),
-                                        counts,
+                                        new RangeDirectory(control, stream.id(), counts),
                                         window.seconds(),
                                         window.quantilesFor(tasks),
                                         this::advance)));

@@ -1,5 +1,6 @@
 package io.surety.cluster.root;
 
+import io.surety.cluster.catalog.CountsEntry;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.dataflow.RangeCalls;
@@ -7,6 +8,7 @@ import io.surety.cluster.net.Answer;
 import io.surety.cluster.net.Async;
 import io.surety.operators.counts.RankBounds;
 import io.surety.platform.Loop;
+import io.surety.protocol.SuretyException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,10 +29,11 @@ import org.jspecify.annotations.Nullable;
 final class WindowEstimator {
     private static final long OWNER_PATIENCE_MS = 120;
     private static final long PATIENCE_MS = 250;
+    private static final int ATTEMPTS = 2;
 
     private final NodeServices services;
     private final Loop loop;
-    private final List<RangeCalls.Window> ranges;
+    private final RangeDirectory directory;
     private final List<BigDecimal> quantiles;
     private final long seconds;
     private @Nullable Estimate lastExact;
@@ -43,32 +46,27 @@ final class WindowEstimator {
      */
     record Estimate(long slide, long present, SortedMap<BigDecimal, RankEvidence> evidence) {}
 
-    WindowEstimator(NodeServices services, Loop loop, List<RangeCalls.Window> ranges, List<BigDecimal> quantiles) {
+    WindowEstimator(NodeServices services, RangeDirectory directory, long seconds, List<BigDecimal> quantiles) {
         this.services = services;
-        this.loop = loop;
-        this.ranges = ranges;
+        this.loop = directory.loop();
+        this.directory = directory;
         this.quantiles = quantiles;
-        this.seconds = ranges.getFirst().seconds();
+        this.seconds = seconds;
     }
 
     void noteExact(long slide, WindowSummary summary) {
         lastExact = new Estimate(slide, summary.count(), summary.quantiles());
     }
 
+    @Nullable
+    RankEvidence lastExact(BigDecimal quantile) {
+        return lastExact == null ? null : lastExact.evidence.get(quantile);
+    }
+
     /** Never fails: if a range's owners do not answer, what was last known is carried over, at a wider bound. */
     CompletableFuture<Estimate> estimate(StreamEntry stream, long slide) {
-        List<CompletableFuture<Answer<RangeCalls.Overlay>>> overlays = ranges.stream()
-                .map(range -> services.links()
-                        .rpc()
-                        .askAny(
-                                services.control().replicas(range.ring()),
-                                OWNER_PATIENCE_MS,
-                                RangeCalls.OVERLAY,
-                                new RangeCalls.TotalsRequest(range, slide)))
-                .toList();
-        CompletableFuture<Optional<Estimate>> seen = Async.then(
-                        loop, Async.all(loop, overlays), answers -> findRanks(stream, slide, answers))
-                .thenApply(Optional::of);
+        CompletableFuture<Optional<Estimate>> seen =
+                look(stream, slide, ATTEMPTS).thenApply(Optional::of);
         return Async.map(
                 loop,
                 Async.orElse(Async.within(loop, PATIENCE_MS, "the range owners", seen), Optional.empty()),
@@ -81,6 +79,26 @@ final class WindowEstimator {
                             .forEach(known -> carryOver(stream, known, best));
                     return best;
                 });
+    }
+
+    /** Looks again if the boundaries or a window moved between the rounds. */
+    private CompletableFuture<Estimate> look(StreamEntry stream, long slide, int attempts) {
+        List<RangeCalls.Window> ranges = directory.windows(seconds);
+        List<CompletableFuture<Answer<RangeCalls.Overlay>>> overlays = ranges.stream()
+                .map(range -> services.links()
+                        .rpc()
+                        .askAny(
+                                services.control().replicas(range.ring()),
+                                OWNER_PATIENCE_MS,
+                                RangeCalls.OVERLAY,
+                                new RangeCalls.TotalsRequest(range, slide)))
+                .toList();
+        return Async.then(loop, Async.all(loop, overlays), answers -> {
+            CompletableFuture<Estimate> found = Async.call(loop, () -> findRanks(stream, slide, ranges, answers));
+            return attempts == 1
+                    ? found
+                    : found.exceptionallyCompose(_ -> Async.call(loop, () -> look(stream, slide, attempts - 1)));
+        });
     }
 
     private void carryOver(StreamEntry stream, Estimate known, Estimate into) {
@@ -98,8 +116,14 @@ final class WindowEstimator {
     }
 
     private CompletableFuture<Estimate> findRanks(
-            StreamEntry stream, long slide, List<Answer<RangeCalls.Overlay>> answers) {
+            StreamEntry stream, long slide, List<RangeCalls.Window> ranges, List<Answer<RangeCalls.Overlay>> answers) {
         List<RangeCalls.Overlay> overlays = answers.stream().map(Answer::value).toList();
+        CountsEntry entry = directory.coveredBy(ranges);
+        // Open slides are not settled. Any boundaries will do for them, so long as all owners have used the same.
+        Optional<Long> layout = entry.layoutAt(slide).map(CountsEntry.Layout::after);
+        if (!overlays.stream().allMatch(overlay -> layout.equals(Optional.of(overlay.layout())))) {
+            throw SuretyException.unavailable("the boundaries are moving");
+        }
         long[] counts = overlays.stream().mapToLong(RangeCalls.Overlay::count).toArray();
         long present = Arrays.stream(counts).sum();
         long completeThrough = overlays.stream()
@@ -108,25 +132,27 @@ final class WindowEstimator {
                 .orElseThrow();
         OptionalLong room = stream.maxReadings(Math.max(completeThrough, slide - seconds), slide);
         Estimate estimate = new Estimate(slide, present, new TreeMap<>());
-        List<CompletableFuture<Boolean>> found = new ArrayList<>();
+        List<RankSearch> searches = new ArrayList<>();
         if (present > 0 && room.isPresent()) {
             long missing = room.getAsLong()
                     - overlays.stream().mapToLong(RangeCalls.Overlay::openCount).sum();
             for (BigDecimal quantile : quantiles) {
-                RankPlace place = RankPlace.of(new RankBounds(quantile, present, missing).bestRank(), counts);
-                RangeCalls.OverlayRank request = new RangeCalls.OverlayRank(
-                        ranges.get(place.range()), overlays.get(place.range()).token(), place.rankInRange());
-                found.add(Async.map(
-                        loop,
-                        services.links()
-                                .rpc()
-                                .call(answers.get(place.range()).node(), RangeCalls.OVERLAY_RANK, request),
-                        ranked -> {
-                            estimate.evidence.put(quantile, place.evidence(ranked, present, missing));
-                            return true;
-                        }));
+                searches.add(new RankSearch(
+                        slide,
+                        new RankBounds(quantile, present, missing).bestRank(),
+                        counts,
+                        entry.isOrdered(slide, seconds),
+                        lastExact(quantile),
+                        found -> estimate.evidence.put(quantile, RankEvidence.of(found, present, missing))));
             }
         }
-        return Async.all(loop, found).thenApply(_ -> estimate);
+        RankSearch.Owners owners = (range, questions) -> services.links()
+                .rpc()
+                .call(
+                        answers.get(range).node(),
+                        RangeCalls.OVERLAY_RANK,
+                        new RangeCalls.OverlayRank(
+                                ranges.get(range), overlays.get(range).token(), questions));
+        return RankSearch.run(loop, searches, owners).thenApply(_ -> estimate);
     }
 }

@@ -3,13 +3,12 @@ package io.surety.cluster.root;
 import io.surety.cluster.catalog.CountsEntry;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.dataflow.RangeCalls;
-import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.net.Answer;
 import io.surety.cluster.net.Async;
-import io.surety.operators.counts.RangeWindow;
 import io.surety.operators.counts.RankBounds;
 import io.surety.operators.counts.WindowTotal;
 import io.surety.platform.Loop;
+import io.surety.protocol.SuretyException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -23,13 +22,12 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds one window's exact quantiles, slide after slide, for all the tasks that use it. The owners' totals say which
- * range holds a rank, and that range's owner gives the value.
+ * Finds one window's exact quantiles, slide after slide, for all the tasks that use it. The owners' totals give the
+ * ranks, and a {@link RankSearch} gives each one's value.
  */
 final class WindowSeries {
     private static final int MAX_SUMMARIES_AHEAD = 8_192;
@@ -37,7 +35,8 @@ final class WindowSeries {
 
     private final NodeServices services;
     private final Loop loop;
-    private final List<RangeCalls.Window> ranges = new ArrayList<>();
+    private final RangeDirectory directory;
+    private final long seconds;
     private final List<BigDecimal> quantiles;
     private final Runnable onProgress;
     private final WindowEstimator estimator;
@@ -45,7 +44,7 @@ final class WindowSeries {
     /** Each holds from its slide until the next one's. */
     private final NavigableMap<Long, WindowSummary> summaries = new TreeMap<>();
 
-    private List<CompletableFuture<Answer<RangeWindow.Totals>>> asked = List.of();
+    private List<CompletableFuture<Answer<RangeCalls.Totals>>> asked = List.of();
     private long through = Long.MIN_VALUE;
     private long consumed = Long.MIN_VALUE;
     private long progressedAtMs;
@@ -54,25 +53,19 @@ final class WindowSeries {
 
     private record Batch(long through, NavigableMap<Long, WindowSummary> summaries) {}
 
-    /** The ranks wanted from one range, and where their values go. */
-    private record Lookups(List<RangeCalls.Rank> ranks, List<Consumer<RangeCalls.Ranked>> sinks) {}
-
     WindowSeries(
             NodeServices services,
-            Loop loop,
-            CountsEntry counts,
+            RangeDirectory directory,
             long seconds,
             List<BigDecimal> quantiles,
             Runnable onProgress) {
         this.services = services;
-        this.loop = loop;
+        this.loop = directory.loop();
+        this.directory = directory;
+        this.seconds = seconds;
         this.quantiles = quantiles;
-
         this.onProgress = onProgress;
-        for (int range = 0; range < counts.ranges().size(); range++) {
-            ranges.add(new RangeCalls.Window(FeedId.counts(counts.id(), range), seconds));
-        }
-        this.estimator = new WindowEstimator(services, loop, ranges, quantiles);
+        this.estimator = new WindowEstimator(services, directory, seconds, quantiles);
         this.progressedAtMs = services.links().clock().nowMs();
     }
 
@@ -139,6 +132,7 @@ final class WindowSeries {
     private CompletableFuture<Batch> nextBatch() {
         // Slides that every task has answered by estimate are not looked up again.
         through = Math.max(through, consumed);
+        List<RangeCalls.Window> ranges = directory.windows(seconds);
         asked = ranges.stream()
                 .map(range -> services.links()
                         .rpc()
@@ -148,41 +142,54 @@ final class WindowSeries {
                                 RangeCalls.TOTALS,
                                 new RangeCalls.TotalsRequest(range, through)))
                 .toList();
-        return Async.then(loop, Async.all(loop, asked), this::findQuantiles);
+        return Async.then(loop, Async.all(loop, asked), answers -> findQuantiles(ranges, answers));
     }
 
-    private CompletableFuture<Batch> findQuantiles(List<Answer<RangeWindow.Totals>> answers) {
-        long end = answers.stream()
-                .mapToLong(answer -> answer.value().through())
-                .min()
-                .orElseThrow();
+    private CompletableFuture<Batch> findQuantiles(
+            List<RangeCalls.Window> ranges, List<Answer<RangeCalls.Totals>> answers) {
+        CountsEntry counts = directory.coveredBy(ranges);
+        long end = directory.settledThrough();
+        for (Answer<RangeCalls.Totals> answer : answers) {
+            requireSameBoundaries(counts, answer);
+            end = Math.min(end, answer.value().windows().through());
+        }
+        if (end <= through) {
+            throw SuretyException.unavailable("the boundaries of slide " + (through + 1) + " are not settled");
+        }
         SortedMap<Long, @Nullable WindowTotal[]> changes = new TreeMap<>();
         for (int range = 0; range < ranges.size(); range++) {
-            for (WindowTotal total : answers.get(range).value().changes()) {
+            for (WindowTotal total : answers.get(range).value().windows().changes()) {
                 if (total.slide() <= end) {
                     changes.computeIfAbsent(total.slide(), _ -> new WindowTotal[ranges.size()])[range] = total;
                 }
             }
         }
         Batch batch = new Batch(end, new TreeMap<>());
-        List<Lookups> lookups = ranges.stream()
-                .map(_ -> new Lookups(new ArrayList<>(), new ArrayList<>()))
-                .toList();
+        List<RankSearch> searches = new ArrayList<>();
         WindowTotal[] totals = new WindowTotal[ranges.size()];
         changes.forEach((slide, changed) -> {
             Arrays.setAll(totals, range -> Objects.requireNonNullElse(changed[range], totals[range]));
-            batch.summaries.put(slide, summarize(slide, totals, lookups));
+            batch.summaries.put(slide, summarize(slide, totals, counts.isOrdered(slide, seconds), searches));
         });
-        List<CompletableFuture<Boolean>> found = new ArrayList<>();
-        for (int range = 0; range < ranges.size(); range++) {
-            if (!lookups.get(range).ranks.isEmpty()) {
-                found.add(lookUp(ranges.get(range), answers.get(range).node(), lookups.get(range)));
-            }
-        }
-        return Async.all(loop, found).thenApply(_ -> batch);
+        return RankSearch.run(
+                        loop,
+                        searches,
+                        (range, questions) ->
+                                ask(ranges.get(range), answers.get(range).node(), questions))
+                .thenApply(_ -> batch);
     }
 
-    private WindowSummary summarize(long slide, WindowTotal[] totals, List<Lookups> lookups) {
+    private void requireSameBoundaries(CountsEntry counts, Answer<RangeCalls.Totals> answer) {
+        RangeCalls.Collected last = answer.value().lastCollected();
+        if (last.slide() <= directory.settledThrough()
+                && counts.layoutAt(last.slide())
+                        .filter(layout -> layout.after() != last.layout())
+                        .isPresent()) {
+            throw new IllegalStateException(answer.node() + " counted slide " + last.slide() + " by other boundaries");
+        }
+    }
+
+    private WindowSummary summarize(long slide, WindowTotal[] totals, boolean ordered, List<RankSearch> searches) {
         long count = 0;
         long failures = 0;
         BigInteger sum = BigInteger.ZERO;
@@ -193,36 +200,26 @@ final class WindowSeries {
         }
         WindowSummary summary = new WindowSummary(count, sum, failures, new TreeMap<>());
         for (BigDecimal quantile : count == 0 ? List.<BigDecimal>of() : quantiles) {
-            RankPlace place = RankPlace.of(
+            searches.add(new RankSearch(
+                    slide,
                     RankBounds.exactRank(quantile, count),
-                    Arrays.stream(totals).mapToLong(WindowTotal::count).toArray());
-            lookups.get(place.range()).ranks.add(new RangeCalls.Rank(slide, place.rankInRange()));
-            lookups.get(place.range())
-                    .sinks
-                    .add(ranked -> summary.quantiles().put(quantile, place.evidence(ranked, summary.count(), 0)));
+                    Arrays.stream(totals).mapToLong(WindowTotal::count).toArray(),
+                    ordered,
+                    estimator.lastExact(quantile),
+                    found -> summary.quantiles().put(quantile, RankEvidence.of(found, summary.count(), 0))));
         }
         return summary;
     }
 
     /** Asks the owner that gave the totals first, since it has those slides. */
-    private CompletableFuture<Boolean> lookUp(RangeCalls.Window range, String quickest, Lookups lookups) {
+    private CompletableFuture<List<List<RangeCalls.Ranked>>> ask(
+            RangeCalls.Window range, String quickest, List<RangeCalls.Question> questions) {
         List<String> owners = Stream.concat(Stream.of(quickest), services.control().replicas(range.ring()).stream())
                 .distinct()
                 .toList();
-        return Async.map(
-                loop,
-                services.links()
-                        .rpc()
-                        .askInTurn(
-                                owners,
-                                RANK_PATIENCE_MS,
-                                RangeCalls.RANKS,
-                                new RangeCalls.RanksRequest(range, lookups.ranks)),
-                answer -> {
-                    for (int i = 0; i < lookups.sinks.size(); i++) {
-                        lookups.sinks.get(i).accept(answer.value().get(i));
-                    }
-                    return true;
-                });
+        return services.links()
+                .rpc()
+                .askInTurn(owners, RANK_PATIENCE_MS, RangeCalls.RANKS, new RangeCalls.RanksRequest(range, questions))
+                .thenApply(Answer::value);
     }
 }

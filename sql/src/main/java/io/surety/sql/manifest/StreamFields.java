@@ -26,6 +26,7 @@ public final class StreamFields {
     private static final Pattern COLUMN_NAME = Pattern.compile("\\P{Cntrl}{1,64}");
     private static final Pattern DECIMAL = Pattern.compile("DECIMAL *\\( *(\\d{1,4}) *(?:, *(\\d{1,4}) *)?\\)");
     private static final List<String> CLOCKS = List.of("wall", "manual");
+    private static final List<String> VALUE_RANGES = List.of("moving", "fixed");
     private static final List<String> TIME_UNITS = List.of("s", "ms", "us", "ns");
     private static final List<Long> TIME_UNIT_NANOS = List.of(1_000_000_000L, 1_000_000L, 1000L, 1L);
 
@@ -46,12 +47,15 @@ public final class StreamFields {
                 "max_rate",
                 "clock",
                 "time_unit",
-                "time_zone");
+                "time_zone",
+                "value_ranges");
         return new StreamDefinition(
                 stream.checkedName(),
                 new StreamFields().schema(stream),
                 !stream.get("clock").isPresent() || stream.get("clock").choice(CLOCKS) == 0,
-                stream.get("max_rate").isPresent() ? stream.get("max_rate").wholeNumber(1, MAX_RATE) : 0);
+                stream.get("max_rate").isPresent() ? stream.get("max_rate").wholeNumber(1, MAX_RATE) : 0,
+                stream.get("value_ranges").isPresent()
+                        && stream.get("value_ranges").choice(VALUE_RANGES) == 1);
     }
 
     public static void write(StreamDefinition stream, ObjectNode out) {
@@ -76,6 +80,9 @@ public final class StreamFields {
         out.put("time_unit", TIME_UNITS.get(TIME_UNIT_NANOS.indexOf(schema.timeUnitNanos())));
         if (schema.timeZone() != null) {
             out.put("time_zone", schema.timeZone());
+        }
+        if (stream.fixedRanges()) {
+            out.put("value_ranges", VALUE_RANGES.get(1));
         }
     }
 

@@ -1,0 +1,59 @@
+package io.surety.cluster.root;
+
+import io.surety.cluster.catalog.ControlState;
+import io.surety.cluster.catalog.CountsEntry;
+import io.surety.cluster.control.ControlReplica;
+import io.surety.cluster.dataflow.RangeCalls;
+import io.surety.cluster.feed.FeedId;
+import io.surety.platform.Loop;
+import io.surety.protocol.SuretyException;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A measure's ranges and their boundaries, as the control group has decided them so far. */
+final class RangeDirectory {
+    private final ControlReplica control;
+    private final long streamId;
+    private CountsEntry counts;
+    private long settledThrough = Long.MIN_VALUE;
+
+    RangeDirectory(ControlReplica control, long streamId, CountsEntry counts) {
+        this.control = control;
+        this.streamId = streamId;
+        this.counts = counts;
+    }
+
+    Loop loop() {
+        return control.loop();
+    }
+
+    List<RangeCalls.Window> windows(long seconds) {
+        refresh();
+        return IntStream.range(0, counts.ranges().size())
+                .mapToObj(range -> new RangeCalls.Window(FeedId.counts(counts.id(), range), seconds))
+                .toList();
+    }
+
+    /** The entry as it is now, which must have no range that was not asked. */
+    CountsEntry coveredBy(List<RangeCalls.Window> asked) {
+        refresh();
+        if (counts.ranges().size() != asked.size()) {
+            throw SuretyException.unavailable("value ranges were added");
+        }
+        return counts;
+    }
+
+    /** As of the entry that {@link #coveredBy} last gave. */
+    long settledThrough() {
+        return settledThrough;
+    }
+
+    /** Counts that have been deleted stay as they last were, until their readers stop. */
+    private void refresh() {
+        ControlState state = control.state();
+        state.map().counts(counts.id()).ifPresent(current -> {
+            counts = current;
+            settledThrough = state.settledThrough(streamId);
+        });
+    }
+}
