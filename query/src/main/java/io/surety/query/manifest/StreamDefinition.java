@@ -9,4 +9,8 @@ import io.surety.protocol.StreamSchema;
  * @param fixedRanges whether value-range boundaries stay where they are, whatever the load
  */
 public record StreamDefinition(
-        String name, StreamSchema schema, boolean wallClock, long maxRate, boolean fixedRanges) {}
+        String name, StreamSchema schema, boolean wallClock, long maxRate, boolean fixedRanges) {
+    public StreamDefinition(String name, StreamSchema schema, boolean wallClock, long maxRate) {
+        this(name, schema, wallClock, maxRate, false);
+    }
+}
