@@ -58,7 +58,8 @@ public final class BoundaryMoves {
         }
         int added = Math.max(0, Placer.rangeCount(map) - counts.ranges().size());
         List<Placement> placements = Stream.concat(
-                        counts.ranges().stream().map(CountsEntry.Range::placement), Placer.spread(draft, added).stream())
+                        counts.ranges().stream().map(CountsEntry.Range::placement),
+                        Placer.spread(draft, added).stream())
                 .toList();
         List<ValueRange> values = load.split(placements.size());
         CountsEntry moved = counts.moved(

@@ -110,7 +110,8 @@ public final class StatusReport {
         return draining ? "draining" : "up";
     }
 
-    private static ClusterStatus.StreamStatus stream(Links links, ControlState state, StreamEntry stream, List<ControlCalls.RangeLoad> loads) {
+    private static ClusterStatus.StreamStatus stream(
+            Links links, ControlState state, StreamEntry stream, List<ControlCalls.RangeLoad> loads) {
         List<ClusterStatus.PartitionStatus> partitions = new ArrayList<>();
         for (PartitionEntry partition : stream.partitions()) {
             partitions.add(new ClusterStatus.PartitionStatus(
