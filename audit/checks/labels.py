@@ -1,0 +1,62 @@
+"""Whether each label is true, and is one that the contract allows."""
+
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterator
+
+from audit.checks.evidence import Evidence
+from audit.job import HOMES
+
+
+def rank_error_within_label(evidence: Evidence) -> Iterator[str]:
+    for result in evidence.checked_results:
+        if result.quality["level"] == "exact":
+            continue
+        loads = evidence.truth.loads(result.slide, result.task.window_s)
+        if result.median is None or not loads:
+            if loads or result.median is not None:
+                yield f"{result} has median {result.median} for a window of {len(loads)} readings"
+            continue
+        rank = (len(loads) + 1) // 2
+        ranks_off = max(bisect_left(loads, result.median) - (rank - 1), rank - bisect_right(loads, result.median))
+        if ranks_off > result.quality["rank_error"] * len(loads):
+            yield f"{result} is {ranks_off} ranks off in {len(loads)}, under the label {result.quality}"
+
+
+def label_within_contract(evidence: Evidence) -> Iterator[str]:
+    for result in evidence.results:
+        task, quality = result.task, result.quality
+        error, coverage = float(quality["rank_error"]), float(quality["coverage"])
+        declared = error <= task.rank_error and quality["complete"]
+        fallback = task.fallback_error is not None and error <= task.fallback_error and coverage >= task.min_coverage
+        if not (declared or (fallback and (quality["complete"] or task.min_coverage < 1))):
+            yield f"{result} is outside its contract: {quality}"
+        if quality["degraded"] == declared:
+            yield f"{result} has the wrong `degraded`: {quality}"
+        if quality["level"] == "exact" and (error or not quality["complete"]):
+            yield f"{result} cannot be exact: {quality}"
+        if (quality["degraded"] or quality["delayed"]) and not quality.get("cause"):
+            yield f"{result} gives no cause: {quality}"
+
+
+def delay_is_labelled(evidence: Evidence) -> Iterator[str]:
+    for result in evidence.results:
+        decided = result.header["decided_at"]
+        if result.quality["delayed"] != (decided > result.slide + result.task.ceiling_s):
+            yield f"{result} was decided at {decided}, under the label {result.quality}"
+        if not result.slide - evidence.clock_error_s <= decided <= result.received + evidence.clock_error_s:
+            yield f"{result} was received at {result.received:.3f}, and claims to be decided at {decided}"
+
+
+def rows_withheld_never_guessed(evidence: Evidence) -> Iterator[str]:
+    """An approximate result's rows are those that its median gives: all of them, unless it says otherwise."""
+    for result in evidence.checked_results:
+        quality, rows = result.quality, result.rows or frozenset()
+        if quality["level"] == "exact":
+            continue
+        true = evidence.truth.rows(result.task, result.slide, result.median)
+        if guessed := rows - true:
+            yield f"{result} has {len(guessed)} untrue rows, such as {sorted(guessed, key=str)[:4]}"
+        elif quality["complete"] and (rows != true or quality["coverage"] != 1):
+            yield f"{result} has {len(rows)} of {len(true)} rows, under the label {quality}"
+        elif not quality["complete"] and float(quality["coverage"]) < len(rows) / HOMES - 1e-6:
+            yield f"{result} has {len(rows)} of at most {HOMES} rows, under the label {quality}"

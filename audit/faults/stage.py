@@ -1,0 +1,98 @@
+"""What a fault has to work with: the nodes, the clients, and ways to hold a fault and wait for recovery."""
+
+import random
+import signal
+import time
+from collections.abc import Iterable
+
+from audit.load.clients import Clients
+from audit.record import CutOff, Exit, Recovery, Survivable
+from audit.rig.node import Node
+from audit.waiting import wait_until
+
+MAX_RESTARTS = 2
+
+
+class Stage:
+    def __init__(self, nodes: list[Node], clients: Clients, seed: int, heap: str) -> None:
+        self.nodes = nodes
+        self.clients = clients
+        self.recorder = clients.recorder
+        self.random = random.Random(seed)
+        # Damage may lie unread for long, so it is all done to one slot: there is always a good copy.
+        self.damaged_slot = self.random.randrange(len(nodes))
+        self.excused: set[Node] = set()
+        self._heap = heap
+        self._numbers_used = len(nodes)
+
+    def victim(self) -> Node:
+        """Any node, but the controller more often than its share."""
+        anyone = self.random.choice(self.nodes)
+        controller = self.clients.watchers[0].view.get("controller") if self.random.random() < 0.3 else None
+        return next((node for node in self.nodes if node.id == controller), anyone)
+
+    def others(self, *nodes: Node) -> list[Node]:
+        others = [node for node in self.nodes if node not in nodes]
+        return self.random.sample(others, len(others))
+
+    def start(self, *nodes: Node) -> None:
+        for node in nodes:
+            node.start(self.nodes)
+
+    def replace(self, lost: Node) -> Node:
+        self._numbers_used += 1
+        slot = self.nodes.index(lost)
+        node = self.nodes[slot] = Node(self._numbers_used, self.clients.out, self._heap)
+        self.clients.urls[slot] = node.url
+        self.start(node)
+        return node
+
+    def sleep(self, least_s: float, most_s: float) -> None:
+        time.sleep(self.random.uniform(least_s, most_s))
+
+    def await_answer(self, node: Node, serving: bool = False) -> None:
+        watcher, since = self.clients.watchers[self.nodes.index(node)], time.time()
+        wanted = (200,) if serving else (200, 503)
+        wait_until(lambda: node.has_exited() or (watcher.latest.sent > since and watcher.latest.status in wanted))
+
+    def hold(self, seconds: float, survivable: bool, cut_off: Iterable[Node] = ()) -> None:
+        """Keeps a fault for this long. One that is survivable is kept until results show that it was survived."""
+        start = time.time()
+        time.sleep(seconds)
+        if survivable:
+            wait_until(lambda: not self.clients.tasks_before(start + 1), 45)
+            self.recorder.add(Survivable(start, time.time()))
+        for node in cut_off:
+            self.recorder.add(CutOff(start, time.time(), node.url))
+
+    def recover(self) -> bool:
+        """Waits for health. Like a supervisor, it restarts a node that exits."""
+        start = time.time()
+        restarts = dict.fromkeys(self.nodes, 0)
+
+        def healthy() -> bool:
+            for node in self.nodes:
+                if node.has_exited():
+                    restarts[node] += 1
+                    self._revive(node, restarts[node])
+                    return False
+            return not self.clients.complaints(start)
+
+        recovered = wait_until(healthy)
+        self.recorder.add(Recovery(start, time.time(), "" if recovered else self.clients.complaints(start)))
+        self.excused.clear()
+        if not recovered:
+            self._keep_evidence()
+        return recovered
+
+    def _revive(self, node: Node, restarts: int) -> None:
+        last_words = "\n".join(node.log.read_text(errors="replace").splitlines()[-12:])
+        self.recorder.add(Exit(node.id, time.time(), node in self.excused, last_words))
+        if restarts == MAX_RESTARTS + 1:
+            node.disk.empty()
+        self.start(node)
+
+    def _keep_evidence(self) -> None:
+        for node, watcher in zip(self.nodes, self.clients.watchers, strict=True):
+            node.log.with_suffix(".status").write_text(repr(watcher.view))
+            node.signal(signal.SIGQUIT)  # The JVM prints its threads to the log.

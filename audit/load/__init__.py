@@ -1,0 +1,1 @@
+"""The clients: what they send and read all goes into the record."""

@@ -1,0 +1,30 @@
+"""HTTP calls that report a failure to connect or answer as status 0."""
+
+import time
+from http.client import HTTPConnection, HTTPException
+from urllib.parse import urlsplit
+
+from audit.record import Call
+
+NO_REPLY = (OSError, HTTPException)
+
+
+def connect(url: str, timeout_s: float) -> HTTPConnection:
+    return HTTPConnection(urlsplit(url).netloc, timeout=timeout_s)
+
+
+def call(url: str, path: str, timeout_s: float, body: bytes | None = None, content_type: str = "text/csv") -> Call:
+    connection = connect(url, timeout_s)
+    sent = time.time()
+    try:
+        if body is None:
+            connection.request("GET", path)
+        else:
+            connection.request("POST", path, body, {"Content-Type": content_type})
+        reply = connection.getresponse()
+        status, text = reply.status, reply.read().decode()
+    except NO_REPLY as failure:
+        status, text = 0, repr(failure)
+    finally:
+        connection.close()
+    return Call(url, sent, time.time(), status, text)

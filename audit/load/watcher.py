@@ -1,0 +1,45 @@
+"""Polls one node's status."""
+
+import json
+import threading
+import time
+from typing import Any
+
+from audit.load.calls import call
+from audit.record import Recorder, Status
+
+
+class Watcher:
+    def __init__(self, urls: list[str], slot: int, recorder: Recorder) -> None:
+        self.latest = Status(urls[slot], 0, 0, 0, "not asked yet")
+        self.view: dict[str, Any] = {}
+        self._urls = urls
+        self._slot = slot
+        self._recorder = recorder
+        self._stopped = False
+        self._thread = threading.Thread(target=self._watch, daemon=True)
+        self._thread.start()
+
+    def stop(self) -> None:
+        self._stopped = True
+        self._thread.join()
+
+    def complaint(self, since: float) -> str:
+        """Empty if the node has said since then that it serves and that no copy is missing."""
+        status = self.latest
+        if status.sent < since:
+            return f"{status.url} has not answered"
+        if status.status != 200:
+            return f"{status.url} says {status.status} {status.body}"
+        missing = self.view.get("missing_replicas")
+        return f"{status.url} misses {missing}" if missing else ""
+
+    def _watch(self) -> None:
+        while not self._stopped:
+            reply = call(self._urls[self._slot], "/v1/status", 5)
+            if reply.status in (200, 503):
+                self.view = json.loads(reply.body)
+                reply.body = json.dumps(self.view.get("reasons", reply.body))
+            self.latest = Status(**vars(reply))
+            self._recorder.add(self.latest)
+            time.sleep(0.3)

@@ -1,0 +1,74 @@
+"""Runs the checks over records, and prints what they found."""
+
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+from pathlib import Path
+from statistics import median
+
+from audit.checks import CHECKS
+from audit.checks.evidence import Evidence
+from audit.job import LATENESS_S
+from audit.record import Exit, Fault, Recovery, read_record
+
+BREACHES_SHOWN = 3
+
+
+@dataclass
+class Report:
+    passed: int = 0
+    failed: int = 0
+    lines: list[str] = field(default_factory=list)
+    seen: Counter[str] = field(default_factory=Counter)
+    delays_s: dict[str, list[float]] = field(default_factory=lambda: defaultdict(list))
+
+
+def check(record: Path, clock_error_s: float) -> Report:
+    evidence = Evidence(read_record(record), clock_error_s)
+    report = Report(seen=_seen(evidence), delays_s=_delays(evidence))
+    for promise in CHECKS:
+        breaches = list(promise(evidence))
+        report.passed += not breaches
+        report.failed += bool(breaches)
+        if breaches:
+            report.lines.append(f"FAILED {promise.__name__}: {len(breaches)} breaches in {record}")
+            report.lines += [f"    {breach[:1500]}" for breach in breaches[:BREACHES_SHOWN]]
+    return report
+
+
+def _seen(evidence: Evidence) -> Counter[str]:
+    """Shows that the checks had something to judge."""
+    seen = Counter(f"rows {answer.verdict}" for answer in evidence.answers)
+    for result in evidence.results:
+        quality = result.quality
+        seen[f"results {quality['level']}"] += 1
+        seen["results degraded"] += quality["degraded"]
+        seen["results delayed"] += quality["delayed"]
+        seen["results incomplete"] += not quality["complete"]
+    seen["exits on an unusable disk"] = sum(halt.excused for halt in evidence.all(Exit))
+    return seen
+
+
+def _delays(evidence: Evidence) -> dict[str, list[float]]:
+    """For each fault, the longest wait from a slide's close to its exact outlier rows at the first subscriber."""
+    waits = [(each.slide + LATENESS_S, each.received) for each in evidence.results if each.task.name == "outliers"]
+    delays = defaultdict(list)
+    for fault in evidence.all(Fault):
+        end = min((each.end for each in evidence.all(Recovery) if each.end > fault.end), default=fault.end)
+        during = [received - close for close, received in waits if fault.start < received and close < end]
+        delays[fault.kind].append(max(during, default=0))
+    return delays
+
+
+def summarise(reports: list[Report]) -> bool:
+    seen = sum((report.seen for report in reports), Counter[str]())
+    print(", ".join(f"{count:,} {what}" for what, count in sorted(seen.items())))
+    print(f"{'fault':22} count  longest result delay in a fault: median, worst")
+    total = 0
+    for kind in sorted({kind for report in reports for kind in report.delays_s}):
+        delays = [delay for report in reports for delay in report.delays_s.get(kind, [])]
+        total += len(delays)
+        print(f"{kind:22} {len(delays):5}  {median(delays):5.1f} s {max(delays):5.1f} s")
+    print(f"{'all':22} {total:5}")
+    failed = sum(report.failed for report in reports)
+    print(f"{sum(report.passed for report in reports)} passed, {failed} failed")
+    return not failed

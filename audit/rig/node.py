@@ -1,0 +1,68 @@
+"""One node process."""
+
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from audit.load.bulk import SURETY
+from audit.rig.disk import Disk
+from audit.rig.network import Host
+from audit.rig.sandbox import PRIVATE, faketime_library
+
+PORT = 7400
+
+
+class Node:
+    def __init__(self, number: int, out: Path, heap: str) -> None:
+        self.id = f"node{number}"
+        self.host = Host(number)
+        self.disk = Disk(self.id)
+        self.url = f"http://{self.host.address}:{PORT}"
+        self.log = out / f"{self.id}.log"
+        self._heap = heap
+        self._clock = PRIVATE / f"{self.id}.clock"
+        self._process: subprocess.Popen[bytes] | None = None
+
+    def start(self, cluster: list["Node"], movable_clock: bool = False) -> None:
+        seeds = ",".join(f"{node.host.address}:{PORT + 2}" for node in cluster if node is not self)
+        command = [SURETY, "node", f"--id={self.id}", f"--dir={self.disk.data}", f"--listen={self.host.address}"]
+        options = f"-Xmx{self._heap} {os.environ.get('SURETY_JAVA_OPTS', '')}"
+        environment = {**os.environ, "SURETY_JAVA_OPTS": options}
+        if movable_clock:
+            environment |= {
+                "LD_PRELOAD": str(faketime_library()),
+                "FAKETIME_TIMESTAMP_FILE": str(self._clock),
+                "FAKETIME_CACHE_DURATION": "1",
+                "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+                "FAKETIME_FORCE_MONOTONIC_FIX": "0",  # The "fix" makes the JVM's timed waits spin.
+            }
+        self._note("start")
+        with self.log.open("a") as log:
+            self._process = subprocess.Popen(
+                [*self.host.enter, *command, f"--seeds={seeds}"], stdout=log, stderr=log, env=environment
+            )
+
+    def signal(self, number: signal.Signals) -> None:
+        if self._process:
+            self._note(number.name)
+            self._process.send_signal(number)
+
+    def kill(self) -> None:
+        self.signal(signal.SIGKILL)
+        if self._process:
+            self._process.wait()
+        self._process = None
+
+    def has_exited(self) -> bool:
+        return self._process is not None and self._process.poll() is not None
+
+    def offset_clock(self, seconds: int) -> None:
+        staged = self._clock.with_suffix(".new")
+        staged.write_text(f"{seconds:+}\n")
+        staged.replace(self._clock)
+
+    def _note(self, action: str) -> None:
+        with self.log.open("a") as log:
+            log.write(f"{time.strftime('%FT%TZ', time.gmtime())} AUDIT {action}\n")

@@ -1,0 +1,1 @@
+"""Shows on doctored records that each check can fail."""
