@@ -1,6 +1,5 @@
 """All the clients of one run, from applying the manifest to reading every result again."""
 
-import json
 import threading
 import time
 from pathlib import Path
@@ -65,14 +64,19 @@ class Clients:
             watcher.stop()
 
     def _apply(self) -> int:
-        wait_until(lambda: not any(watcher.complaint(0) for watcher in self.watchers))
-        reply = call(self.urls[0], "/v1/apply", PATIENCE_S, manifest(), "application/json")
-        if reply.status != 200:
+        """Returns the first slide, which all the tasks share."""
+        watcher = self.watchers[0]
+        wait_until(lambda: not any(each.complaint(0) for each in self.watchers))
+        if watcher.view.get("streams"):
+            raise SystemExit("the audit needs a cluster that has no streams")
+        for _ in range(PATIENCE_S):
+            reply = call(self.urls[0], "/v1/apply", PATIENCE_S, manifest(), "application/json")
+            if reply.status not in (0, 429, 503):
+                break
+            time.sleep(1)
+        if reply.status != 200 or not wait_until(lambda: watcher.view.get("tasks")):
             raise SystemExit(f"could not apply the manifest: {reply.status} {reply.body}")
-        tasks = json.loads(reply.body)["tasks"]
-        if any(task["action"] != "created" for task in tasks):
-            raise SystemExit("the audit needs a cluster that it has not run on before")
-        return int(max(task["from_slide"] for task in tasks))
+        return int(min(task["first"] for task in watcher.view["tasks"]))
 
     def _subscribe(self) -> list[Subscriber]:
         slots = range(len(self.urls))
