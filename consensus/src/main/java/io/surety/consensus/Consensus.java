@@ -10,6 +10,7 @@ import io.surety.consensus.store.WriteAheadLog;
 import io.surety.platform.Loop;
 import io.surety.platform.Network;
 import io.surety.platform.Platform;
+import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.MalformedBytesException;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +57,7 @@ public final class Consensus {
                 () -> mayLead);
     }
 
-    public void receive(String from, byte[] message) {
+    public void receive(String from, ByteReader message) {
         List<Mail.Letter> letters;
         try {
             letters = Mail.open(message);

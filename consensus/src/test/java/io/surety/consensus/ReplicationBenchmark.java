@@ -78,7 +78,7 @@ final class ReplicationBenchmark {
                                                             .toBytes()));
                             platform.network().listen(bytes -> {
                                 ByteReader in = new ByteReader(bytes);
-                                consensus.receive(in.getString(), in.getBytes());
+                                consensus.receive(in.getString(), new ByteReader(in.getBytes()));
                             });
                             List<Group<Long>> groups = new ArrayList<>();
                             for (int i = 0; i < groupCount; i++) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
+import io.surety.protocol.bytes.ByteReader;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -131,7 +132,7 @@ class ResourceLimitsTest {
     void badInputIsRefusedAndAFailingMachineHaltsTheNode() {
         cluster.found();
         TestCluster.Node leader = cluster.node(cluster.leader());
-        leader.consensus().receive("b", new byte[] {1, 9, 9});
+        leader.consensus().receive("b", new ByteReader(new byte[] {1, 9, 9}));
         assertThatThrownBy(() -> cluster.sim.await(leader.group().propose(new byte[33 << 20])))
                 .hasMessageContaining("is over");
         Group<Long> follower = cluster.node(cluster.followers().getFirst()).group();

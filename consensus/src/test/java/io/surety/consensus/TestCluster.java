@@ -120,7 +120,7 @@ final class TestCluster {
                 snapshotAfterBytes);
         platform.network().listen(bytes -> {
             ByteReader in = new ByteReader(bytes);
-            consensus.receive(in.getString(), in.getBytes());
+            consensus.receive(in.getString(), new ByteReader(in.getBytes()));
         });
         consensus.setLost(lost);
         return open(id, platform, consensus, brandNew);

@@ -122,7 +122,7 @@ class ReplicatedPartitionTest {
             Consensus consensus = new Consensus(platform, node, transport, 4 << 10, 4 << 10);
             platform.network().listen(bytes -> {
                 ByteReader in = new ByteReader(bytes);
-                consensus.receive(in.getString(), in.getBytes());
+                consensus.receive(in.getString(), new ByteReader(in.getBytes()));
             });
             Loop loop = platform.workerLoop(0);
             SlideLog log = SlideLog.open(platform.disk(), "blocks", loop);

@@ -31,7 +31,7 @@ public final class CheckedFile {
     static byte[] wrap(int formatVersion, byte[] content) {
         ByteWriter out = new ByteWriter(content.length + ENVELOPE_BYTES);
         out.putInt(MAGIC).putInt(formatVersion).putRaw(content, 0, content.length);
-        return out.putInt(Checksum.of(out.reserve(0), 0, out.size())).toBytes();
+        return out.putInt(Checksum.of(out.reserve(0), 0, out.size())).finish();
     }
 
     static byte @Nullable [] unwrap(String path, int formatVersion, byte[] stored) {

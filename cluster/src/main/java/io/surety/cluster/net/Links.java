@@ -16,11 +16,11 @@ public record Links(Platform platform, Peers peers, Rpc rpc, Leaders leaders, Cl
         Consensus consensus = new Consensus(
                 platform,
                 peers.self(),
-                (node, lane, message) ->
-                        messenger.send(node, lane, Messenger.Kind.CONSENSUS, out -> out.putBytes(message)),
+                (node, lane, message) -> messenger.send(
+                        node, lane, Messenger.Kind.CONSENSUS, out -> out.putRaw(message, 0, message.length)),
                 fileSizes.logSegmentBytes(),
                 fileSizes.snapshotAfterBytes());
-        messenger.handle(Messenger.Kind.CONSENSUS, (from, message) -> consensus.receive(from, message.getBytes()));
+        messenger.handle(Messenger.Kind.CONSENSUS, consensus::receive);
         Consumer<Identity> follow = identity -> {
             peers.setMembers(identity.nodes());
             consensus.setLost(new TreeSet<>(identity.removed()));

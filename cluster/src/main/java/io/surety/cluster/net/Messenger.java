@@ -89,7 +89,7 @@ public final class Messenger {
                 .putString(self.id())
                 .putString(node);
         body.accept(out);
-        network.send(address, lane, out.toBytes());
+        network.send(address, lane, out.finish());
     }
 
     private void receive(byte[] message) {

@@ -129,7 +129,7 @@ final class Compaction {
     /** Large states are saved less often, and the random factor keeps replicas from all saving at once. */
     private void planNext(long stateBytes) {
         double factor = seat.host().platform().random().nextDouble(0.75, 1.25);
-        long bytes = Math.max(seat.host().snapshotAfterBytes(), Math.min(2 * stateBytes, MAX_SNAPSHOT_AFTER_BYTES));
+        long bytes = Math.max(seat.host().snapshotAfterBytes(), Math.min(4 * stateBytes, MAX_SNAPSHOT_AFTER_BYTES));
         dueAtBytes = (long) (factor * bytes);
         dueAtEntries = (long) (factor * SNAPSHOT_AFTER_ENTRIES);
     }

@@ -33,8 +33,7 @@ public final class Mail {
         this.carrier = carrier;
     }
 
-    public static List<Letter> open(byte[] envelope) {
-        ByteReader in = new ByteReader(envelope);
+    public static List<Letter> open(ByteReader in) {
         int version = in.getByte();
         if (version != FORMAT_VERSION) {
             throw new MalformedBytesException("Raft messages have format " + version + ", not " + FORMAT_VERSION);

@@ -95,4 +95,9 @@ public final class ByteWriter {
     public byte[] toBytes() {
         return Arrays.copyOf(bytes, size);
     }
+
+    /** Like {@link #toBytes}, for a writer that is not used again. Spares the copy if it had exactly enough room. */
+    public byte[] finish() {
+        return size == bytes.length ? bytes : toBytes();
+    }
 }

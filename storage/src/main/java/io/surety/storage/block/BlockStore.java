@@ -29,6 +29,7 @@ public final class BlockStore implements BlockSource {
     private final Supplier<SlideLog> log;
     private final long origin;
     private final long hashSeed;
+    private final SpareColumns spares = new SpareColumns();
     private final RowSorter sorter = new RowSorter();
     private final Long2ObjectSortedMap<SlideReadings> open = new Long2ObjectAVLTreeMap<>();
     private final Long2ObjectLinkedOpenHashMap<PagedBlock> blocks = new Long2ObjectLinkedOpenHashMap<>();
@@ -98,7 +99,7 @@ public final class BlockStore implements BlockSource {
         if (slide <= closedThrough) {
             throw new IllegalArgumentException("slide " + slide + " is closed");
         }
-        return open.computeIfAbsent(slide, _ -> new SlideReadings(layout, slide, lastClosedRows + lastClosedRows / 16));
+        return open.computeIfAbsent(slide, _ -> new SlideReadings(layout, slide, spares));
     }
 
     public int rowsIn(long openSlide) {
@@ -141,6 +142,7 @@ public final class BlockStore implements BlockSource {
                 items.add(new Span.Item(closing, block.bytes()));
                 keep(blocks, closing, block, CACHED_BLOCKS);
             }
+            readings.retire();
         }
         if (held < slide) {
             log.get().append(new Span(held, slide, items));
@@ -214,7 +216,7 @@ public final class BlockStore implements BlockSource {
         open.clear();
         for (int left = in.getCount(in.remaining()); left > 0; left--) {
             long slide = in.getSigned();
-            open.put(slide, SlideReadings.read(layout, slide, in));
+            open.put(slide, SlideReadings.read(layout, slide, spares, in));
         }
     }
 

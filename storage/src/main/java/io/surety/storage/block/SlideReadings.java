@@ -22,7 +22,7 @@ public final class SlideReadings {
 
     private final BlockColumns layout;
     private final long slide;
-    private final int expectedRows;
+    private final SpareColumns spares;
     private final long[][] columns;
     private int[] stamps = new int[0];
     private int size;
@@ -36,16 +36,16 @@ public final class SlideReadings {
     private byte @Nullable [] encoded;
     private int encodedRows;
 
-    SlideReadings(BlockColumns layout, long slide, int expectedRows) {
+    SlideReadings(BlockColumns layout, long slide, SpareColumns spares) {
         this.layout = layout;
         this.slide = slide;
-        this.expectedRows = expectedRows;
+        this.spares = spares;
         columns = new long[layout.stored().length][0];
     }
 
     /** Makes a closed slide searchable. It shares the block's arrays, so nothing may be added. */
     static SlideReadings of(BlockColumns layout, long slide, Block block) {
-        SlideReadings readings = new SlideReadings(layout, slide, 0);
+        SlideReadings readings = new SlideReadings(layout, slide, new SpareColumns());
         readings.size = block.size();
         readings.stamps = new int[block.size()];
         int[] keyIds = block.keyIds();
@@ -117,28 +117,31 @@ public final class SlideReadings {
         return block;
     }
 
+    /** Hands the arrays on to a later slide. Nothing may use this one afterwards. */
+    void retire() {
+        spares.give(new SpareColumns.Columns(stamps, columns), size);
+    }
+
     void write(ByteWriter out) {
         out.putVarint(size);
         long[] field = new long[size];
-        Arrays.setAll(field, row -> stamps[row] >>> MILLISECOND_BITS);
-        PackedLongs.write(out, field, 0, size);
-        Arrays.setAll(field, row -> stamps[row] & MILLISECOND_MASK);
+        for (int row = 0; row < size; row++) {
+            field[row] = stamps[row];
+        }
         PackedLongs.write(out, field, 0, size);
         for (long[] column : columns) {
             PackedLongs.write(out, column, 0, size);
         }
     }
 
-    static SlideReadings read(BlockColumns layout, long slide, ByteReader in) {
-        SlideReadings readings = new SlideReadings(layout, slide, 0);
+    static SlideReadings read(BlockColumns layout, long slide, SpareColumns spares, ByteReader in) {
+        SlideReadings readings = new SlideReadings(layout, slide, spares);
         int size = in.getCount(Integer.MAX_VALUE);
         readings.resize(size);
         readings.size = size;
         long[] field = new long[size];
         PackedLongs.read(in, field, 0, size);
-        Arrays.setAll(readings.stamps, row -> (int) field[row] << MILLISECOND_BITS);
-        PackedLongs.read(in, field, 0, size);
-        Arrays.setAll(readings.stamps, row -> readings.stamps[row] | (int) field[row]);
+        Arrays.setAll(readings.stamps, row -> (int) field[row]);
         for (long[] column : readings.columns) {
             PackedLongs.read(in, column, 0, size);
         }
@@ -190,13 +193,22 @@ public final class SlideReadings {
         return (int) (((hash ^ (hash >>> 32)) * MULTIPLIER) >>> 32);
     }
 
-    /** Jumps to the expected size only once an eighth of it has come, so memory stays in proportion to readings. */
+    /** Jumps to the expected size only once a 16th of it has come, so memory stays in proportion to readings. */
     private void grow() {
         int capacity = stamps.length;
+        int expectedRows = spares.expectedRows();
         if (capacity >= expectedRows) {
             resize(capacity + capacity / 2 + 4);
+        } else if (capacity < expectedRows / 16) {
+            resize(capacity * 4 + 16);
         } else {
-            resize(capacity >= expectedRows / 8 ? expectedRows : capacity * 2 + 4);
+            SpareColumns.Columns larger = spares.take(columns.length);
+            System.arraycopy(stamps, 0, larger.stamps(), 0, size);
+            stamps = larger.stamps();
+            for (int position = 0; position < columns.length; position++) {
+                System.arraycopy(columns[position], 0, larger.values()[position], 0, size);
+                columns[position] = larger.values()[position];
+            }
         }
     }
 

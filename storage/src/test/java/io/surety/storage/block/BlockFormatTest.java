@@ -87,7 +87,7 @@ class BlockFormatTest {
 
     /** The key serves as its own id. */
     private static PagedBlock seal(BlockColumns layout, ReadingBatch batch) {
-        SlideReadings readings = new SlideReadings(layout, SLIDE, 100);
+        SlideReadings readings = new SlideReadings(layout, SLIDE, new SpareColumns());
         for (int row = 0; row < batch.size(); row++) {
             readings.add((int) batch.longs(1)[row], batch, row);
         }
