@@ -7,7 +7,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,9 @@ final class Applier<R> {
     private final Deque<Posted> posted = new ArrayDeque<>();
     private long postedCount;
 
+    /** Whoever opens the group may still be constructing the machine's owner, so the machine waits for that task to end. */
+    private @Nullable List<Runnable> heldWhileOpening = new ArrayList<>();
+
     /** Owned by the machine's loop. */
     private final List<Runnable> listeners = new ArrayList<>();
 
@@ -33,6 +38,11 @@ final class Applier<R> {
         this.host = host;
         this.machine = machine;
         this.machineLoop = machineLoop;
+        host.platform().mainLoop().execute(() -> {
+            List<Runnable> held = Objects.requireNonNull(heldWhileOpening);
+            heldWhileOpening = null;
+            held.forEach(machineLoop::execute);
+        });
     }
 
     /** Safe on any loop. */
@@ -103,7 +113,8 @@ final class Applier<R> {
     private void post(Runnable task) {
         long number = ++postedCount;
         posted.add(new Posted(number, host.nowMs()));
-        machineLoop.execute(() -> {
+        Executor queue = heldWhileOpening == null ? machineLoop : heldWhileOpening::add;
+        queue.execute(() -> {
             if (!closed) {
                 task.run();
             }
