@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a partition's blocks into value counts for the range owners. Each block is counted once for all of them. */
@@ -79,6 +80,23 @@ final class BlockCounter {
         return pieces;
     }
 
+    /** Sorts and counts an open slide in full, which spares doing so at its close unless more readings come. */
+    void countAhead(CountsEntry counts, long openSlide) {
+        dropOpenUnless(counts, openSlide, counted -> counted.readings == partition.readingsIn(openSlide));
+        countedAt(counts, openSlide, true);
+    }
+
+    private @Nullable Counted dropOpenUnless(CountsEntry counts, long slide, Predicate<Counted> stillGood) {
+        Key key = new Key(counts.id(), slide, true);
+        Counted counted = cache.get(key);
+        if (counted == null || stillGood.test(counted)) {
+            return counted;
+        }
+        cache.remove(key);
+        cachedBytes -= counted.bytes();
+        return null;
+    }
+
     /** Counting an open slide means sorting it, which a few stragglers are not worth. */
     private boolean hasOutgrown(long openSlide, long countedReadings) {
         int readings = partition.readingsIn(openSlide);
@@ -107,17 +125,15 @@ final class BlockCounter {
 
     private Counted countedAt(CountsEntry counts, long slide, boolean open) {
         Key key = new Key(counts.id(), slide, open);
-        Counted counted = cache.get(key);
-        if (counted != null && open && hasOutgrown(slide, counted.readings)) {
-            cache.remove(key);
-            cachedBytes -= counted.bytes();
-            counted = null;
-        }
+        Counted counted = open ? dropOpenUnless(counts, slide, known -> !hasOutgrown(slide, known.readings)) : cache.get(key);
         if (counted == null) {
             BlockSource source = partition.blocks();
             Block block = open ? Objects.requireNonNull(partition.openSlide(slide)) : source.read(slide);
-            counted =
-                    new Counted(block.size(), SlideCounts.of(counts.measure(), source.schema(), block, source.keys()));
+            // Readings are only ever added, so equal numbers of them are the same readings.
+            counted = dropOpenUnless(counts, slide, known -> known.readings == block.size());
+            if (counted == null) {
+                counted = new Counted(block.size(), SlideCounts.of(counts.measure(), source.schema(), block, source.keys()));
+            }
             while (cachedBytes > CACHE_BYTES) {
                 cachedBytes -= cache.pollFirstEntry().getValue().bytes();
             }

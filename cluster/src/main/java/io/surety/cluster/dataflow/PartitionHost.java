@@ -36,6 +36,7 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
     private final Feed blocks;
     private final Partition partition;
     private final BlockCounter counter;
+    private final HeadStart headStart;
     private final Map<Long, RowProducer> producers = new TreeMap<>();
     private boolean hasCaughtUp;
     private boolean deleted;
@@ -65,6 +66,7 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
                 this,
                 machine -> links.consensus().open(group, machine, loop));
         this.counter = new BlockCounter(partition, blocks);
+        this.headStart = new HeadStart(loop, context, partition, counter);
         Leaders.Office office = links.leaders().open(groupName, partition.group(), loop);
         office.serve(PartitionCalls.INGEST, batch -> {
             DiskSpace.requireRoom(links.platform());
@@ -119,9 +121,8 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
     }
 
     CompletableFuture<List<PartitionCalls.Piece>> openCounts(PartitionCalls.OpenRequest request) {
-        // A replica that is still catching up would answer with next to nothing, and be believed. One that has only
-        // lost
-        // its leader has all there is.
+        // A replica that is still catching up would answer with next to nothing, and be believed.
+        // One that has only lost its leader has all there is.
         String obstacle = partition.group().status().waitingFor();
         hasCaughtUp |= obstacle == null;
         if (!hasCaughtUp) {
@@ -150,6 +151,7 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
     public void slidesClosed() {
         hasCaughtUp = hasCaughtUp || partition.group().status().waitingFor() == null;
         blocks.grown();
+        headStart.plan();
         producers.values().forEach(RowProducer::wake);
     }
 
@@ -202,6 +204,7 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
     @Override
     public void delete() {
         deleted = true;
+        headStart.stop();
         partition.stop();
         producers.values().forEach(RowProducer::delete);
         producers.clear();

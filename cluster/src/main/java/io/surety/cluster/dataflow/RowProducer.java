@@ -155,6 +155,10 @@ final class RowProducer implements Feed.Owner {
         if (inputsAreGone(false)) {
             run = new Run(resumePoint());
         }
+        if (keysMayBeRecycled()) {
+            // This node's marks are older than its partition. Newer ones will wake this, and move it on.
+            return false;
+        }
         try {
             return advance(run);
         } catch (MissingSlidesException hole) {
@@ -174,7 +178,11 @@ final class RowProducer implements Feed.Owner {
         }
         return blockIsMissing
                 || globalsNeededAfter(run) < globals.floor()
-                || Math.max(origin, blocksNeededAfter()) < partition.floor();
+                || keysMayBeRecycled();
+    }
+
+    private boolean keysMayBeRecycled() {
+        return Math.max(origin, blocksNeededAfter()) < partition.floor();
     }
 
     private boolean advance(Run current) {

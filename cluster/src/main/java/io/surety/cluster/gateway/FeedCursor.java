@@ -2,20 +2,33 @@ package io.surety.cluster.gateway;
 
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.FeedReader;
+import io.surety.platform.Loop;
 import io.surety.storage.Span;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.concurrent.CompletableFuture;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A subscriber's place in one feed, with the little that it has read ahead. */
+/** A subscriber's place in one feed, with the little that it has read ahead. Used on the subscriber's loop. */
 final class FeedCursor {
+    private static final long RETRY_DELAY_MS = 25;
+
+    /** Where cursors read, and whom they tell when a read has ended, well or not. */
+    record Source(FeedReader reader, Loop loop, Runnable onRead) {}
+
+    private final Source source;
     private final FeedId feed;
     private final Deque<Span.Item> items = new ArrayDeque<>();
+
+    /** The patience of each read that is under way. A read for a slide that is now due need not wait for an earlier one. */
+    private final Set<Long> reading = new HashSet<>();
+
     private long through;
 
-    FeedCursor(FeedId feed, long after) {
+    FeedCursor(Source source, FeedId feed, long after) {
+        this.source = source;
         this.feed = feed;
         this.through = after;
     }
@@ -46,11 +59,21 @@ final class FeedCursor {
         return items.isEmpty() ? through + 1 : items.peek().slide();
     }
 
-    /** Reads on, and completes with the step that takes in what was read, to be run on the subscriber's loop. */
-    CompletableFuture<Runnable> fetch(FeedReader reader, long limit, long patienceMs) {
-        return reader.read(feed, through, limit, patienceMs).thenApply(span -> () -> {
-            items.addAll(span.items());
-            through = span.through();
-        });
+    /** Says whether a slide has been read. If not, reads on, as far as the limit. */
+    boolean reaches(long slide, long limit, long patienceMs) {
+        if (through < slide && reading.add(patienceMs)) {
+            Runnable done = () -> {
+                reading.remove(patienceMs);
+                source.onRead.run();
+            };
+            source.loop.when(source.reader.read(feed, through, limit, patienceMs), span -> {
+                if (span.through() > through) {
+                    items.addAll(span.slice(through, span.through()).items());
+                    through = span.through();
+                }
+                done.run();
+            }, _ -> source.loop.schedule(RETRY_DELAY_MS, done));
+        }
+        return through >= slide;
     }
 }

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 
 /** Puts one subscriber's results together from a task's feeds: the header, the globals and each partition's rows. */
 final class ResultAssembler {
-    private final FeedReader reader;
+    private final FeedCursor.Source source;
     private final TaskEntry task;
     private final ResultQuery query;
 
@@ -36,14 +36,13 @@ final class ResultAssembler {
     private final boolean needsRows;
     private final RowView view;
 
-    ResultAssembler(FeedReader reader, TaskEntry task, ResultQuery query) {
-        this.reader = reader;
+    ResultAssembler(FeedCursor.Source source, TaskEntry task, ResultQuery query) { this.source = source;
         this.task = task;
         this.query = query;
 
         this.lines = new ResultLines(task.name(), query.rows());
-        this.headers = new FeedCursor(FeedId.results(task.id()), task.start());
-        this.globals = new FeedCursor(FeedId.globals(task.id()), task.start());
+        this.headers = new FeedCursor(source, FeedId.results(task.id()), task.start());
+        this.globals = new FeedCursor(source, FeedId.globals(task.id()), task.start());
         this.view = new RowView(task.plan(), query.key());
         this.needsRows = task.plan().keyed() != null
                 && (query.rows() != ResultQuery.Rows.NONE
@@ -51,20 +50,19 @@ final class ResultAssembler {
                         || !task.plan().gather().summaries().isEmpty());
     }
 
-    /** The reads that a result still needs; none once it can be written. Results are taken in slide order. */
-    List<Supplier<CompletableFuture<Runnable>>> readsFor(long windowEnd, List<PartitionEntry> owners) {
+    /** Whether a result can be written. If not, starts the reads that it needs. Results are taken in slide order. */
+    boolean gather(long windowEnd, List<PartitionEntry> owners) {
         headers.skipThrough(windowEnd - 1);
-        if (headers.peek() == null) {
-            return List.of(() -> headers.fetch(reader, Long.MAX_VALUE, 0));
-        }
-        List<Supplier<CompletableFuture<Runnable>>> fetches = new ArrayList<>();
-        long limit = Math.min(headers.through(), query.until() == null ? Long.MAX_VALUE : query.until());
         globals.skipThrough(windowEnd - 1);
-        if (globals.through() < windowEnd) {
-            fetches.add(() -> globals.fetch(reader, limit, FeedReader.PATIENCE_FOR_KNOWN_MS));
+        long limit = query.until() == null ? Long.MAX_VALUE : query.until();
+        // A header stands at the end of its run, which may lie past the limit.
+        if (!headers.reaches(windowEnd, Long.MAX_VALUE, 0)) {
+            readAhead(windowEnd, limit);
+            return false;
         }
+        boolean ready = globals.reaches(windowEnd, limit, FeedReader.PATIENCE_FOR_KNOWN_MS);
         if (!needsRows) {
-            return fetches;
+            return ready;
         }
         dropAllBut(owners);
         ResultHeader.Coverage coverage = header().coverage();
@@ -78,11 +76,19 @@ final class ResultAssembler {
             FeedCursor known = rows.get(partition);
             FeedCursor cursor = known == null || known.through() < base - 1 ? forget(partition, base - 1) : known;
             cursor.takeThrough(windowEnd, changes -> view.apply(partition, changes));
-            if (cursor.through() < windowEnd) {
-                fetches.add(() -> cursor.fetch(reader, limit, FeedReader.PATIENCE_FOR_KNOWN_MS));
+            ready &= cursor.reaches(windowEnd, limit, FeedReader.PATIENCE_FOR_KNOWN_MS);
+        }
+        return ready;
+    }
+
+    /** The next result's globals and rows exist before its header does, so it can be written as soon as that comes. */
+    private void readAhead(long windowEnd, long limit) {
+        globals.reaches(windowEnd, limit, FeedReader.PATIENCE_FOR_NEW_MS);
+        for (FeedCursor cursor : rows.values()) {
+            if (cursor.through() >= windowEnd - task.plan().slideSeconds()) {
+                cursor.reaches(windowEnd, limit, FeedReader.PATIENCE_FOR_NEW_MS);
             }
         }
-        return fetches;
     }
 
     /** Writes a result that needs no more reads, unless it is empty and the subscriber skips those. */
@@ -123,7 +129,7 @@ final class ResultAssembler {
     /** Drops a partition's rows, to withhold them or to replay them from a later base. */
     private FeedCursor forget(int partition, long resumeAfter) {
         view.apply(partition, RowChanges.none(Objects.requireNonNull(task.plan().keyed())));
-        FeedCursor cursor = new FeedCursor(FeedId.rows(task.id(), partition), resumeAfter);
+        FeedCursor cursor = new FeedCursor(source, FeedId.rows(task.id(), partition), resumeAfter);
         rows.put(partition, cursor);
         return cursor;
     }

@@ -39,6 +39,7 @@ final class ResultSubscription implements Subscription {
     private @Nullable ResultAssembler assembler;
     private @Nullable CompletableFuture<byte[]> pending;
     private @Nullable SuretyException failure;
+    private boolean polling;
     private long earliest;
     private long written;
 
@@ -123,11 +124,11 @@ final class ResultSubscription implements Subscription {
                 .task(taskId)
                 .orElseThrow(() -> new SuretyException(ErrorCode.NOT_FOUND, "the task was deleted"));
         if (task.first() == null || !services.links().peers().hasMajority()) {
-            loop.schedule(RETRY_DELAY_MS, this::serve);
+            pollSoon();
             return false;
         }
         if (assembler == null) {
-            assembler = new ResultAssembler(services.feeds().reader(), task, query);
+            assembler = new ResultAssembler(new FeedCursor.Source(services.feeds().reader(), loop, this::serve), task, query);
         }
         StreamEntry stream = state.map().stream(task.streamId()).orElseThrow();
         for (int turn = 0; turn < MAX_SLIDES_PER_TURN && out.size() < MAX_BYTES_PER_WRITE; turn++) {
@@ -142,18 +143,8 @@ final class ResultSubscription implements Subscription {
                 throw new ResultsGoneException(
                         task.resultAfter(state.markOf(FeedId.results(taskId)).floor()));
             }
-            List<Supplier<CompletableFuture<Runnable>>> reads = assembler.readsFor(windowEnd, owners);
-            if (!reads.isEmpty()) {
-                if (out.size() == 0) {
-                    requireRetained(state, task, windowEnd);
-                    loop.when(
-                            Async.all(loop, reads.stream().map(Supplier::get).toList()),
-                            steps -> {
-                                steps.forEach(Runnable::run);
-                                serve();
-                            },
-                            _ -> loop.schedule(RETRY_DELAY_MS, this::serve));
-                }
+            if (!assembler.gather(windowEnd, owners)) {
+                requireRetained(state, task, windowEnd);
                 return false;
             }
             boolean wrote = assembler.write(out, windowEnd);
@@ -164,6 +155,16 @@ final class ResultSubscription implements Subscription {
             loop.execute(this::serve);
         }
         return false;
+    }
+
+    private void pollSoon() {
+        if (!polling) {
+            polling = true;
+            loop.schedule(RETRY_DELAY_MS, () -> {
+                polling = false;
+                serve();
+            });
+        }
     }
 
     /** The next window_end that falls on a step, or Long.MAX_VALUE if steps and slides never meet. */
