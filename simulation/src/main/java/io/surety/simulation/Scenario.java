@@ -56,14 +56,15 @@ public final class Scenario {
     private List<String> healthProblems = List.of("no status yet");
 
     private Scenario(long seed) {
-        Setup setup = Setup.choose(new Dice(new SplittableRandom(~seed)));
+        SplittableRandom random = new SplittableRandom(~seed);
+Setup setup = Setup.choose(new Dice(random.split()));
         SimulatedCluster cluster = new SimulatedCluster(seed, setup.nodes(), setup.fileSizes());
         simulation = cluster.simulation();
         calls = new Calls(cluster);
         calls.tell(setup.toString());
         history = new History(setup);
         machines = new Machines(calls, history);
-        faults = new Faults(calls, machines);
+        faults = new Faults(calls, machines, random);
         clients = new Clients(calls, history);
     }
 
@@ -85,9 +86,7 @@ public final class Scenario {
     }
 
     private void play() {
-        int faultsMs = calls.dice().between(8_000, 25_000);
-        clients.start(faultsMs);
-        faults.start(faultsMs);
+        clients.start(); clients.changeManifestWithin(faults.start());
         await(LONGEST_FAULTS_MS, () -> faults.over() ? List.of() : List.of("a lost node cannot be removed"));
         calls.tell("the faults are over");
         simulation.runFor(1_000);

@@ -39,7 +39,7 @@ public final class Clients {
     }
 
     /** Applies the manifest to a healthy cluster, and sets everyone to work. */
-    public void start(int changesWithinMs) {
+    public void start() {
         Simulation simulation = calls.cluster().simulation();
         Gateway gateway = calls.cluster().gateway(0);
         StreamDefinition stream = setup.stream();
@@ -67,11 +67,13 @@ public final class Clients {
             history.firstResults.put(task.name(), task.resultFrom(firstOpen));
             subscribe(task);
         }
-        operator.plan(changesWithinMs, this::subscribe);
+        
         send();
     }
 
-    public void stopSending() {
+    public void changeManifestWithin(int ms) { operator.plan(ms, this::subscribe); }
+
+public void stopSending() {
         sending = false;
     }
 

@@ -1,5 +1,7 @@
 package io.surety.simulation.faults;
 
+import java.util.Collections;
+import java.util.ArrayList;
 import io.surety.platform.sim.SimulatedDisk;
 import io.surety.protocol.ErrorCode;
 import io.surety.simulation.SimulatedCluster;
@@ -17,35 +19,45 @@ import org.jspecify.annotations.Nullable;
  */
 final class Destruction {
     private static final int POLL_MS = 700;
+private static final int MAX_LOST = 2;
+private static final int NONE = -1;
 
     private final Calls calls;
     private final Dice dice;
     private final SimulatedCluster cluster;
     private final Machines machines;
     private final Map<Integer, SimulatedDisk.Copy> backups = new HashMap<>();
-    private boolean damaged;
+    private int damaged = NONE;
+private int blows;
     private boolean underWay;
 
-    Destruction(Calls calls, Machines machines) {
+    Destruction(Calls calls, Machines machines, Dice dice) {
         this.calls = calls;
-        this.dice = calls.dice();
+        this.dice = dice;
         this.cluster = calls.cluster();
         this.machines = machines;
         machines.nodes().forEach(node -> calls.after(dice.between(0, 10_000), () -> backUp(node)));
     }
 
     boolean allows(Fault fault) {
-        return !damaged && !(fault == Fault.LOST_FOR_GOOD && machines.hasLostOne());
+        return !underWay && (damaged == NONE || machines.nodes().contains(damaged)) && (fault != Fault.LOST_FOR_GOOD || machines.lostCount() < MAX_LOST);
     }
 
     boolean over() {
         return !underWay;
     }
 
-    void inflict(Fault fault, List<Integer> order, int ms) {
-        damaged = true;
-        underWay = true;
-        int node = order.getFirst();
+    /** Strikes the first node, or again the one that is still under repair. */
+void inflict(Fault fault, List<Integer> candidates, int ms) {
+List<Integer> order = new ArrayList<>(candidates);
+Collections.swap(order, 0, Math.max(0, order.indexOf(damaged)));
+int node = order.getFirst();
+calls.tell("damage " + cluster.id(node));
+damaged = node; blows++; underWay = true;
+if (dice.chance(0.2)) {
+// Now the other copy must be a forced one.
+order.forEach(each -> machines.losePower(each, 0));
+}
         switch (fault) {
             case EMPTY_DISK -> replaceDisk(node, null, ms);
             case OLD_DISK -> replaceDisk(node, backups.get(node), ms);
@@ -136,16 +148,14 @@ final class Destruction {
 
     private void awaitRepair() {
         underWay = false;
+int blow = blows;
         Health.poll(calls, machines, POLL_MS, new Consumer<>() {
             private int healthyPolls;
 
             @Override
             public void accept(List<String> problems) {
                 healthyPolls = problems.isEmpty() ? healthyPolls + 1 : 0;
-                damaged = healthyPolls < 2;
-                if (damaged) {
-                    Health.poll(calls, machines, POLL_MS, this);
-                }
+                if (blow == blows && healthyPolls < 2) { Health.poll(calls, machines, POLL_MS, this); } else if (blow == blows) { damaged = NONE; }
             }
         });
     }

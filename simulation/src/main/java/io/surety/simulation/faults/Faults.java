@@ -1,5 +1,6 @@
 package io.surety.simulation.faults;
 
+import java.util.SplittableRandom;
 import io.surety.platform.sim.NetworkConditions;
 import io.surety.platform.sim.SimulatedDisk;
 import io.surety.simulation.clients.Calls;
@@ -26,22 +27,21 @@ public final class Faults {
     private long overAtMs;
     private boolean longOutageDue;
 
-    public Faults(Calls calls, Machines machines) {
+    /** The schedule has randomness of its own, so that a seed keeps its faults when the code under test changes. */
+public Faults(Calls calls, Machines machines, SplittableRandom random) {
         this.calls = calls;
-        this.dice = calls.dice();
+        this.dice = new Dice(random.split());
         this.machines = machines;
-        this.destruction = new Destruction(calls, machines);
+        this.destruction = new Destruction(calls, machines, new Dice(random.split()));
         // A few kinds in each scenario meet each other more often than all kinds would.
         this.kinds = dice.shuffled(List.of(Fault.values())).subList(0, dice.between(2, 10));
         this.meanGapMs = dice.roughlyBetween(700, 5_000);
         this.nodeWithBadClock = dice.pick(machines.nodes());
-        this.longOutageDue = dice.chance(0.02);
+        this.longOutageDue = dice.chance(machines.nodes().size() > 3 ? 0.06 : 0.01);
     }
 
-    public void start(int forMs) {
-        lastStrikeMs = calls.nowMs() + forMs;
-        planNext();
-    }
+    /** Returns for how long faults will strike, long outages apart. */
+public int start() { int forMs = dice.chance(0.05) ? 60_000 : dice.between(8_000, 22_000); lastStrikeMs = calls.nowMs() + forMs; planNext(); return forMs; }
 
     /** Whether the last fault has struck and ended. Recovery may have a long way to go. */
     public boolean over() {
@@ -90,8 +90,7 @@ public final class Faults {
         SimulatedDisk disk = machines.get(node).disk();
         switch (fault) {
             case KILL -> machines.kill(node, ms);
-            case CRASH_LOOP -> crashRepeatedly(node, calls.nowMs() + ms);
-            case PAUSE -> machines.pause(node, ms);
+            case CRASH_LOOP -> crashRepeatedly(node, calls.nowMs() + ms, new Dice(new SplittableRandom(ms))); case PAUSE -> machines.pause(node, ms);
             case STALLED_WORKER -> machines.stallWorker(node, dice.between(0, 1), ms);
             case POWER_LOSS -> machines.losePower(node, ms);
             case POWER_LOSS_ON_ALL -> order.forEach(each -> machines.losePower(each, dice.between(0, ms / 2)));
@@ -123,14 +122,13 @@ public final class Faults {
         }
     }
 
-    private void crashRepeatedly(int node, long untilMs) {
-        if (calls.nowMs() < untilMs) {
-            if (dice.chance(0.5)) {
+    private void crashRepeatedly(int node, long untilMs, Dice own) {
+        if (calls.nowMs() < untilMs) { if (own.chance(0.5)) {
                 machines.kill(node, 0);
             } else {
                 machines.losePower(node, 0);
             }
-            calls.after(dice.roughlyBetween(50, 1_500), () -> crashRepeatedly(node, untilMs));
+            calls.after(own.roughlyBetween(50, 1_500), () -> crashRepeatedly(node, untilMs, own));
         }
     }
 

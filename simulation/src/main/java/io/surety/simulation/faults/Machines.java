@@ -1,5 +1,8 @@
 package io.surety.simulation.faults;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.Arrays;
 import io.surety.platform.sim.SimulatedMachine;
 import io.surety.simulation.SimulatedCluster;
 import io.surety.simulation.clients.Calls;
@@ -11,7 +14,7 @@ import java.util.stream.IntStream;
 /** Lets faults overlap and end on time, restarts nodes as a supervisor would, and records who is cut off. */
 public final class Machines {
     private static final long WATCH_MS = 50;
-    private static final int MAX_NODES = 8;
+    private static final int MAX_NODES = 9;
 
     private final Calls calls;
     private final SimulatedCluster cluster;
@@ -21,19 +24,20 @@ public final class Machines {
     private final long[] cutOffSinceMs = new long[MAX_NODES];
     private final long[][] cutUntilMs = new long[MAX_NODES][MAX_NODES];
     private final long[][] inTouchAtMs = new long[MAX_NODES][MAX_NODES];
-    private int lost = -1;
+    private final Set<Integer> lost = new HashSet<>();
 
     public Machines(Calls calls, History history) {
         this.calls = calls;
         this.cluster = calls.cluster();
         this.history = history;
+Arrays.stream(inTouchAtMs).forEach(row -> Arrays.fill(row, calls.nowMs()));
         calls.after(WATCH_MS, this::watch);
     }
 
-    /** Every node but one that is lost for good. */
+    /** Every node but those that are lost for good. */
     public List<Integer> nodes() {
         return IntStream.range(0, cluster.size())
-                .filter(node -> node != lost)
+                .filter(node -> !lost.contains(node))
                 .boxed()
                 .toList();
     }
@@ -55,12 +59,10 @@ public final class Machines {
     void loseForGood(int node) {
         get(node).kill();
         downUntilMs[node] = Long.MAX_VALUE;
-        lost = node;
+        lost.add(node);
     }
 
-    boolean hasLostOne() {
-        return lost >= 0;
-    }
+    int lostCount() { return lost.size(); }
 
     void pause(int node, long forMs) {
         get(node).pause(forMs);
@@ -96,9 +98,9 @@ public final class Machines {
             requireNoHalt(node);
             if (!get(node).isUp() && calls.nowMs() >= downUntilMs[node]) {
                 calls.tell("start " + cluster.id(node));
-                cluster.restart(node);
-                // Should it halt on a full disk, it stays down for a while.
-                downUntilMs[node] = calls.nowMs() + 500;
+                // One that keeps halting on a full disk is not restarted at every look.
+downUntilMs[node] = get(node).haltCause() == null ? 0 : calls.nowMs() + 500;
+cluster.restart(node);
             }
             for (int to = 0; to < cluster.size(); to++) {
                 if (cutUntilMs[node][to] != 0 && calls.nowMs() >= cutUntilMs[node][to]) {
@@ -133,7 +135,7 @@ public final class Machines {
             }
             inTouch += calls.nowMs() - inTouchAtMs[node][other] <= History.CUT_OFF_MS ? 1 : 0;
         }
-        int fewestMembers = history.setup.nodes() - (hasLostOne() ? 1 : 0);
+        int fewestMembers = history.setup.nodes() - lost.size();
         boolean cutOff = 2 * inTouch <= fewestMembers;
         if (cutOff && cutOffSinceMs[node] == 0) {
             cutOffSinceMs[node] = calls.nowMs();
