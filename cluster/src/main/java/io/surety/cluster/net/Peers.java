@@ -155,6 +155,10 @@ public final class Peers {
         if (!reachable(from) || !hasMajority()) {
             review(platform.clock().monotonicMs());
         }
+        if (cutOff() && hasMajority()) {
+            // Even a lease that ends before the next ping admits subscribers, who must hear of the next cut.
+            setPingsWithoutMajority(0);
+        }
     }
 
     private void review(long nowMs) {
