@@ -57,7 +57,7 @@ public final class Scenario {
 
     private Scenario(long seed) {
         SplittableRandom random = new SplittableRandom(~seed);
-Setup setup = Setup.choose(new Dice(random.split()));
+        Setup setup = Setup.choose(new Dice(random.split()));
         SimulatedCluster cluster = new SimulatedCluster(seed, setup.nodes(), setup.fileSizes());
         simulation = cluster.simulation();
         calls = new Calls(cluster);
@@ -86,7 +86,8 @@ Setup setup = Setup.choose(new Dice(random.split()));
     }
 
     private void play() {
-        clients.start(); clients.changeManifestWithin(faults.start());
+        clients.start();
+        clients.changeManifestWithin(faults.start());
         await(LONGEST_FAULTS_MS, () -> faults.over() ? List.of() : List.of("a lost node cannot be removed"));
         calls.tell("the faults are over");
         simulation.runFor(1_000);

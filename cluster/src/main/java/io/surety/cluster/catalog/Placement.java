@@ -1,5 +1,6 @@
 package io.surety.cluster.catalog;
 
+import io.surety.consensus.GroupStatus;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,18 @@ public record Placement(
     /** The nodes that should vote in its consensus group. */
     public List<String> members() {
         return move == null || move.retiring ? replicas : hosts();
+    }
+
+    /** Why a replica is not current, or null. Until a node that has left is voted out, the group cannot lose another. */
+    public @Nullable String waitingFor(GroupStatus group) {
+        if (group.waitingFor() != null) {
+            return group.waitingFor();
+        }
+        return group.members().stream()
+                .filter(node -> !hosts().contains(node))
+                .findFirst()
+                .map(node -> "its leader to take " + node + " out of the group")
+                .orElse(null);
     }
 
     /** The replicas once the move is done. */

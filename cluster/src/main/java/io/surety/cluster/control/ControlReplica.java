@@ -107,7 +107,7 @@ public final class ControlReplica {
 
     public List<String> waitingFor() {
         return Stream.concat(
-                        Stream.of(group.status().waitingFor())
+                        Stream.of(state().map().control().waitingFor(group.status()))
                                 .filter(Objects::nonNull)
                                 .map(reason -> "control group: " + reason),
                         machine.feeds().stream().map(Feed::waitingFor))

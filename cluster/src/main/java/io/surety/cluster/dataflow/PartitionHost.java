@@ -182,7 +182,10 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
 
     @Override
     public List<String> waitingFor() {
-        String group = partition.group().status().waitingFor();
+        String group = context.stream()
+                .partition(index)
+                .map(entry -> entry.placement().waitingFor(partition.group().status()))
+                .orElse(null);
         return Stream.concat(
                         Stream.of(group == null ? null : groupName + ": " + group, blocks.waitingFor()),
                         producers.values().stream().map(RowProducer::waitingFor))

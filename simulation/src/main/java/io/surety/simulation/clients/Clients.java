@@ -67,13 +67,15 @@ public final class Clients {
             history.firstResults.put(task.name(), task.resultFrom(firstOpen));
             subscribe(task);
         }
-        
+
         send();
     }
 
-    public void changeManifestWithin(int ms) { operator.plan(ms, this::subscribe); }
+    public void changeManifestWithin(int ms) {
+        operator.plan(ms, this::subscribe);
+    }
 
-public void stopSending() {
+    public void stopSending() {
         sending = false;
     }
 

@@ -1,12 +1,12 @@
 package io.surety.simulation.faults;
 
-import java.util.Collections;
-import java.util.ArrayList;
 import io.surety.platform.sim.SimulatedDisk;
 import io.surety.protocol.ErrorCode;
 import io.surety.simulation.SimulatedCluster;
 import io.surety.simulation.clients.Calls;
 import io.surety.simulation.setup.Dice;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Destruction {
     private static final int POLL_MS = 700;
-private static final int MAX_LOST = 2;
-private static final int NONE = -1;
+    private static final int MAX_LOST = 2;
+    private static final int NONE = -1;
 
     private final Calls calls;
     private final Dice dice;
@@ -28,7 +28,7 @@ private static final int NONE = -1;
     private final Machines machines;
     private final Map<Integer, SimulatedDisk.Copy> backups = new HashMap<>();
     private int damaged = NONE;
-private int blows;
+    private int blows;
     private boolean underWay;
 
     Destruction(Calls calls, Machines machines, Dice dice) {
@@ -40,7 +40,9 @@ private int blows;
     }
 
     boolean allows(Fault fault) {
-        return !underWay && (damaged == NONE || machines.nodes().contains(damaged)) && (fault != Fault.LOST_FOR_GOOD || machines.lostCount() < MAX_LOST);
+        return !underWay
+                && (damaged == NONE || machines.nodes().contains(damaged))
+                && (fault != Fault.LOST_FOR_GOOD || machines.lostCount() < MAX_LOST);
     }
 
     boolean over() {
@@ -48,16 +50,18 @@ private int blows;
     }
 
     /** Strikes the first node, or again the one that is still under repair. */
-void inflict(Fault fault, List<Integer> candidates, int ms) {
-List<Integer> order = new ArrayList<>(candidates);
-Collections.swap(order, 0, Math.max(0, order.indexOf(damaged)));
-int node = order.getFirst();
-calls.tell("damage " + cluster.id(node));
-damaged = node; blows++; underWay = true;
-if (dice.chance(0.2)) {
-// Now the other copy must be a forced one.
-order.forEach(each -> machines.losePower(each, 0));
-}
+    void inflict(Fault fault, List<Integer> candidates, int ms) {
+        List<Integer> order = new ArrayList<>(candidates);
+        Collections.swap(order, 0, Math.max(0, order.indexOf(damaged)));
+        int node = order.getFirst();
+        calls.tell("damage " + cluster.id(node));
+        damaged = node;
+        blows++;
+        underWay = true;
+        if (dice.chance(0.2)) {
+            // Now the other copy must be a forced one.
+            order.forEach(each -> machines.losePower(each, 0));
+        }
         switch (fault) {
             case EMPTY_DISK -> replaceDisk(node, null, ms);
             case OLD_DISK -> replaceDisk(node, backups.get(node), ms);
@@ -148,14 +152,18 @@ order.forEach(each -> machines.losePower(each, 0));
 
     private void awaitRepair() {
         underWay = false;
-int blow = blows;
+        int blow = blows;
         Health.poll(calls, machines, POLL_MS, new Consumer<>() {
             private int healthyPolls;
 
             @Override
             public void accept(List<String> problems) {
                 healthyPolls = problems.isEmpty() ? healthyPolls + 1 : 0;
-                if (blow == blows && healthyPolls < 2) { Health.poll(calls, machines, POLL_MS, this); } else if (blow == blows) { damaged = NONE; }
+                if (blow == blows && healthyPolls < 2) {
+                    Health.poll(calls, machines, POLL_MS, this);
+                } else if (blow == blows) {
+                    damaged = NONE;
+                }
             }
         });
     }

@@ -1,6 +1,5 @@
 package io.surety.simulation.faults;
 
-import java.util.SplittableRandom;
 import io.surety.platform.sim.NetworkConditions;
 import io.surety.platform.sim.SimulatedDisk;
 import io.surety.simulation.clients.Calls;
@@ -9,6 +8,7 @@ import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 
 /** Strikes at random moments, whether or not the cluster has recovered from the last blow. */
 public final class Faults {
@@ -28,7 +28,7 @@ public final class Faults {
     private boolean longOutageDue;
 
     /** The schedule has randomness of its own, so that a seed keeps its faults when the code under test changes. */
-public Faults(Calls calls, Machines machines, SplittableRandom random) {
+    public Faults(Calls calls, Machines machines, SplittableRandom random) {
         this.calls = calls;
         this.dice = new Dice(random.split());
         this.machines = machines;
@@ -41,7 +41,12 @@ public Faults(Calls calls, Machines machines, SplittableRandom random) {
     }
 
     /** Returns for how long faults will strike, long outages apart. */
-public int start() { int forMs = dice.chance(0.05) ? 60_000 : dice.between(8_000, 22_000); lastStrikeMs = calls.nowMs() + forMs; planNext(); return forMs; }
+    public int start() {
+        int forMs = dice.chance(0.05) ? 60_000 : dice.between(8_000, 22_000);
+        lastStrikeMs = calls.nowMs() + forMs;
+        planNext();
+        return forMs;
+    }
 
     /** Whether the last fault has struck and ended. Recovery may have a long way to go. */
     public boolean over() {
@@ -90,7 +95,8 @@ public int start() { int forMs = dice.chance(0.05) ? 60_000 : dice.between(8_000
         SimulatedDisk disk = machines.get(node).disk();
         switch (fault) {
             case KILL -> machines.kill(node, ms);
-            case CRASH_LOOP -> crashRepeatedly(node, calls.nowMs() + ms, new Dice(new SplittableRandom(ms))); case PAUSE -> machines.pause(node, ms);
+            case CRASH_LOOP -> crashRepeatedly(node, calls.nowMs() + ms, new Dice(new SplittableRandom(ms)));
+            case PAUSE -> machines.pause(node, ms);
             case STALLED_WORKER -> machines.stallWorker(node, dice.between(0, 1), ms);
             case POWER_LOSS -> machines.losePower(node, ms);
             case POWER_LOSS_ON_ALL -> order.forEach(each -> machines.losePower(each, dice.between(0, ms / 2)));
@@ -123,7 +129,8 @@ public int start() { int forMs = dice.chance(0.05) ? 60_000 : dice.between(8_000
     }
 
     private void crashRepeatedly(int node, long untilMs, Dice own) {
-        if (calls.nowMs() < untilMs) { if (own.chance(0.5)) {
+        if (calls.nowMs() < untilMs) {
+            if (own.chance(0.5)) {
                 machines.kill(node, 0);
             } else {
                 machines.losePower(node, 0);

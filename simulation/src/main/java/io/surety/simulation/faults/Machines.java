@@ -1,14 +1,14 @@
 package io.surety.simulation.faults;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Arrays;
 import io.surety.platform.sim.SimulatedMachine;
 import io.surety.simulation.SimulatedCluster;
 import io.surety.simulation.clients.Calls;
 import io.surety.simulation.history.History;
 import io.surety.simulation.history.Violation;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Lets faults overlap and end on time, restarts nodes as a supervisor would, and records who is cut off. */
@@ -30,7 +30,7 @@ public final class Machines {
         this.calls = calls;
         this.cluster = calls.cluster();
         this.history = history;
-Arrays.stream(inTouchAtMs).forEach(row -> Arrays.fill(row, calls.nowMs()));
+        Arrays.stream(inTouchAtMs).forEach(row -> Arrays.fill(row, calls.nowMs()));
         calls.after(WATCH_MS, this::watch);
     }
 
@@ -62,7 +62,9 @@ Arrays.stream(inTouchAtMs).forEach(row -> Arrays.fill(row, calls.nowMs()));
         lost.add(node);
     }
 
-    int lostCount() { return lost.size(); }
+    int lostCount() {
+        return lost.size();
+    }
 
     void pause(int node, long forMs) {
         get(node).pause(forMs);
@@ -99,8 +101,8 @@ Arrays.stream(inTouchAtMs).forEach(row -> Arrays.fill(row, calls.nowMs()));
             if (!get(node).isUp() && calls.nowMs() >= downUntilMs[node]) {
                 calls.tell("start " + cluster.id(node));
                 // One that keeps halting on a full disk is not restarted at every look.
-downUntilMs[node] = get(node).haltCause() == null ? 0 : calls.nowMs() + 500;
-cluster.restart(node);
+                downUntilMs[node] = get(node).haltCause() == null ? 0 : calls.nowMs() + 500;
+                cluster.restart(node);
             }
             for (int to = 0; to < cluster.size(); to++) {
                 if (cutUntilMs[node][to] != 0 && calls.nowMs() >= cutUntilMs[node][to]) {
