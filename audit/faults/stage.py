@@ -88,8 +88,8 @@ class Stage:
     def _revive(self, node: Node, restarts: int) -> None:
         last_words = "\n".join(node.log.read_text(errors="replace").splitlines()[-12:])
         self.recorder.add(Exit(node.id, time.time(), node in self.excused, last_words))
-        if restarts == MAX_RESTARTS + 1:
-            node.disk.empty()
+        if restarts == MAX_RESTARTS + 1 and node in self.excused:
+            node.disk.empty()  # As an operator would, once restarts have not helped.
         self.start(node)
 
     def _keep_evidence(self) -> None:
