@@ -76,7 +76,8 @@ def corruption(stage: Stage) -> str:
     for file in sorted(node.disk.data.rglob("*")):
         if file.is_file() and file.stat().st_size:
             kinds[re.sub(r"[-_]?\d+", "", str(file.relative_to(node.disk.data)))].append(file)
-    kind = stage.random.choice(sorted(kinds))
+    kind = min(stage.random.sample(sorted(kinds), len(kinds)), key=stage.kinds_damaged.count)
+    stage.kinds_damaged.append(kind)
     how = stage.random.choice(["flip", "flip", "zero", "truncate"])
     for file in kinds[kind]:
         content = bytearray(file.read_bytes())

@@ -91,9 +91,8 @@ def pause_all(stage: Stage) -> str:
     return f"for {seconds:.1f} s"
 
 
-def wrong_clock(stage: Stage) -> str:
-    """The clock is wrong from the start or jumps later. The node then stays when the others in turn are paused."""
-    node = stage.victim()
+def _skew(stage: Stage, node: Node) -> str:
+    """The clock is wrong from the node's start, or jumps once it serves."""
     offset_s = stage.random.choice([HOUR_S, -HOUR_S])
     jumps = stage.random.random() < 0.5
     node.kill()
@@ -101,11 +100,26 @@ def wrong_clock(stage: Stage) -> str:
     node.start(stage.nodes, movable_clock=True)
     stage.await_answer(node, serving=True)
     node.offset_clock(offset_s)
-    stage.hold(5, survivable=True)
-    for other in stage.others(node)[:2]:
-        other.signal(signal.SIGSTOP)
-        time.sleep(1.5)
-        other.signal(signal.SIGCONT)
-        time.sleep(1)
-    node.offset_clock(0)
+    stage.hold(4, survivable=True)
     return f"{node.id} {'jumps' if jumps else 'starts'} {offset_s:+} s"
+
+
+def wrong_clock(stage: Stage) -> str:
+    node = stage.victim()
+    detail = _skew(stage, node)
+    node.offset_clock(0)
+    return detail
+
+
+def wrong_clock_and_kill(stage: Stage) -> str:
+    """Of three nodes, this leaves one right clock against one wrong one."""
+    node = stage.victim()
+    detail = _skew(stage, node)
+    killed = stage.others(node)[: stage.random.choice([1, 2])]
+    crash(killed)
+    for other in killed:
+        time.sleep(5)
+        stage.start(other)
+    stage.await_answer(killed[-1], serving=True)
+    node.offset_clock(0)
+    return f"{detail}, then kill of {names(killed)}"

@@ -21,6 +21,7 @@ class Stage:
         self.random = random.Random(seed)
         # Damage may lie unread for long, so it is all done to one slot: there is always a good copy.
         self.damaged_slot = self.random.randrange(len(nodes))
+        self.kinds_damaged: list[str] = []
         self.excused: set[Node] = set()
         self._heap = heap
         self._numbers_used = len(nodes)
@@ -86,7 +87,8 @@ class Stage:
         return recovered
 
     def _revive(self, node: Node, restarts: int) -> None:
-        last_words = "\n".join(node.log.read_text(errors="replace").splitlines()[-12:])
+        log = node.log.read_text(errors="replace").rpartition("AUDIT start")[2]
+        last_words = log[log.rfind(" ERROR ") :][:1000] if " ERROR " in log else log[-1000:]
         self.recorder.add(Exit(node.id, time.time(), node in self.excused, last_words))
         if restarts == MAX_RESTARTS + 1 and node in self.excused:
             node.disk.empty()  # As an operator would, once restarts have not helped.
