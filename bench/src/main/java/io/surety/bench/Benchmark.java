@@ -90,6 +90,9 @@ public final class Benchmark {
                 LocalCluster cluster = site.localCluster().orElseThrow();
                 faults.inflict(cluster, settings.faults(), settings.seed(), progress);
             }
+            if (settings.scenario() == Scenario.RECONNECT) {
+                report.put("reconnect_ms", session.reconnectHomes());
+            }
             long until = aligned(session, Math.max(from + settings.seconds(), Session.nowSecond() + 1));
             long lastEnd = until - latenessSeconds;
             // The load goes on until the last timed result is in.

@@ -12,6 +12,8 @@ public enum Scenario {
     FAULTS(0, 24),
     /** Live with a lateness of 60 s, through outages of the fleet and their backlogs. */
     BURST(240, 0),
+    /** Live over MQTT. Every home drops its connection and makes a new one, all at once, as timing starts. */
+    RECONNECT(60, 0),
     /** As FLAT_OUT, but timed from an empty stream until the day's window has been expiring for an hour. */
     REPLAY(90_000, 0);
 

@@ -7,6 +7,7 @@ import io.surety.bench.check.TaskRecord;
 import io.surety.bench.feed.Feeder;
 import io.surety.bench.feed.HttpSink;
 import io.surety.bench.feed.Ledger;
+import io.surety.bench.feed.MqttSink;
 import io.surety.bench.feed.NativeSink;
 import io.surety.bench.feed.Sink;
 import io.surety.bench.feed.Tally;
@@ -62,7 +63,11 @@ public final class Session implements AutoCloseable {
         api.apply(voltline.manifest("manual"), false);
         ledger = new Ledger(trace);
         tally = new Tally(voltline.latenessSeconds() * 1000L);
-        sink = settings.protocol() == Settings.Protocol.HTTP ? new HttpSink(api) : new NativeSink(api);
+        sink = switch (settings.protocol()) {
+            case NATIVE -> new NativeSink(api);
+            case HTTP -> new HttpSink(api);
+            case MQTT -> new MqttSink(api, trace);
+        };
         Schedule schedule =
                 new Schedule(trace, settings.delivery(), settings.batchPlugs(), startSecond, Long.MAX_VALUE);
         feeder = new Feeder(trace, schedule, sink, List.of(ledger, tally));
@@ -84,6 +89,16 @@ public final class Session implements AutoCloseable {
         await("the present", () -> nowSecond() - voltline.latenessSeconds() - newest() - CAUGHT_UP_SECONDS);
         feeder.releaseClock();
         api.apply(voltline.manifest("wall"), false);
+        if (sink instanceof MqttSink homes) {
+            homes.goLive();
+        }
+    }
+
+    /** Returns how many milliseconds passed until the last home was connected again. */
+    long reconnectHomes() {
+        long startedNs = System.nanoTime();
+        ((MqttSink) sink).reconnectAll();
+        return Duration.ofNanos(System.nanoTime() - startedNs).toMillis();
     }
 
     /** Adds the further subscribers, and has all ask for rows as the settings say. */

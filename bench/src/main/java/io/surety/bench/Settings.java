@@ -31,7 +31,8 @@ public record Settings(
     /** How readings are sent. */
     public enum Protocol {
         NATIVE,
-        HTTP
+        HTTP,
+        MQTT
     }
 
     private static final int REPLAY_READINGS_IN_FLIGHT = 1_000_000;
@@ -40,6 +41,8 @@ public record Settings(
         require(homes >= 1 && plugs >= homes, "there must be a home, and at least as many plugs as homes");
         require(windowSeconds >= 1, "the window must be at least one second");
         require(seconds >= 0 && faults >= 0 && (seconds > 0 || faults > 0), "there must be seconds or faults to time");
+        require(protocol != Protocol.MQTT || scenario.live(), scenario + " is not live, so it cannot use mqtt");
+        require(protocol == Protocol.MQTT || scenario != Scenario.RECONNECT, scenario + " needs mqtt");
         require(faults == 0 || scenario.live(), scenario + " takes no faults");
         require(
                 batchPlugs >= 1 && subscribers >= 1 && connections >= 1 && checkedHomes >= 1,

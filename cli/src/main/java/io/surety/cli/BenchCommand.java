@@ -42,7 +42,7 @@ final class BenchCommand implements Callable<Integer> {
             names = "--seconds",
             paramLabel = "N",
             description =
-                    "Seconds of event time to measure. Default: steady 300, flat-out 1800, burst 240, replay 90000.")
+                    "Seconds of event time to measure. Default: steady 300, flat-out 1800, burst 240, reconnect 60, replay 90000.")
     private @Nullable Integer seconds;
 
     @Option(
@@ -57,8 +57,11 @@ final class BenchCommand implements Callable<Integer> {
             description = "Single-node faults, in a live scenario. Default: 24 for faults, otherwise none.")
     private @Nullable Integer faults;
 
-    @Option(names = "--protocol", paramLabel = "NAME", description = "native (the default) or http.")
-    private Settings.Protocol protocol = Settings.Protocol.NATIVE;
+    @Option(
+            names = "--protocol",
+            paramLabel = "NAME",
+            description = "native, http or mqtt. Default: mqtt for reconnect, otherwise native.")
+    private Settings.@Nullable Protocol protocol;
 
     @Option(names = "--rows", paramLabel = "MODE", description = "changes (the default) or all.")
     private Results.RowMode rows = Results.RowMode.CHANGES;
@@ -137,7 +140,8 @@ final class BenchCommand implements Callable<Integer> {
                 windowSeconds,
                 timedSeconds,
                 faultCount,
-                protocol,
+                Objects.requireNonNullElse(
+                        protocol, scenario == Scenario.RECONNECT ? Settings.Protocol.MQTT : Settings.Protocol.NATIVE),
                 fleet.batchPlugs,
                 rows,
                 subscribers,

@@ -33,7 +33,8 @@ final class NodeCommand implements Callable<Integer> {
     @Option(
             names = "--port",
             paramLabel = "P",
-            description = "HTTP is on P, binary ingest on P+1 and peers on P+2. Default: ${DEFAULT-VALUE}.")
+            description =
+                    "HTTP is on P, binary ingest on P+1, peers on P+2 and MQTT on P+3. Default: ${DEFAULT-VALUE}.")
     int port = NodePorts.DEFAULT;
 
     @Option(
@@ -87,7 +88,8 @@ final class NodeCommand implements Callable<Integer> {
                 secrets == null ? Access.OPEN : secrets.clients(),
                 listenHost,
                 ports.http(),
-                ports.ingest());
+                ports.ingest(),
+                ports.mqtt());
 
         LoggerFactory.getLogger(NodeCommand.class)
                 .info("Node {} is at {}, with data in {}", id, address.url(), directory);

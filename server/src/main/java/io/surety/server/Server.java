@@ -20,25 +20,33 @@ import io.surety.server.binary.BinaryConnection;
 import io.surety.server.http.BrowserGuard;
 import io.surety.server.http.Endpoints;
 import io.surety.server.http.HttpConnection;
+import io.surety.server.mqtt.MqttPort;
 import io.surety.server.request.MemoryBudget;
+import io.surety.server.request.Merger;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** A node's two client ports: HTTP and the binary protocol. */
+/** A node's client ports: HTTP, the binary protocol and MQTT. */
 public final class Server implements AutoCloseable {
     private static final long HTTP_BUDGET_BYTES = 192 << 20;
     private static final long BINARY_BUDGET_BYTES = 64 << 20;
+    private static final long MQTT_BUDGET_BYTES = 128 << 20;
     private static final int IDLE_SECONDS = 60;
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
     // The binary port has threads of its own, so that pongs never wait for HTTP's large bodies and results.
-    private final EventLoopGroup binaryLoops = loops("binary-io");
-    private final EventLoopGroup httpLoops = loops("http-io");
+    private final EventLoopGroup binaryLoops = loops("binary-io", Math.clamp(CORES / 4, 1, 2));
+    private final EventLoopGroup httpLoops = loops("http-io", Math.clamp(CORES / 4, 1, 2));
+    // These also parse, and shake hands with a whole fleet at once.
+    private final EventLoopGroup mqttLoops = loops("mqtt-io", Math.clamp(CORES / 2, 1, 4));
+    private final ScheduledExecutorService merging =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("merge", true));
     private final ExecutorService parsers =
             Executors.newFixedThreadPool(Math.min(CORES, 4), new DefaultThreadFactory("http-parse", true));
     private final ExecutorService compiler =
@@ -46,6 +54,7 @@ public final class Server implements AutoCloseable {
     private final Access access;
     private int httpPort;
     private int ingestPort;
+    private int mqttPort;
 
     private Server(Access access) {
         this.access = access;
@@ -56,8 +65,9 @@ public final class Server implements AutoCloseable {
      *
      * @throws UncheckedIOException if a port cannot be bound
      */
-    public static Server start(Gateway gateway, Access access, String bindHost, int httpPort, int ingestPort) {
-        return start(gateway, access, bindHost, httpPort, ingestPort, HTTP_BUDGET_BYTES, BINARY_BUDGET_BYTES);
+    public static Server start(
+            Gateway gateway, Access access, String bindHost, int httpPort, int ingestPort, int mqttPort) {
+        return start(gateway, access, bindHost, httpPort, ingestPort, mqttPort, HTTP_BUDGET_BYTES, BINARY_BUDGET_BYTES);
     }
 
     static Server start(
@@ -66,11 +76,13 @@ public final class Server implements AutoCloseable {
             String bindHost,
             int httpPort,
             int ingestPort,
+            int mqttPort,
             long httpBytes,
             long binaryBytes) {
         InetSocketAddress httpAddress = new InetSocketAddress(bindHost, httpPort);
         Server server = new Server(access);
-        Endpoints endpoints = new Endpoints(gateway, server.parsers, server.compiler);
+        Merger merger = new Merger(gateway, server.merging);
+        Endpoints endpoints = new Endpoints(gateway, merger, server.parsers, server.compiler);
         BrowserGuard guard = new BrowserGuard(httpAddress);
         MemoryBudget httpBudget = new MemoryBudget(httpBytes);
         MemoryBudget binaryBudget = new MemoryBudget(binaryBytes);
@@ -84,6 +96,8 @@ public final class Server implements AutoCloseable {
                 server.binaryLoops,
                 new InetSocketAddress(bindHost, ingestPort),
                 pipeline -> pipeline.addLast(new BinaryConnection(gateway, access, binaryBudget)));
+        MqttPort mqtt = new MqttPort(gateway, merger, server.merging, access, new MemoryBudget(MQTT_BUDGET_BYTES));
+        server.mqttPort = server.listen(server.mqttLoops, new InetSocketAddress(bindHost, mqttPort), mqtt::serve);
         return server;
     }
 
@@ -95,11 +109,17 @@ public final class Server implements AutoCloseable {
         return ingestPort;
     }
 
-    /** Closes both ports and every connection. */
+    public int mqttPort() {
+        return mqttPort;
+    }
+
+    /** Closes the ports and every connection. */
     @Override
     public void close() {
         httpLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         binaryLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        mqttLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        merging.shutdownNow();
         parsers.shutdownNow();
         compiler.shutdownNow();
     }
@@ -127,8 +147,8 @@ public final class Server implements AutoCloseable {
         return ((InetSocketAddress) bound.channel().localAddress()).getPort();
     }
 
-    private static EventLoopGroup loops(String name) {
+    private static EventLoopGroup loops(String name, int threads) {
         return new MultiThreadIoEventLoopGroup(
-                Math.clamp(CORES / 4, 1, 2), new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+                threads, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
     }
 }

@@ -18,7 +18,8 @@ final class FakeCluster implements AutoCloseable {
     FakeCluster(long binaryBudgetBytes) throws IOException {
         for (int node = 0; node < 3; node++) {
             gateways.add(new FakeGateway(saved));
-            servers.add(Server.start(gateways.getLast(), Access.OPEN, "127.0.0.1", 0, 0, 1 << 20, binaryBudgetBytes));
+            servers.add(
+                    Server.start(gateways.getLast(), Access.OPEN, "127.0.0.1", 0, 0, 0, 1 << 20, binaryBudgetBytes));
             ingest.add(new Relay(servers.getLast().ingestPort()));
             http.add(new Relay(servers.getLast().httpPort()));
         }

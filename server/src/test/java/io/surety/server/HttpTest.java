@@ -32,7 +32,7 @@ class HttpTest {
     private static final String CSV = "Content-Type: text/csv";
 
     private final FakeGateway gateway = new FakeGateway();
-    private final Server server = Server.start(gateway, Access.OPEN, "127.0.0.1", 0, 0, 8 << 20, 1 << 20);
+    private final Server server = Server.start(gateway, Access.OPEN, "127.0.0.1", 0, 0, 0, 8 << 20, 1 << 20);
 
     @AfterEach
     void close() {

@@ -48,12 +48,7 @@ public final class HttpSink implements Sink {
                 String path = "/v1/streams/" + PlugStream.NAME + "/readings";
                 JsonNode reply =
                         JsonMapper.shared().readTree(api.post(path, TextFormat.CSV.mediaType(), text.toString()));
-                verdicts.complete(new Verdicts(
-                        rows,
-                        reply.required("rejections")
-                                .valueStream()
-                                .map(HttpSink::run)
-                                .toList()));
+                verdicts.complete(verdicts(rows, reply));
             } catch (InterruptedException | RuntimeException e) {
                 verdicts.completeExceptionally(e);
             } finally {
@@ -66,6 +61,13 @@ public final class HttpSink implements Sink {
     @Override
     public void close() {
         requests.shutdownNow();
+    }
+
+    /** The verdicts that a reply, or a message on the rejection topic, lists. */
+    static Verdicts verdicts(int rows, JsonNode reply) {
+        return new Verdicts(
+                rows,
+                reply.required("rejections").valueStream().map(HttpSink::run).toList());
     }
 
     private static Verdicts.Run run(JsonNode rejection) {

@@ -4,6 +4,7 @@ import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
+import io.surety.server.request.Failures;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
@@ -28,7 +29,7 @@ record ControlCalls(Gateway gateway) {
             ObjectNode view = Json.MAPPER.valueToTree(status);
             return new Reply.Whole(
                     reason.code().httpStatus(),
-                    Reply.line(Reply.errorObject(reason).setAll(view)));
+                    Reply.line(Failures.document(reason).setAll(view)));
         });
     }
 

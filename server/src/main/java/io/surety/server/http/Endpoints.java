@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.server.access.Role;
+import io.surety.server.request.Merger;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -27,9 +28,9 @@ public final class Endpoints {
     private final Gateway gateway;
     private final List<Endpoint> table;
 
-    public Endpoints(Gateway gateway, Executor parsers, Executor compiler) {
+    public Endpoints(Gateway gateway, Merger merger, Executor parsers, Executor compiler) {
         this.gateway = gateway;
-        ReadingsCall readings = new ReadingsCall(gateway, parsers);
+        ReadingsCall readings = new ReadingsCall(gateway, merger, parsers);
         ManifestCalls manifests = new ManifestCalls(gateway, compiler);
         ControlCalls control = new ControlCalls(gateway);
         MetricsCall metrics = new MetricsCall(compiler);

@@ -5,8 +5,11 @@ import io.surety.cluster.api.Gateway;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
-import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
+import io.surety.protocol.wire.Frame;
+import io.surety.server.request.Merger;
+import io.surety.server.request.Summary;
+import io.surety.server.text.Chunk;
 import io.surety.server.text.TextOptions;
 import io.surety.server.text.TextReader;
 import java.io.IOException;
@@ -15,7 +18,6 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.ZoneId;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -25,7 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** Takes readings as text, and answers with their verdicts. */
-record ReadingsCall(Gateway gateway, Executor parsers) {
+record ReadingsCall(Gateway gateway, Merger merger, Executor parsers) {
     static final List<String> PARAMETERS = List.of(
             "columns",
             "separator",
@@ -37,42 +39,31 @@ record ReadingsCall(Gateway gateway, Executor parsers) {
             "set",
             "auto_sequence");
 
-    private static final int MAX_DETAILS = 10_000;
-
-    record Summary(int saved, int duplicate, int refused, List<Rejection> rejections) {}
-
-    record Rejection(int first, int last, String reason, String detail) {}
+    /** A request with fewer rows shares its batches with others. */
+    private static final int MERGED_ROWS = 1000;
 
     CompletableFuture<Reply> post(Request request) {
         TextReader.Format format = format(request);
         TextOptions options = options(request);
         return gateway.route(request.name())
-                .thenComposeAsync(
-                        route -> parse(request.body(), format, options, route).save(gateway, parsers), parsers)
-                .thenApply(verdicts -> Reply.ok(summarize(verdicts)));
+                .thenComposeAsync(route -> save(request.body(), format, options, route), parsers)
+                .thenApply(verdicts -> Reply.ok(Summary.of(verdicts, Integer.MAX_VALUE)));
     }
 
-    private static Upload parse(Body body, TextReader.Format format, TextOptions options, StreamRoute route) {
+    private CompletableFuture<Verdicts> save(
+            Body body, TextReader.Format format, TextOptions options, StreamRoute route) {
         try (InputStream in = body.open()) {
-            return new Upload(TextReader.open(format, in, route.schema(), options), route, body.lease());
+            TextReader reader = TextReader.open(format, in, route.schema(), options);
+            int firstRows = Math.min(MERGED_ROWS, Frame.maxRows(route.schema()));
+            Chunk first = reader.read(firstRows);
+            if (first.rows() == firstRows) {
+                return new Upload(first, reader, route, body.lease()).save(gateway, parsers);
+            }
+            body.lease().take(Merger.bytesHeldBy(first));
+            return merger.save(new Merger.Target(route), first, true);
         } catch (IOException e) {
             throw Body.unreadable(e);
         }
-    }
-
-    private static Summary summarize(Verdicts verdicts) {
-        List<Rejection> rejections = new ArrayList<>();
-        for (Verdicts.Run run : verdicts.runs()) {
-            if (run.verdict().refused()) {
-                rejections.add(new Rejection(
-                        run.first() + 1,
-                        run.last() + 1,
-                        run.verdict().wireName(),
-                        rejections.size() < MAX_DETAILS ? run.detail() : ""));
-            }
-        }
-        return new Summary(
-                verdicts.count(Verdict.SAVED), verdicts.count(Verdict.DUPLICATE), verdicts.refused(), rejections);
     }
 
     private static TextReader.Format format(Request request) {

@@ -1,11 +1,10 @@
 package io.surety.server.http;
 
-import io.surety.cluster.api.ResultsGoneException;
 import io.surety.cluster.api.Subscription;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
+import io.surety.server.request.Failures;
 import java.util.Arrays;
-import tools.jackson.databind.node.ObjectNode;
 
 /** What an endpoint answers. */
 sealed interface Reply {
@@ -24,15 +23,7 @@ sealed interface Reply {
     }
 
     static Whole error(SuretyException failure) {
-        return new Whole(failure.code().httpStatus(), line(errorObject(failure)));
-    }
-
-    static ObjectNode errorObject(SuretyException failure) {
-        ObjectNode error = Json.MAPPER
-                .createObjectNode()
-                .put("error", failure.code().wireName())
-                .put("detail", failure.detail());
-        return failure instanceof ResultsGoneException gone ? error.put("oldest", gone.oldest()) : error;
+        return new Whole(failure.code().httpStatus(), line(Failures.document(failure)));
     }
 
     static byte[] line(Object value) {

@@ -32,10 +32,10 @@ final class Upload {
     private final Verdicts.Builder verdicts = new Verdicts.Builder();
     private int rows;
 
-    Upload(TextReader reader, StreamRoute route, MemoryBudget.Lease lease) throws IOException {
+    Upload(Chunk first, TextReader reader, StreamRoute route, MemoryBudget.Lease lease) throws IOException {
         streamId = route.id();
         int chunkRows = Frame.maxRows(route.schema());
-        for (Chunk chunk = reader.read(chunkRows); chunk.rows() > 0; chunk = reader.read(chunkRows)) {
+        for (Chunk chunk = first; chunk.rows() > 0; chunk = reader.read(chunkRows)) {
             if (rows + chunk.rows() > MAX_ROWS) {
                 throw new SuretyException(
                         ErrorCode.TOO_LARGE, "a request may hold " + MAX_ROWS + " rows at most; send it in parts");
@@ -69,10 +69,7 @@ final class Upload {
                 .handleAsync(
                         (_, thrown) -> {
                             if (thrown != null) {
-                                SuretyException failure = Failures.explain(thrown);
-                                throw failure.code() == ErrorCode.INTERNAL
-                                        ? SuretyException.unavailable(failure.detail())
-                                        : failure;
+                                throw Failures.explainIngest(thrown);
                             }
                             for (int i = 0; i < batches.size(); i++) {
                                 verdicts.scatter(

@@ -1,7 +1,9 @@
 package io.surety.server.request;
 
+import io.surety.cluster.api.ResultsGoneException;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
+import io.surety.query.Json;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -9,6 +11,7 @@ import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Turns whatever went wrong into what a client is told. */
 public final class Failures {
@@ -34,6 +37,20 @@ public final class Failures {
         }
         LOG.error("A request failed unexpectedly", cause);
         return new SuretyException(ErrorCode.INTERNAL, cause.toString());
+    }
+
+    /** After a bug, it is not known what was saved. */
+    public static SuretyException explainIngest(Throwable thrown) {
+        SuretyException failure = explain(thrown);
+        return failure.code() == ErrorCode.INTERNAL ? SuretyException.unavailable(failure.detail()) : failure;
+    }
+
+    public static ObjectNode document(SuretyException failure) {
+        ObjectNode error = Json.MAPPER
+                .createObjectNode()
+                .put("error", failure.code().wireName())
+                .put("detail", failure.detail());
+        return failure instanceof ResultsGoneException gone ? error.put("oldest", gone.oldest()) : error;
     }
 
     /** Logs why a connection is being closed, unless its client merely went away. */

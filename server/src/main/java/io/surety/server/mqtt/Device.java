@@ -1,0 +1,133 @@
+package io.surety.server.mqtt;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.handler.codec.mqtt.MqttConnectMessage;
+import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
+import io.netty.handler.codec.mqtt.MqttFixedHeader;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttPublishMessage;
+import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttReasonCodes;
+import io.netty.handler.codec.mqtt.MqttVersion;
+import io.surety.server.access.Role;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** A client whose CONNECT was accepted, and how its version of the protocol is told things. */
+final class Device {
+    static final int MAX_PACKET_BYTES = 256 << 10;
+    static final int MAX_UNANSWERED = 32;
+
+    private static final int MAX_REASON_CHARS = 300;
+    /** More than any packet's headers take. */
+    private static final int HEADER_BYTES = 16;
+
+    final Channel channel;
+    final String id;
+    final Role role;
+    final boolean version5;
+
+    /** Whether it subscribes to its own rejections. Owned by the channel's loop. */
+    boolean hearsRejections;
+
+    private final boolean namedByUs;
+    private final boolean wantsReasons;
+    private final long itsMaxPacketBytes;
+
+    Device(Channel channel, MqttConnectMessage connect, Role role) {
+        this.channel = channel;
+        this.role = role;
+        version5 = isVersion5(connect);
+        namedByUs = connect.payload().clientIdentifier().isEmpty();
+        id = namedByUs ? UUID.randomUUID().toString() : connect.payload().clientIdentifier();
+        MqttProperties asked = connect.variableHeader().properties();
+        wantsReasons = number(asked, MqttProperties.REQUEST_PROBLEM_INFORMATION, 1) == 1;
+        itsMaxPacketBytes = number(asked, MqttProperties.MAXIMUM_PACKET_SIZE, Long.MAX_VALUE);
+    }
+
+    static boolean isVersion5(MqttConnectMessage connect) {
+        return connect.variableHeader().version() == MqttVersion.MQTT_5.protocolLevel();
+    }
+
+    String rejectionTopic() {
+        return "rejections/" + id;
+    }
+
+    void welcome() {
+        MqttProperties limits = new MqttProperties();
+        limits.add(new MqttProperties.IntegerProperty(MqttProperties.RECEIVE_MAXIMUM, MAX_UNANSWERED));
+        limits.add(new MqttProperties.IntegerProperty(MqttProperties.MAXIMUM_PACKET_SIZE, MAX_PACKET_BYTES));
+        limits.add(new MqttProperties.IntegerProperty(MqttProperties.MAXIMUM_QOS, 1));
+        limits.add(new MqttProperties.IntegerProperty(MqttProperties.SESSION_EXPIRY_INTERVAL, 0));
+        limits.add(new MqttProperties.IntegerProperty(MqttProperties.SHARED_SUBSCRIPTION_AVAILABLE, 0));
+        limits.add(new MqttProperties.IntegerProperty(MqttProperties.SUBSCRIPTION_IDENTIFIER_AVAILABLE, 0));
+        if (namedByUs) {
+            limits.add(new MqttProperties.StringProperty(MqttProperties.ASSIGNED_CLIENT_IDENTIFIER, id));
+        }
+        send(MqttMessageBuilders.connAck()
+                .returnCode(MqttConnectReturnCode.CONNECTION_ACCEPTED)
+                .properties(limits)
+                .build());
+    }
+
+    void acknowledge(int packetId, @Nullable Refusal refusal) {
+        MqttMessageBuilders.PubAckBuilder ack = MqttMessageBuilders.pubAck().packetId(packetId);
+        if (refusal != null && version5) {
+            ack.reasonCode(refusal.code().byteValue()).properties(reason(wantsReasons ? refusal.reason() : ""));
+        }
+        send(ack.build());
+    }
+
+    /** At QoS 0, so that nothing is kept. Any thread may call it. */
+    void deliver(String topic, byte[] payload) {
+        if (fits(topic, payload.length)) {
+            send(new MqttPublishMessage(
+                    new MqttFixedHeader(MqttMessageType.PUBLISH, false, MqttQoS.AT_MOST_ONCE, false, 0),
+                    new MqttPublishVariableHeader(topic, 0),
+                    Unpooled.wrappedBuffer(payload)));
+        }
+    }
+
+    /** Ends the connection even if the client has stopped reading. Any thread may call it. */
+    void disconnect(MqttReasonCodes.Disconnect code, String why) {
+        if (version5) {
+            send(MqttMessageBuilders.disconnect()
+                    .reasonCode(code.byteValue())
+                    .properties(reason(why))
+                    .build());
+        }
+        var _ = channel.close();
+    }
+
+    void send(MqttMessage message) {
+        channel.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    }
+
+    /** Details quote the sender's text, and MQTT allows no control characters in a string. */
+    private MqttProperties reason(String text) {
+        String shown = text.substring(0, Math.min(text.length(), MAX_REASON_CHARS))
+                .replaceAll("[^\\p{L}\\p{N}\\p{P}\\p{S} ]", "?");
+        MqttProperties properties = new MqttProperties();
+        if (!shown.isEmpty() && fits(shown, 0)) {
+            properties.add(new MqttProperties.StringProperty(MqttProperties.REASON_STRING, shown));
+        }
+        return properties;
+    }
+
+    private boolean fits(String text, int otherBytes) {
+        return (long) HEADER_BYTES + ByteBufUtil.utf8Bytes(text) + otherBytes <= itsMaxPacketBytes;
+    }
+
+    private static long number(MqttProperties properties, int id, long absent) {
+        return properties.getProperty(id) instanceof MqttProperties.IntegerProperty given
+                ? Integer.toUnsignedLong(given.value())
+                : absent;
+    }
+}

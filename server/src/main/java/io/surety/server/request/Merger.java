@@ -1,0 +1,139 @@
+package io.surety.server.request;
+
+import io.surety.cluster.api.Gateway;
+import io.surety.protocol.Column;
+import io.surety.protocol.ColumnType;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.Routing;
+import io.surety.protocol.StreamRoute;
+import io.surety.protocol.Verdicts;
+import io.surety.protocol.merge.MergedBatch;
+import io.surety.protocol.merge.Send;
+import io.surety.protocol.wire.Frame;
+import io.surety.server.text.Chunk;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Merges small requests from every connection into one batch at a time for each partition, since a log entry costs far
+ * more than a row. What waits here is bounded by its senders' leases. Thread-safe.
+ */
+public final class Merger {
+    /** The least time between two batches for a partition, unless a sender is waiting on each reply in turn. */
+    private static final long INTERVAL_NS = Duration.ofMillis(30).toNanos();
+
+    private static final int ROW_OVERHEAD_BYTES = 64;
+
+    /** A stream's route, with its lookup table built. */
+    public record Target(StreamRoute route, Routing routing) {
+        public Target(StreamRoute route) {
+            this(route, route.routing());
+        }
+    }
+
+    private record Partition(long streamId, int number) {}
+
+    /** A partition's unsent batches. It exists exactly while a call of {@link #sendNext} is due for it. */
+    private static final class Lane {
+        final ArrayDeque<MergedBatch> unsent = new ArrayDeque<>();
+        boolean prompt;
+    }
+
+    private final Gateway gateway;
+    private final ScheduledExecutorService loop;
+    private final Map<Partition, Lane> lanes = new HashMap<>();
+
+    /** The loop must be one thread. Futures complete on it. */
+    public Merger(Gateway gateway, ScheduledExecutorService loop) {
+        this.gateway = gateway;
+        this.loop = loop;
+    }
+
+    /** About how much memory a chunk holds until it has its verdicts, with its copy in a batch. */
+    public static long bytesHeldBy(Chunk chunk) {
+        long rowBytes = ROW_OVERHEAD_BYTES;
+        for (Column column : chunk.readings().schema().columns()) {
+            rowBytes += column.type().equals(ColumnType.VARCHAR) ? ReadingBatch.MAX_TEXT_BYTES : 3 * Long.BYTES;
+        }
+        return rowBytes * chunk.rows()
+                + chunk.invalid().stream()
+                        .mapToLong(run -> run.detail().length())
+                        .sum();
+    }
+
+    /**
+     * Gives the verdicts of all a chunk's rows. It fails if any batch that holds one of them does.
+     *
+     * @param prompt whether to send as soon as the partition's last batch is answered
+     */
+    public CompletableFuture<Verdicts> save(Target target, Chunk chunk, boolean prompt) {
+        Send send = new Send(chunk.readings().size());
+        if (chunk.readings().size() == 0) {
+            send.answered(0);
+        }
+        enqueue(target, chunk.readings(), send, prompt);
+        return send.future.thenApply(judged -> {
+            Verdicts.Builder verdicts = new Verdicts.Builder().scatter(judged, chunk.rowOfReading());
+            chunk.invalid().forEach(run -> verdicts.add(run.first(), run.verdict(), run.detail()));
+            return verdicts.build(chunk.rows());
+        });
+    }
+
+    private synchronized void enqueue(Target target, ReadingBatch readings, Send send, boolean prompt) {
+        int maxRows = Frame.maxRows(readings.schema());
+        for (int row = 0; row < readings.size(); ) {
+            int range = target.routing().rangeOf(readings.hashOf(row));
+            Lane lane = lanes.computeIfAbsent(
+                    new Partition(
+                            target.route().id(),
+                            target.route().partitions().get(range).number()),
+                    this::open);
+            lane.prompt |= prompt;
+            do {
+                if (lane.unsent.isEmpty() || lane.unsent.getLast().size() == maxRows) {
+                    lane.unsent.add(new MergedBatch(readings.schema(), 64, false));
+                }
+                lane.unsent.getLast().add(send, readings, row++);
+            } while (row < readings.size() && target.routing().rangeOf(readings.hashOf(row)) == range);
+        }
+    }
+
+    private Lane open(Partition partition) {
+        loop.execute(() -> sendNext(partition));
+        return new Lane();
+    }
+
+    private void sendNext(Partition partition) {
+        MergedBatch batch;
+        long nextNs;
+        synchronized (this) {
+            Lane lane = Objects.requireNonNull(lanes.get(partition));
+            if (lane.unsent.isEmpty()) {
+                lanes.remove(partition);
+                return;
+            }
+            batch = lane.unsent.remove();
+            nextNs = System.nanoTime() + (lane.prompt || !lane.unsent.isEmpty() ? 0 : INTERVAL_NS);
+            lane.prompt = false;
+        }
+        var _ = Failures.attempt(
+                        () -> gateway.ingest(partition.streamId(), partition.number(), batch.readings.encode()))
+                .whenCompleteAsync(
+                        (verdicts, thrown) -> {
+                            var _ = loop.schedule(
+                                    () -> sendNext(partition), nextNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+                            if (thrown == null) {
+                                batch.complete(verdicts);
+                            } else {
+                                batch.fail(Failures.explainIngest(thrown));
+                            }
+                        },
+                        loop);
+    }
+}

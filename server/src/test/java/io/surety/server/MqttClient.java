@@ -1,0 +1,88 @@
+package io.surety.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.mqtt.MqttConnAckMessage;
+import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
+import io.netty.handler.codec.mqtt.MqttDecoder;
+import io.netty.handler.codec.mqtt.MqttEncoder;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttPubReplyMessageVariableHeader;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttReasonCodeAndPropertiesVariableHeader;
+import io.netty.handler.codec.mqtt.MqttReasonCodes;
+import io.netty.handler.codec.mqtt.MqttSubAckMessage;
+import io.netty.handler.codec.mqtt.MqttVersion;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+
+/** A client that sends and reads exactly the packets that a test tells it to. */
+final class MqttClient implements AutoCloseable {
+    private final EmbeddedChannel codec = new EmbeddedChannel(new MqttDecoder(1 << 20), MqttEncoder.INSTANCE);
+    private final Socket socket;
+
+    MqttClient(int port, MqttVersion version, String id) throws IOException {
+        socket = new Socket(InetAddress.getLoopbackAddress(), port);
+        send(MqttMessageBuilders.connect().protocolVersion(version).clientId(id).build());
+        assertThat(((MqttConnAckMessage) read()).variableHeader().connectReturnCode())
+                .isEqualTo(MqttConnectReturnCode.CONNECTION_ACCEPTED);
+    }
+
+    void send(MqttMessage message) throws IOException {
+        codec.writeOutbound(message);
+        for (ByteBuf bytes; (bytes = codec.readOutbound()) != null; bytes.release()) {
+            socket.getOutputStream().write(ByteBufUtil.getBytes(bytes));
+        }
+    }
+
+    void publish(int packetId, String topic, String payload) throws IOException {
+        send(MqttMessageBuilders.publish()
+                .messageId(packetId)
+                .topicName(topic)
+                .qos(MqttQoS.AT_LEAST_ONCE)
+                .payload(Unpooled.copiedBuffer(payload, UTF_8))
+                .build());
+    }
+
+    int subscribe(String filter) throws IOException {
+        send(MqttMessageBuilders.subscribe()
+                .messageId(1)
+                .addSubscription(MqttQoS.AT_LEAST_ONCE, filter)
+                .build());
+        return ((MqttSubAckMessage) read()).payload().reasonCodes().getFirst();
+    }
+
+    /** Null once the node has closed the connection. */
+    MqttMessage read() throws IOException {
+        byte[] buffer = new byte[4096];
+        while (codec.inboundMessages().isEmpty()) {
+            int count = socket.getInputStream().read(buffer);
+            if (count < 0) {
+                return null;
+            }
+            codec.writeInbound(Unpooled.copiedBuffer(buffer, 0, count));
+        }
+        return codec.readInbound();
+    }
+
+    MqttPubReplyMessageVariableHeader readAck() throws IOException {
+        return (MqttPubReplyMessageVariableHeader) read().variableHeader();
+    }
+
+    MqttReasonCodes.Disconnect readDisconnect() throws IOException {
+        return MqttReasonCodes.Disconnect.valueOf(
+                ((MqttReasonCodeAndPropertiesVariableHeader) read().variableHeader()).reasonCode());
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+}

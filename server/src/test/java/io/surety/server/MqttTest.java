@@ -1,0 +1,160 @@
+package io.surety.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageIdVariableHeader;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttPubReplyMessageVariableHeader;
+import io.netty.handler.codec.mqtt.MqttPublishMessage;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttReasonCodes;
+import io.netty.handler.codec.mqtt.MqttVersion;
+import io.surety.protocol.SuretyException;
+import io.surety.server.access.Access;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class MqttTest {
+    private static final String CSV = "streams/readings/csv";
+
+    private final FakeGateway gateway = new FakeGateway();
+    private final Server server = Server.start(gateway, Access.OPEN, "127.0.0.1", 0, 0, 0);
+    private final List<MqttClient> clients = new ArrayList<>();
+
+    private MqttClient connect(MqttVersion version, String id) throws IOException {
+        clients.add(new MqttClient(server.mqttPort(), version, id));
+        return clients.getLast();
+    }
+
+    private static String reading(int home) {
+        return "ts,home,load\n1," + home + ",2.5\n";
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        for (MqttClient client : clients) {
+            client.close();
+        }
+        server.close();
+    }
+
+    @Test
+    void acknowledgesOnlyAfterTheVerdictAndInOrder() throws IOException {
+        CompletableFuture<Void> judging = new CompletableFuture<>();
+        gateway.beforeIngest = () -> judging;
+        MqttClient client = connect(MqttVersion.MQTT_5, "a");
+        client.publish(1, CSV, reading(1));
+        client.publish(2, "elsewhere", reading(2));
+        client.publish(3, "streams/readings/ndjson/a", "{\"ts\":-1,\"home\":3,\"load\":1}");
+        client.publish(4, CSV, "ts,home,load\n1,4,\u0001\n1,5,1");
+        client.publish(5, CSV, "no header");
+        client.send(MqttMessage.PINGREQ);
+        assertThat(client.read().fixedHeader().messageType()).isEqualTo(MqttMessageType.PINGRESP);
+
+        judging.complete(null);
+        List<String> acks = new ArrayList<>();
+        while (acks.size() < 5) {
+            MqttPubReplyMessageVariableHeader ack = client.readAck();
+            acks.add(ack.messageId() + " " + HexFormat.of().toHexDigits(ack.reasonCode()));
+        }
+        assertThat(acks).containsExactly("1 00", "2 90", "3 83", "4 99", "5 99");
+        assertThat(gateway.saved).containsOnlyKeys(List.of(1000L, 1L), List.of(1000L, 5L));
+    }
+
+    @Test
+    void mergesManyConnectionsIntoFewBatches() throws IOException {
+        CompletableFuture<Void> judging = new CompletableFuture<>();
+        gateway.beforeIngest = () -> judging;
+        for (int home = 0; home < 200; home++) {
+            MqttClient client = connect(MqttVersion.MQTT_5, "home" + home);
+            client.publish(1, CSV, reading(home) + (home % 2 == 0 ? "" : "-1," + (home + 1000) + ",0"));
+        }
+        judging.complete(null);
+        for (int home = 0; home < 200; home++) {
+            assertThat(clients.get(home).readAck().reasonCode() == 0).isEqualTo(home % 2 == 0);
+        }
+        assertThat(gateway.saved).hasSize(200);
+        assertThat(gateway.batches.get()).isLessThanOrEqualTo(4 * FakeGateway.PARTITIONS);
+    }
+
+    @Test
+    void answersAClientThatSendsFarMoreThanItMayHaveUnanswered() throws IOException {
+        MqttClient client = connect(MqttVersion.MQTT_3_1_1, "a");
+        for (int packet = 1; packet <= 1000; packet++) {
+            client.publish(packet, CSV, reading(packet));
+        }
+        for (int packet = 1; packet <= 1000; packet++) {
+            assertThat(((MqttMessageIdVariableHeader) client.read().variableHeader()).messageId())
+                    .isEqualTo(packet);
+        }
+        assertThat(gateway.saved).hasSize(1000);
+    }
+
+    @Test
+    void tellsVersion3OnTheRejectionTopicBeforeTheAcknowledgement() throws IOException {
+        MqttClient client = connect(MqttVersion.MQTT_3_1_1, "a");
+        assertThat(client.subscribe("rejections/b")).isEqualTo(0x80);
+        assertThat(client.subscribe("rejections/a")).isZero();
+        client.publish(7, CSV, reading(1) + "-1,2,0");
+        assertThat(((MqttPublishMessage) client.read()).payload().toString(UTF_8))
+                .isEqualTo(
+                        "{\"topic\":\"streams/readings/csv\",\"packet_id\":7,\"saved\":1,\"duplicate\":0,\"refused\":1,"
+                                + "\"rejections\":[{\"first\":2,\"last\":2,\"reason\":\"late\",\"detail\":\"closed\"}]}");
+        assertThat(client.read().fixedHeader().messageType()).isEqualTo(MqttMessageType.PUBACK);
+    }
+
+    @Test
+    void neverAcknowledgesAWrongTopicToAClientThatCannotBeTold() throws IOException {
+        MqttClient client = connect(MqttVersion.MQTT_3_1_1, "a");
+        client.publish(1, "streams/typo/csv", reading(1));
+        assertThat(client.read()).isNull();
+    }
+
+    @Test
+    void ridesOutAnElectionButDoesNotSayFutureAfterOne() throws IOException {
+        gateway.horizonMs = 1000;
+        AtomicInteger calls = new AtomicInteger();
+        gateway.beforeIngest = () -> calls.getAndIncrement() % 2 == 0
+                ? CompletableFuture.failedFuture(SuretyException.unavailable("no leader"))
+                : CompletableFuture.completedFuture(null);
+        MqttClient client = connect(MqttVersion.MQTT_5, "a");
+        client.publish(1, CSV, reading(1));
+        assertThat(client.readAck().reasonCode()).isZero();
+        client.publish(2, CSV, "ts,home,load\n2,1,0");
+        assertThat(client.readDisconnect()).isEqualTo(MqttReasonCodes.Disconnect.SERVER_BUSY);
+    }
+
+    @Test
+    void saysWhyItDisconnects() throws IOException {
+        MqttClient replaced = connect(MqttVersion.MQTT_5, "a");
+        MqttClient client = connect(MqttVersion.MQTT_5, "a");
+        assertThat(replaced.readDisconnect()).isEqualTo(MqttReasonCodes.Disconnect.SESSION_TAKEN_OVER);
+        client.send(MqttMessageBuilders.publish()
+                .messageId(1)
+                .topicName(CSV)
+                .qos(MqttQoS.EXACTLY_ONCE)
+                .payload(Unpooled.EMPTY_BUFFER)
+                .build());
+        assertThat(client.readDisconnect()).isEqualTo(MqttReasonCodes.Disconnect.QOS_NOT_SUPPORTED);
+    }
+
+    @Test
+    void refusesAMessageOfTooManyRows() throws IOException {
+        MqttClient client = connect(MqttVersion.MQTT_5, "");
+        client.publish(1, CSV, reading(1) + "1,2,3\n".repeat(10_000));
+        assertThat(client.readAck().reasonCode()).isEqualTo(MqttReasonCodes.PubAck.PAYLOAD_FORMAT_INVALID.byteValue());
+        assertThat(gateway.saved).isEmpty();
+    }
+}
