@@ -28,6 +28,7 @@ class Node:
     def start(self, cluster: list["Node"], movable_clock: bool = False) -> None:
         seeds = ",".join(f"{node.host.address}:{PORT + 2}" for node in cluster if node is not self)
         command = [SURETY, "node", f"--id={self.id}", f"--dir={self.disk.data}", f"--listen={self.host.address}"]
+        command.append("--insecure")
         options = f"-Xmx{self._heap} {os.environ.get('SURETY_JAVA_OPTS', '')}"
         environment = {**os.environ, "SURETY_JAVA_OPTS": options}
         if movable_clock:

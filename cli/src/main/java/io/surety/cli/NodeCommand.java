@@ -112,6 +112,11 @@ final class NodeCommand implements Callable<Integer> {
             throw new IllegalArgumentException("give --secrets or --insecure, not both");
         }
 
+        if (!listenAddress.isLoopbackAddress() && secretsDirectory == null && !insecure) {
+            throw new IllegalArgumentException(
+                    "anyone who can reach " + listenHost
+                            + " could read and delete everything. Give --secrets, which `surety init --secrets` makes, or else --insecure.");
+        }
         for (String seed : seeds) {
             if (!seed.matches("[^/]+:\\d{1,5}")) {
                 throw new IllegalArgumentException("a seed is a peer address such as 10.0.0.1:7402, not " + seed);
