@@ -48,8 +48,16 @@ class MainTest {
         assertRefused("needs --advertise", "node", "--id", "a", "--dir", dir, "--listen", "0.0.0.0");
         assertRefused("a seed is a peer address", "node", "--id", "a", "--dir", dir, "--seeds", "http://localhost:1");
         // The bad seed is checked later, and would stop the node before it listened even if the guard did not.
-assertRefused("or else --insecure", "node", "--id=a", "--dir", dir, "--listen=0.0.0.0", "--advertise=localhost", "--seeds=bad");
-assertRefused("at least 3 nodes", "cluster", "up", "--dir", dir, "--nodes", "2");
+        assertRefused(
+                "or else --insecure",
+                "node",
+                "--id=a",
+                "--dir",
+                dir,
+                "--listen=0.0.0.0",
+                "--advertise=localhost",
+                "--seeds=bad");
+        assertRefused("at least 3 nodes", "cluster", "up", "--dir", dir, "--nodes", "2");
         Files.writeString(directory.resolve("layout.json"), "{\"nodes\": 3, \"port\": 8100}");
         assertRefused("made with --nodes 3 --port 8100", "cluster", "up", "--dir", dir, "--nodes", "5");
     }
