@@ -103,6 +103,7 @@ public final class Benchmark {
             ResultFigures figures = new ResultFigures(session, from - latenessSeconds + 1, lastEnd);
             figures.addDelays(latenessSeconds * 1000L, faults, report);
             figures.addLabels(report);
+            figures.slowest(latenessSeconds * 1000L).forEach(progress);
             return lastEnd;
         }
     }

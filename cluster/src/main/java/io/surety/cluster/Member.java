@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The parts of a node that exist once it knows its cluster. Used on the main loop. */
 final class Member {
+    private static final long WARM_UP_POLL_MS = 250;
+
     private final Formation formation;
     private final NodeAddress address;
     private final NodeServices services;
@@ -48,6 +50,8 @@ final class Member {
         control.onChange(this::followController);
         placeControlReplica();
         control.start(address);
+        links.consensus().setWarm(false);
+        warmUp();
     }
 
     /** Refuses unless this node may save and serve. */
@@ -65,6 +69,22 @@ final class Member {
     }
 
     CompletableFuture<ClusterStatus> status() {
+        return StatusReport.of(services, address, formation.identity(), waitingFor());
+    }
+
+    /** A node that is loading its windows has no core to spare, so it takes the lead back only afterwards. */
+    private void warmUp() {
+        Loop loop = services.links().platform().mainLoop();
+        loop.when(waitingFor(), reasons -> {
+            if (reasons.isEmpty()) {
+                services.links().consensus().setWarm(true);
+            } else {
+                loop.schedule(WARM_UP_POLL_MS, this::warmUp);
+            }
+        });
+    }
+
+    private CompletableFuture<List<String>> waitingFor() {
         Loop loop = services.links().platform().mainLoop();
         List<CompletableFuture<List<String>>> parts = new ArrayList<>();
         parts.add(CompletableFuture.completedFuture(
@@ -74,12 +94,8 @@ final class Member {
             parts.add(Dataflow.askHealth(loop, "the control group", replica.loop(), replica::waitingFor));
         }
         parts.addAll(dataflow.waitingFor());
-        return StatusReport.of(
-                services,
-                address,
-                formation.identity(),
-                Async.all(loop, parts)
-                        .thenApply(all -> all.stream().flatMap(List::stream).toList()));
+        return Async.all(loop, parts)
+                .thenApply(all -> all.stream().flatMap(List::stream).toList());
     }
 
     private void followController() {

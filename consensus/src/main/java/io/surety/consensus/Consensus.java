@@ -35,6 +35,7 @@ public final class Consensus {
     private final Map<String, Replica<?>> replicas = new TreeMap<>();
     private Set<String> lost = Set.of();
     private boolean mayLead = true;
+    private boolean warm = true;
 
     /** Reads what the node stored, under the directory {@code raft}. */
     public Consensus(Platform platform, String self, Transport transport) {
@@ -54,7 +55,8 @@ public final class Consensus {
                 snapshots,
                 snapshotAfterBytes,
                 node -> lost.contains(node),
-                () -> mayLead);
+                () -> mayLead,
+                () -> warm);
     }
 
     public void receive(String from, ByteReader message) {
@@ -102,6 +104,11 @@ public final class Consensus {
     /** While false, this node's replicas give up leadership and do not seek it. They still follow and vote. */
     public void setMayLead(boolean mayLead) {
         this.mayLead = mayLead;
+    }
+
+    /** While false, this node's replicas are not handed the lead by a healthy leader. They still stand if it fails. */
+    public void setWarm(boolean warm) {
+        this.warm = warm;
     }
 
     private boolean tick(boolean beat) {

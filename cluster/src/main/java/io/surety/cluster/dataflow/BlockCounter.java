@@ -125,14 +125,16 @@ final class BlockCounter {
 
     private Counted countedAt(CountsEntry counts, long slide, boolean open) {
         Key key = new Key(counts.id(), slide, open);
-        Counted counted = open ? dropOpenUnless(counts, slide, known -> !hasOutgrown(slide, known.readings)) : cache.get(key);
+        Counted counted =
+                open ? dropOpenUnless(counts, slide, known -> !hasOutgrown(slide, known.readings)) : cache.get(key);
         if (counted == null) {
             BlockSource source = partition.blocks();
             Block block = open ? Objects.requireNonNull(partition.openSlide(slide)) : source.read(slide);
             // Readings are only ever added, so equal numbers of them are the same readings.
             counted = dropOpenUnless(counts, slide, known -> known.readings == block.size());
             if (counted == null) {
-                counted = new Counted(block.size(), SlideCounts.of(counts.measure(), source.schema(), block, source.keys()));
+                counted = new Counted(
+                        block.size(), SlideCounts.of(counts.measure(), source.schema(), block, source.keys()));
             }
             while (cachedBytes > CACHE_BYTES) {
                 cachedBytes -= cache.pollFirstEntry().getValue().bytes();

@@ -176,9 +176,7 @@ final class RowProducer implements Feed.Owner {
         if (globals == null || rowsMark == null || run.position >= rowsMark.safe()) {
             return false;
         }
-        return blockIsMissing
-                || globalsNeededAfter(run) < globals.floor()
-                || keysMayBeRecycled();
+        return blockIsMissing || globalsNeededAfter(run) < globals.floor() || keysMayBeRecycled();
     }
 
     private boolean keysMayBeRecycled() {

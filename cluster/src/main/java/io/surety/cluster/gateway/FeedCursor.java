@@ -66,13 +66,16 @@ final class FeedCursor {
                 reading.remove(patienceMs);
                 source.onRead.run();
             };
-            source.loop.when(source.reader.read(feed, through, limit, patienceMs), span -> {
-                if (span.through() > through) {
-                    items.addAll(span.slice(through, span.through()).items());
-                    through = span.through();
-                }
-                done.run();
-            }, _ -> source.loop.schedule(RETRY_DELAY_MS, done));
+            source.loop.when(
+                    source.reader.read(feed, through, limit, patienceMs),
+                    span -> {
+                        if (span.through() > through) {
+                            items.addAll(span.slice(through, span.through()).items());
+                            through = span.through();
+                        }
+                        done.run();
+                    },
+                    _ -> source.loop.schedule(RETRY_DELAY_MS, done));
         }
         return through >= slide;
     }

@@ -12,15 +12,12 @@ import io.surety.operators.rows.RowChanges;
 import io.surety.operators.rows.RowView;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.Span;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Puts one subscriber's results together from a task's feeds: the header, the globals and each partition's rows. */
@@ -36,7 +33,8 @@ final class ResultAssembler {
     private final boolean needsRows;
     private final RowView view;
 
-    ResultAssembler(FeedCursor.Source source, TaskEntry task, ResultQuery query) { this.source = source;
+    ResultAssembler(FeedCursor.Source source, TaskEntry task, ResultQuery query) {
+        this.source = source;
         this.task = task;
         this.query = query;
 

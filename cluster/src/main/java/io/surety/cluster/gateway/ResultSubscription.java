@@ -9,7 +9,6 @@ import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.feed.FeedId;
-import io.surety.cluster.net.Async;
 import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Walks one subscriber through the slides that it asked for. Runs on a worker loop. */
@@ -128,7 +126,8 @@ final class ResultSubscription implements Subscription {
             return false;
         }
         if (assembler == null) {
-            assembler = new ResultAssembler(new FeedCursor.Source(services.feeds().reader(), loop, this::serve), task, query);
+            assembler = new ResultAssembler(
+                    new FeedCursor.Source(services.feeds().reader(), loop, this::serve), task, query);
         }
         StreamEntry stream = state.map().stream(task.streamId()).orElseThrow();
         for (int turn = 0; turn < MAX_SLIDES_PER_TURN && out.size() < MAX_BYTES_PER_WRITE; turn++) {

@@ -36,9 +36,11 @@ public sealed interface Message {
      *
      * @param busy whether it is still saving an append, or cannot take one
      * @param current whether it has caught up since it started
+     * @param warm whether its node has finished starting, so that a healthy leader may hand it the lead
      * @param lagMs how long its disk or its machine keeps work waiting
      */
-    record Pulse(int term, long awaitedSequence, boolean busy, boolean current, boolean mayLead, long lagMs)
+    record Pulse(
+            int term, long awaitedSequence, boolean busy, boolean current, boolean mayLead, boolean warm, long lagMs)
             implements Message {}
 
     /** Why a vote is asked for. */

@@ -45,7 +45,10 @@ public final class MessageCodec {
             }
             case Pulse m -> {
                 out.putByte(4).putVarint(m.awaitedSequence()).putBoolean(m.busy());
-                out.putBoolean(m.current()).putBoolean(m.mayLead()).putVarint(m.lagMs());
+                out.putBoolean(m.current())
+                        .putBoolean(m.mayLead())
+                        .putBoolean(m.warm())
+                        .putVarint(m.lagMs());
             }
             case VoteRequest m ->
                 m.last().write(out.putByte(5).putVarint(m.ballot().ordinal()));
@@ -74,7 +77,14 @@ public final class MessageCodec {
             case 2 -> new Rejected(term, in.getVarint(), in.getVarint(), in.getVarint());
             case 3 -> new Beat(term, Position.read(in), in.getVarint(), in.getVarint(), in.getBoolean());
             case 4 ->
-                new Pulse(term, in.getVarint(), in.getBoolean(), in.getBoolean(), in.getBoolean(), in.getVarint());
+                new Pulse(
+                        term,
+                        in.getVarint(),
+                        in.getBoolean(),
+                        in.getBoolean(),
+                        in.getBoolean(),
+                        in.getBoolean(),
+                        in.getVarint());
             case 5 ->
                 new VoteRequest(term, Ballot.values()[in.getCount(Ballot.values().length - 1)], Position.read(in));
             case 6 -> new VoteReply(term, in.getBoolean(), in.getBoolean());

@@ -62,6 +62,10 @@ final class FollowerLink {
         return pulse != null && pulse.mayLead() && pulse.current();
     }
 
+    boolean isWarm() {
+        return pulse != null && pulse.warm();
+    }
+
     long lagMs() {
         return pulse == null ? 0 : pulse.lagMs();
     }

@@ -84,6 +84,7 @@ final class Following {
                             busy,
                             hasCaughtUp(),
                             elections.mayStand(),
+                            seat.host().warm().getAsBoolean(),
                             seat.lagMs()));
         }
     }

@@ -21,7 +21,8 @@ public record Host(
         SnapshotFiles snapshots,
         long snapshotAfterBytes,
         Predicate<String> isLost,
-        BooleanSupplier mayLead) {
+        BooleanSupplier mayLead,
+        BooleanSupplier warm) {
     public void deleteStored(String group) {
         log.delete(group);
         snapshots.delete(group);

@@ -30,7 +30,7 @@ record Steering(Seat seat, List<String> wanted, String preferredLeader) {
         Stream.concat(Stream.of(preferredLeader), leaving ? wanted.stream() : Stream.empty())
                 .filter(node -> members.voters().contains(node) && isSteady(leadership, node, STEADY_TO_LEAD_MS))
                 .flatMap(node -> Stream.ofNullable(leadership.link(node)))
-                .filter(FollowerLink::couldLead)
+                .filter(link -> link.couldLead() && link.isWarm())
                 .findFirst()
                 .ifPresent(leadership::handOverTo);
     }
