@@ -34,7 +34,9 @@ public final class Benchmark {
         if (settings.faults() > 0 && site.localCluster().isEmpty()) {
             throw new IllegalArgumentException("faults need a cluster that the benchmark has started itself");
         }
-        return new Benchmark(settings, site.api(), site, progress).run();
+        return settings.scenario() == Scenario.RAMP
+                ? Ramp.run(settings, site, progress)
+                : new Benchmark(settings, site.api(), site, progress).run();
     }
 
     private Report run() throws IOException, InterruptedException {

@@ -3,11 +3,23 @@ package io.surety.bench;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A run's figures, which print as one line of key=value. */
 public final class Report {
     private final Map<String, String> figures = new LinkedHashMap<>();
+    private @Nullable String plot;
+
+    void setPlot(String svg) {
+        plot = svg;
+    }
+
+    /** As SVG, if the scenario draws one. */
+    public Optional<String> plot() {
+        return Optional.ofNullable(plot);
+    }
 
     void put(String key, Object value) {
         figures.put(key, value.toString().toLowerCase(Locale.ROOT));

@@ -2,7 +2,7 @@ package io.surety.bench;
 
 import java.util.Locale;
 
-/** What a benchmark does. All but REPLAY fill the hour's window before they are timed. */
+/** What a benchmark does. All but REPLAY and RAMP fill the hour's window before they are timed. */
 public enum Scenario {
     /** Live, at one reading a plug a second. */
     STEADY(300, 0),
@@ -15,7 +15,9 @@ public enum Scenario {
     /** Live over MQTT. Every home drops its connection and makes a new one, all at once, as timing starts. */
     RECONNECT(60, 0),
     /** As FLAT_OUT, but timed from an empty stream until the day's window has been expiring for an hour. */
-    REPLAY(90_000, 0);
+    REPLAY(90_000, 0),
+    /** Live from an empty stream: the load rises past capacity and stays there for a while, and then nodes are added. */
+    RAMP(30, 0);
 
     private final int defaultSeconds;
     private final int defaultFaults;

@@ -8,6 +8,7 @@ import io.surety.bench.Site;
 import io.surety.cli.local.ProcessCluster;
 import io.surety.client.Results;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalTime;
 import java.time.ZoneId;
@@ -112,8 +113,14 @@ final class BenchCommand implements Callable<Integer> {
     @Option(names = "--keep", description = "Leave the nodes' files and logs.")
     private boolean keep;
 
+    @Option(names = "--plot", paramLabel = "FILE", description = "For ramp: where to write its timeline as SVG.")
+    private @Nullable Path plot;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (plot != null && scenario != Scenario.RAMP) {
+            throw new IllegalArgumentException("only ramp draws a plot");
+        }
         Settings settings = settings();
         Report report;
         try (Site site = urls != null
@@ -121,6 +128,9 @@ final class BenchCommand implements Callable<Integer> {
                 : Site.local(ProcessCluster.suretyCommand(), dir, nodeCount, port, nodeCores, keep, tls)) {
             report = Benchmark.run(
                     settings, site, line -> System.err.printf("%tT %s%n", LocalTime.now(ZoneId.systemDefault()), line));
+        }
+        if (plot != null) {
+            Files.writeString(plot, report.plot().orElseThrow());
         }
         System.out.println(report);
         return report.right() ? 0 : 1;

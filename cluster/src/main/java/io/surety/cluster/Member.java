@@ -90,7 +90,7 @@ final class Member {
         parts.add(CompletableFuture.completedFuture(
                 Stream.ofNullable(services.control().waitingFor()).toList()));
         ControlReplica replica = controlReplica;
-        if (replica != null) {
+        if (replica != null && !services.control().map().control().inTransitAt(address.id())) {
             parts.add(Dataflow.askHealth(loop, "the control group", replica.loop(), replica::waitingFor));
         }
         parts.addAll(dataflow.waitingFor());

@@ -7,6 +7,10 @@ public interface Cpu {
     /** The CPU time that the whole process has used. */
     long processNanos();
 
-    /** Runs a task here and now, and returns the CPU time that it took. */
-    long timeNanos(Runnable task);
+    /**
+     * Runs a task here and now, and returns the CPU time that it took.
+     *
+     * @param heavy whether it is a slice of computing, which a simulation may make slow, or only bookkeeping
+     */
+    long timeNanos(Runnable task, boolean heavy);
 }

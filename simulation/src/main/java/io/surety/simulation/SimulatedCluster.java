@@ -58,8 +58,12 @@ public final class SimulatedCluster {
 
     /** Starts a node on a new machine, which joins the cluster if there is one. Returns its number. */
     public int addNode() {
+        return addNode("");
+    }
+
+    public int addNode(String zone) {
         String id = "n" + (addresses.size() + 1);
-        addresses.add(new NodeAddress(id, "http://" + id + ":7400", id + ":7401", id + ":7402"));
+        addresses.add(new NodeAddress(id, "http://" + id + ":7400", id + ":7401", id + ":7402", zone));
         gateways.add(boot(addresses.size() - 1));
         return addresses.size() - 1;
     }
@@ -90,7 +94,7 @@ public final class SimulatedCluster {
     }
 
     private Gateway boot(int node) {
-        List<String> seeds = addresses.stream().limit(3).map(NodeAddress::peer).toList();
+        List<String> seeds = addresses.stream().map(NodeAddress::peer).toList();
         return Node.start(machine(node).boot(), new NodeSettings(addresses.get(node), seeds, fileSizes));
     }
 }

@@ -5,11 +5,13 @@ import io.surety.client.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,6 +25,7 @@ import tools.jackson.databind.json.JsonMapper;
 public final class LocalCluster implements AutoCloseable {
     private static final Duration START_PATIENCE = Duration.ofMinutes(3);
     private static final Duration POLL = Duration.ofMillis(50);
+    private static final int PORTS_PER_NODE = 10;
 
     /** A node as cluster.json describes it. */
     private record Node(String id, String url, long pid, String dir, List<String> command) {}
@@ -31,7 +34,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private final Path dir;
     private final List<String> upCommand;
-    private final List<List<String>> pinning;
+    private final List<List<String>> pinning = new ArrayList<>();
     private final Thread exitHook = new Thread(this::killForGood, "local-cluster-exit");
     private final List<Process> children = new ArrayList<>();
     private final List<ProcessHandle> running = new ArrayList<>();
@@ -41,7 +44,7 @@ public final class LocalCluster implements AutoCloseable {
     private LocalCluster(Path dir, List<String> upCommand, List<List<String>> pinning) {
         this.dir = dir;
         this.upCommand = upCommand;
-        this.pinning = pinning;
+        this.pinning.addAll(pinning);
     }
 
     /**
@@ -110,6 +113,43 @@ public final class LocalCluster implements AutoCloseable {
 
     public void awaitServing() throws IOException, InterruptedException {
         api().withPatience(START_PATIENCE).awaitServing();
+    }
+
+    /** Restarts every node on the first of two equal groups of cores, which they then share. */
+    public void confineTo(int cores) throws IOException, InterruptedException {
+        killAll();
+        pinning.clear();
+        pinning.addAll(Collections.nCopies(
+                nodes.size(), Cores.pinningCommands(2, cores).getFirst()));
+        for (int node = 0; node < nodes.size(); node++) {
+            restart(node);
+        }
+        awaitServing();
+    }
+
+    /** Starts nodes that join the cluster, and that share the second of two equal groups of cores. */
+    public synchronized void addNodes(int count, int cores) throws IOException {
+        for (int added = 0; added < count; added++) {
+            Node last = nodes.getLast();
+            URI url = URI.create(last.url());
+            String id = "node" + (nodes.size() + 1);
+            int port = url.getPort() + PORTS_PER_NODE;
+            List<String> command = new ArrayList<>(last.command());
+            command.set(command.indexOf("--id") + 1, id);
+            command.set(command.indexOf("--dir") + 1, dir.resolve(id).toString());
+            command.set(command.indexOf("--port") + 1, Integer.toString(port));
+            pinning.add(Cores.pinningCommands(2, cores).getLast());
+            Process process = spawn(
+                    Stream.concat(pinning.getLast().stream(), command.stream()).toList(), dir.resolve(id + ".log"));
+            running.add(process.toHandle());
+            Node node = new Node(
+                    id,
+                    url.getScheme() + "://" + url.getHost() + ":" + port,
+                    process.pid(),
+                    dir.resolve(id).toString(),
+                    command);
+            nodes = Stream.concat(nodes.stream(), Stream.of(node)).toList();
+        }
     }
 
     /** Freezes a node for a time, as a long collection or a stalled machine would. */

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,7 @@ public final class Feeder implements AutoCloseable {
     private long clockMs = Long.MIN_VALUE;
     private long holdMs = Long.MAX_VALUE;
     private long newestSecond;
+    private volatile LongToIntFunction plugsSent = _ -> Integer.MAX_VALUE;
     private @Nullable Throwable failure;
 
     public Feeder(Trace trace, Schedule schedule, Sink sink, List<Listener> listeners) {
@@ -89,6 +91,11 @@ public final class Feeder implements AutoCloseable {
     public synchronized void holdAt(long dueMs) {
         holdMs = dueMs;
         notifyAll();
+    }
+
+    /** Sends only the parcels that begin among the first so many plugs of their second. */
+    public void limitPlugs(LongToIntFunction plugsBySecond) {
+        plugsSent = plugsBySecond;
     }
 
     /** Sends no second from this one on, unless it has begun. */
@@ -134,7 +141,9 @@ public final class Feeder implements AutoCloseable {
             Parcel parcel = next;
             long sinceMs = delayCountsFromMs(parcel);
             batch.truncate(0);
-            trace.addReadings(parcel.second(), parcel.fromPlug(), parcel.toPlug(), batch);
+            if (parcel.fromPlug() < plugsSent.applyAsInt(parcel.second())) {
+                trace.addReadings(parcel.second(), parcel.fromPlug(), parcel.toPlug(), batch);
+            }
             if (batch.size() == 0) {
                 settle(parcel, null);
                 continue;

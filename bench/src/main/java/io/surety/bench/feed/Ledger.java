@@ -4,20 +4,29 @@ import io.surety.protocol.Verdicts;
 import io.surety.reference.SavedLoads;
 import io.surety.workload.Parcel;
 import io.surety.workload.Trace;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 
 /** What a cluster said it saved: a trace, less the readings whose every send was refused. Read it once all are answered. */
 public final class Ledger implements Feeder.Listener, SavedLoads {
     private final Trace trace;
+    private final LongToIntFunction plugsSent;
     // Both by second, then by plug.
     private final Map<Long, BitSet> refusedAtFirst = new HashMap<>();
     private final Map<Long, BitSet> acceptedOnResend = new HashMap<>();
 
     public Ledger(Trace trace) {
+        this(trace, _ -> trace.plugCount());
+    }
+
+    /** For a fleet of which only the first so many plugs are sent in each second. */
+    public Ledger(Trace trace, LongToIntFunction plugsSent) {
         this.trace = trace;
+        this.plugsSent = plugsSent;
     }
 
     @Override
@@ -44,6 +53,8 @@ public final class Ledger implements Feeder.Listener, SavedLoads {
     @Override
     public void loads(long second, int fromPlug, int toPlug, int[] into) {
         trace.loads(second, fromPlug, toPlug, into);
+        Arrays.fill(
+                into, Math.clamp(plugsSent.applyAsInt(second), fromPlug, toPlug) - fromPlug, toPlug - fromPlug, NONE);
         BitSet refused = refusedAtFirst.get(second);
         if (refused != null) {
             BitSet accepted = acceptedOnResend.get(second);

@@ -56,6 +56,10 @@ public record Placement(
                 : Stream.concat(replicas.stream(), Stream.of(move.extra())).toList();
     }
 
+    public boolean inTransitAt(String node) {
+        return move != null && move.extra().equals(node);
+    }
+
     /** The nodes that should vote in its consensus group. */
     public List<String> members() {
         return move == null || move.retiring ? replicas : hosts();

@@ -234,9 +234,9 @@ final class Controller {
         long nowMs = links.platform().clock().monotonicMs();
         Retention.advance(draft, taken, replica.machine());
         // A replica's word that it is whole counts only if it knew the marks that it must be whole up to.
-        Loads loads = new Loads(taken.loadsSince(marksVersion), absent(draft, nowMs));
+        Loads loads = new Loads(taken.loadsSince(marksVersion), taken.busy(), absent(draft, nowMs));
         marksVersion = draft.version();
-        steward.plan(draft, loads, nowMs);
+        steward.plan(draft, loads, Strain.strainedTasks(draft, replica.machine()), nowMs);
     }
 
     private Set<String> absent(Draft draft, long nowMs) {

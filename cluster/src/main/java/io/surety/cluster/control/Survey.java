@@ -26,6 +26,7 @@ final class Survey {
     private final Map<FeedId, Map<String, Holding>> holdings = new HashMap<>();
 
     private final SortedMap<String, NodeLoad> loads = new TreeMap<>();
+    private final Map<String, Double> busy = new TreeMap<>();
     private boolean closed;
 
     private Survey(ClusterMap map) {
@@ -46,18 +47,25 @@ final class Survey {
 
     /** The load comes first, so that a replica which says that it is whole has then been forced to disk. */
     private CompletableFuture<Boolean> ask(Links links, Loop loop, String node) {
-        return Async.then(
-                loop,
-                links.rpc().call(node, NodeLoad.ASK, true),
-                load -> Async.map(loop, links.rpc().call(node, FeedStore.SECURE, true), held -> {
-                    if (!closed) {
-                        loads.put(node, load);
-                        held.feeds()
-                                .forEach(holding -> holdings.computeIfAbsent(holding.feed(), _ -> new HashMap<>())
-                                        .put(node, holding));
-                    }
-                    return true;
-                }));
+        return Async.then(loop, links.rpc().call(node, NodeLoad.ASK, true), load -> {
+            busy.put(node, load.busy());
+            return Async.map(loop, links.rpc().call(node, FeedStore.SECURE, true), held -> note(node, load, held));
+        });
+    }
+
+    private boolean note(String node, NodeLoad load, FeedStore.Holdings held) {
+        if (!closed) {
+            loads.put(node, load);
+            held.feeds()
+                    .forEach(holding -> holdings.computeIfAbsent(holding.feed(), _ -> new HashMap<>())
+                            .put(node, holding));
+        }
+        return true;
+    }
+
+    /** How busy each node was, even one that was too busy to say more in time. */
+    Map<String, Double> busy() {
+        return busy;
     }
 
     /** The loads of the nodes that had heard of the surveyed map, and of a version. */

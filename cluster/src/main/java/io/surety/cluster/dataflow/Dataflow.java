@@ -16,6 +16,7 @@ import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Rpc;
 import io.surety.platform.Loop;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,6 +34,7 @@ public final class Dataflow {
 
     private final NodeServices services;
     private final Map<String, Hosted> hosted = new TreeMap<>();
+    private final Set<String> inTransit = new HashSet<>();
     private final LoadMeter meter;
     private long placedVersion = -1;
 
@@ -88,11 +90,15 @@ public final class Dataflow {
         hosted.values().forEach(host -> host.loop().execute(() -> host.update(state)));
     }
 
-    /** Why each replica is not yet a full, current copy. */
+    /** Why each replica is not yet a full, current copy. Nothing relies on a copy that is moving in or out. */
     public List<CompletableFuture<List<String>>> waitingFor() {
         Loop main = services.links().platform().mainLoop();
         List<CompletableFuture<List<String>>> answers = new ArrayList<>();
-        hosted.forEach((name, host) -> answers.add(askHealth(main, name, host.loop(), host::waitingFor)));
+        hosted.forEach((name, host) -> {
+            if (!inTransit.contains(name)) {
+                answers.add(askHealth(main, name, host.loop(), host::waitingFor));
+            }
+        });
         return answers;
     }
 
@@ -142,6 +148,7 @@ public final class Dataflow {
 
     private void place(ClusterMap map) {
         Set<String> unwanted = new TreeSet<>(hosted.keySet());
+        inTransit.clear();
         for (StreamEntry stream : map.startedStreams()) {
             for (PartitionEntry partition : stream.partitions()) {
                 FeedId blocks = FeedId.blocks(stream.id(), partition.number());
@@ -179,8 +186,14 @@ public final class Dataflow {
 
     private void host(FeedId id, Placement placement, Set<String> unwanted, Function<PartLoop, Hosted> start) {
         String name = id.toString();
+        if (placement.inTransitAt(services.links().self())) {
+            inTransit.add(name);
+        }
         if (placement.hosts().contains(services.links().self()) && !unwanted.remove(name)) {
-            hosted.put(name, start.apply(meter.loopOf(name)));
+            List<String> alike = hosted.keySet().stream()
+                    .filter(other -> other.startsWith(id.family() + "-"))
+                    .toList();
+            hosted.put(name, start.apply(meter.loopOf(name, alike)));
         }
     }
 

@@ -113,7 +113,7 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
             }
         }
         unwanted.forEach(task -> Objects.requireNonNull(producers.remove(task)).delete());
-        producers.values().forEach(producer -> producer.update(entry));
+        producers.values().forEach(producer -> producer.update(entry, state.map()));
     }
 
     CompletableFuture<Span> counts(PartitionCalls.CountsRequest request) {

@@ -1,5 +1,6 @@
 package io.surety.cluster.dataflow;
 
+import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
@@ -7,6 +8,7 @@ import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.FeedReader;
 import io.surety.cluster.feed.Mark;
+import io.surety.cluster.load.PartLoop;
 import io.surety.cluster.net.Async;
 import io.surety.ingest.Partition;
 import io.surety.operators.Globals;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Runs one task's keyed operators at one replica of a partition: blocks and decided globals in, row changes out. Its
  * state is all derived, so when it cannot go on it starts afresh from the slide that peers are known to hold.
  */
-final class RowProducer implements Feed.Owner {
+final class RowProducer implements Feed.Owner, RowCopier.Producer {
     private final NodeServices services;
     private final Loop loop;
     private final Partition partition;
@@ -36,6 +38,8 @@ final class RowProducer implements Feed.Owner {
     private final Slices slices;
     private final long start;
     private PartitionEntry entry;
+    private final RowCopier copier;
+    private int priority;
     private Run run;
     private boolean deleted;
 
@@ -58,7 +62,7 @@ final class RowProducer implements Feed.Owner {
 
     RowProducer(
             NodeServices services,
-            Loop loop,
+            PartLoop loop,
             Partition partition,
             StreamEntry stream,
             PartitionEntry entry,
@@ -72,17 +76,37 @@ final class RowProducer implements Feed.Owner {
         this.task = task;
         this.windowSeconds = Objects.requireNonNull(task.plan().keyed()).longestWindowSeconds();
         this.rows = services.feeds().open(FeedId.rows(task.id(), entry.number()), loop, this);
-        this.slices = new Slices(loop, this::work);
         this.run = new Run(resumePoint());
+        this.slices = new Slices(slice -> loop.executeSlice(task.id(), priority, !run.caughtUp, slice), this::work);
+        this.copier = new RowCopier(services, loop, rows.id(), this);
     }
 
-    void update(PartitionEntry newer) {
+    void update(PartitionEntry newer, ClusterMap map) {
         entry = newer;
+        priority = map.task(task.id()).orElse(task).definition().contract().priority();
+        copier.update(map.overload().lightens(task.id()) && !finished(), entry.placement());
+        if (copier.copying()) {
+            run = new Run(Math.max(run.position, resumePoint()));
+        }
         wake();
     }
 
-    void wake() {
-        slices.wake();
+    @Override
+    public void wake() {
+        if (!copier.copying()) {
+            slices.wake();
+        }
+    }
+
+    @Override
+    public long position() {
+        return run.position;
+    }
+
+    @Override
+    public void copied(Span copy) {
+        run = new Run(copy.through());
+        rows.append(copy);
     }
 
     void restart() {
@@ -123,6 +147,9 @@ final class RowProducer implements Feed.Owner {
         if (entry.pending()) {
             return null;
         }
+        if (copier.copying()) {
+            return rows.waitingFor();
+        }
         Mark decided = services.control().mark(FeedId.globals(task.id()));
         boolean behind = decided != null && run.position < decided.safe();
         run.caughtUp |= finished() || (!behind && run.operators != null && run.position == run.globals.through());
@@ -131,6 +158,7 @@ final class RowProducer implements Feed.Owner {
 
     void delete() {
         deleted = true;
+        copier.stop();
         rows.delete();
     }
 
@@ -145,7 +173,7 @@ final class RowProducer implements Feed.Owner {
     }
 
     private boolean work() {
-        if (deleted) {
+        if (deleted || copier.copying()) {
             return false;
         }
         if (finished()) {

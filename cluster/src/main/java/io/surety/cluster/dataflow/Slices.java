@@ -1,16 +1,16 @@
 package io.surety.cluster.dataflow;
 
-import io.surety.platform.Loop;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 
 /** Runs a long job in short slices, so that it shares its loop. At most one slice is queued. */
 final class Slices {
-    private final Loop loop;
+    private final Executor loop;
     private final BooleanSupplier slice;
     private boolean queued;
 
     /** {@code slice} says whether it has more to do. */
-    Slices(Loop loop, BooleanSupplier slice) {
+    Slices(Executor loop, BooleanSupplier slice) {
         this.loop = loop;
         this.slice = slice;
     }

@@ -53,6 +53,11 @@ public final class FeedReader {
                 .thenApply(Answer::value);
     }
 
+    /** The slides past {@code after}, from one node. */
+    public CompletableFuture<Span> readFrom(String node, FeedId feed, long after) {
+        return links.rpc().call(node, READ, new Request(feed, after, Long.MAX_VALUE));
+    }
+
     /** History from another node, for filling a hole here. */
     CompletableFuture<Span> copy(FeedId feed, long after, long through) {
         List<String> others = directory.replicas(feed).stream()

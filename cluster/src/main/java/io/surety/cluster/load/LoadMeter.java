@@ -3,12 +3,15 @@ package io.surety.cluster.load;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /** Gives each replica on this node its loop, and measures what they all use. Used on the main loop. */
 public final class LoadMeter {
@@ -34,10 +37,19 @@ public final class LoadMeter {
         return loops.containsKey(part);
     }
 
-    /** A part that returns to this node gets its old loop, so it cannot overtake its own deletion. */
-    public PartLoop loopOf(String part) {
-        return loops.computeIfAbsent(
-                part, _ -> new PartLoop(platform, workerOf(platform.workerLoop(loops.size())), nanosByTask));
+    /**
+     * A new part gets the worker with the fewest of its like. One that returns to this node gets its old loop, so it
+     * cannot overtake its own deletion.
+     */
+    public PartLoop loopOf(String part, List<String> hostedAlike) {
+        List<Worker> taken = hostedAlike.stream()
+                .map(other -> Objects.requireNonNull(loops.get(other)).worker())
+                .toList();
+        Worker worker = IntStream.range(0, platform.cpu().cores())
+                .mapToObj(turn -> workerOf(platform.workerLoop(loops.size() + turn)))
+                .min(Comparator.comparingInt(candidate -> Collections.frequency(taken, candidate)))
+                .orElseThrow();
+        return loops.computeIfAbsent(part, _ -> new PartLoop(platform, worker, nanosByTask));
     }
 
     public Usage read() {

@@ -20,12 +20,12 @@ public final class PartLoop implements Loop {
 
     @Override
     public void execute(Runnable task) {
-        worker.loop().execute(() -> charge(task));
+        worker.loop().execute(() -> charge(task, false));
     }
 
     @Override
     public Timer schedule(long delayMs, Runnable task) {
-        return worker.loop().schedule(delayMs, () -> charge(task));
+        return worker.loop().schedule(delayMs, () -> charge(task, false));
     }
 
     /**
@@ -36,18 +36,22 @@ public final class PartLoop implements Loop {
      */
     public void executeSlice(long taskId, int priority, boolean loading, Runnable slice) {
         worker.submit(priority, loading, () -> {
-            long sliceNanos = charge(slice);
+            long sliceNanos = charge(slice, true);
             nanosByTask.merge(taskId, sliceNanos, Long::sum);
         });
+    }
+
+    Worker worker() {
+        return worker;
     }
 
     long takeNanos() {
         return nanos.getAndSet(0);
     }
 
-    private long charge(Runnable task) {
+    private long charge(Runnable task, boolean heavy) {
         long startMs = platform.clock().monotonicMs();
-        long taskNanos = platform.cpu().timeNanos(task);
+        long taskNanos = platform.cpu().timeNanos(task, heavy);
         nanos.addAndGet(taskNanos);
         worker.busyMs().addAndGet(platform.clock().monotonicMs() - startMs);
         return taskNanos;

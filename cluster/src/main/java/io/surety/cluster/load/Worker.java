@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * and the slice of the highest priority goes first. Used on that loop.
  */
 final class Worker {
-    /** Loading history gets one turn in this many while live work waits, so that neither can starve the other. */
+    /** Loading history gets one turn in this many while live work of its priority or higher waits. */
     private static final int TURNS_PER_LOADING_TURN = 4;
 
     private final Loop loop;
@@ -51,8 +51,8 @@ final class Worker {
 
     private void takeTurn() {
         turn = (turn + 1) % TURNS_PER_LOADING_TURN;
-        NavigableMap<Integer, Deque<Runnable>> queues =
-                live.isEmpty() || (turn == 0 && !loading.isEmpty()) ? loading : live;
+        boolean loads = !loading.isEmpty() && (live.isEmpty() || turn == 0 || loading.lastKey() > live.lastKey());
+        NavigableMap<Integer, Deque<Runnable>> queues = loads ? loading : live;
         Deque<Runnable> highest = queues.lastEntry().getValue();
         Runnable slice = highest.remove();
         if (highest.isEmpty()) {

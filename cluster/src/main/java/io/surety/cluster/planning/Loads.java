@@ -3,6 +3,7 @@ package io.surety.cluster.planning;
 import io.surety.cluster.catalog.Part;
 import io.surety.cluster.load.NodeLoad;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -11,11 +12,12 @@ import org.jspecify.annotations.Nullable;
  * One survey's view of the nodes.
  *
  * @param nodes those that answered, and that act on a state no older than the survey before
+ * @param busyByNode also has the nodes that were too busy to answer in full
  * @param absent those that have been unreachable for so long that their copies should be rebuilt
  */
-public record Loads(SortedMap<String, NodeLoad> nodes, Set<String> absent) {
+public record Loads(SortedMap<String, NodeLoad> nodes, Map<String, Double> busyByNode, Set<String> absent) {
     /** A node that is busier than this is short of CPU. */
-    static final double SHORT = 0.85;
+    static final double SHORT = 0.8;
 
     /** Whether every one of these nodes has a full, current copy of the part. */
     boolean ready(Part part, List<String> hosts) {
@@ -42,9 +44,9 @@ public record Loads(SortedMap<String, NodeLoad> nodes, Set<String> absent) {
         return nodes.containsKey(node);
     }
 
+    /** 0 for a node that said nothing. */
     double busy(String node) {
-        NodeLoad load = nodes.get(node);
-        return load == null ? 1 : load.busy();
+        return busyByNode.getOrDefault(node, 0.0);
     }
 
     int cores(String node) {

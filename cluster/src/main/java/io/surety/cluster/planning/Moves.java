@@ -79,8 +79,11 @@ final class Moves {
     private static void rebuild(Layout layout, Part part) {
         List<String> replicas = part.placement().replicas();
         if (replicas.size() < Identity.REPLICAS) {
-            // Its first step is its only one, and it is the repair of a lost copy, so nothing limits its rate.
+            // A third copy matters more than the rate limit, or than a drain.
             layout.replacementFor(part, "")
+                    .or(() -> layout.loads().nodes().keySet().stream()
+                            .filter(node -> layout.draining(node) && !replicas.contains(node))
+                            .findFirst())
                     .filter(_ -> replicas.stream().allMatch(layout.loads()::answered))
                     .ifPresent(to -> layout.place(
                             part,

@@ -1,6 +1,7 @@
 package io.surety.cluster.root;
 
 import io.surety.cluster.catalog.GlobalWindow;
+import io.surety.cluster.catalog.Overload;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.control.ResultHeader;
@@ -18,11 +19,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one task's contract: the one place that decides when a result may be less than exact, and that labels it. It is
- * consulted only about the oldest undecided result, while the exact answer to that is not in.
+ * consulted about the oldest undecided result while the exact answer to that is not in, and about every result while
+ * the controller has declared an overload.
  */
 final class ContractKeeper {
     /** Input that moved this recently is catching up, and will soon give the exact answer. */
@@ -36,6 +39,8 @@ final class ContractKeeper {
     private final Map<GlobalWindow, WindowSeries> series;
     private final RowProgress rows;
     private final Runnable wake;
+    private final Supplier<Overload> overload;
+    private final HeldQuantiles held = new HeldQuantiles();
     private final long startedAtMs;
     private Loop.@Nullable Timer timer;
     private long timerAtMs;
@@ -51,14 +56,42 @@ final class ContractKeeper {
 
     private long obstacleThrough = Long.MIN_VALUE;
 
+    /** The last overload, and the slide up to which results may bear its marks. */
+    private String overloadCause = "";
+
+    private long overloadThrough = Long.MIN_VALUE;
+
     ContractKeeper(
-            ClusterClock clock, Loop loop, Map<GlobalWindow, WindowSeries> series, RowProgress rows, Runnable wake) {
+            ClusterClock clock,
+            Loop loop,
+            Map<GlobalWindow, WindowSeries> series,
+            RowProgress rows,
+            Supplier<Overload> overload,
+            Runnable wake) {
+        this.overload = overload;
         this.clock = clock;
         this.loop = loop;
         this.series = series;
         this.rows = rows;
         this.wake = wake;
         this.startedAtMs = clock.nowMs();
+    }
+
+    /** The globals to decide, given the exact ones. Results must come in order. */
+    Globals affordable(
+            StreamEntry stream,
+            TaskEntry task,
+            long windowEnd,
+            Globals exact,
+            Function<GlobalWindow, WindowSummary> summaries) {
+        Contract.Fallback fallback = task.contractAt(windowEnd).contract().fallback();
+        if (fallback == null
+                || !stream.definition().wallClock()
+                || !overload.get().lightens(task.id())) {
+            return exact;
+        }
+        noteOverload(windowEnd);
+        return held.hold(task.plan(), windowEnd, exact, summaries, fallback.rankError());
     }
 
     /** Globals that the contract allows now, or null. Arranges to wake the root when that may change. */
@@ -151,6 +184,10 @@ final class ContractKeeper {
     }
 
     private String cause(StreamEntry stream, long windowEnd, long ceilingMs) {
+        noteOverload(windowEnd);
+        if (windowEnd <= overloadThrough) {
+            return "overload: " + overloadCause;
+        }
         if (startedAtMs > windowEnd * 1000 + Math.min(ceilingMs, stream.schema().latenessMs())
                 && windowEnd > obstacleThrough) {
             return "the controller changed over";
@@ -159,6 +196,13 @@ final class ContractKeeper {
             return "waited for " + obstacle;
         }
         return clock.nowMs() > windowEnd * 1000 + ceilingMs ? "the task was catching up" : "";
+    }
+
+    private void noteOverload(long windowEnd) {
+        if (overload.get().declared()) {
+            overloadCause = overload.get().cause();
+            overloadThrough = Math.max(overloadThrough, windowEnd);
+        }
     }
 
     /** A result that waits holds up every later one that is due by then. */

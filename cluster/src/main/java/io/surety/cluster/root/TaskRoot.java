@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +53,13 @@ final class TaskRoot {
         this.rows = new RowProgress(services, control.loop(), taskId, this::advance);
         rows.update(stream(), task, resultsThrough());
         rows.recall(resultsThrough(), lastRowCounts(task));
-        this.keeper = new ContractKeeper(services.links().clock(), control.loop(), series, rows, this::advance);
+        this.keeper = new ContractKeeper(
+                services.links().clock(),
+                control.loop(),
+                series,
+                rows,
+                () -> control.state().map().overload(),
+                this::advance);
     }
 
     boolean uses(GlobalWindow window) {
@@ -143,6 +150,7 @@ final class TaskRoot {
     }
 
     private Span globalsUpTo(long known) {
+        StreamEntry stream = stream();
         TaskEntry task = task();
         long after = globalsThrough();
         List<Span.Item> items = new ArrayList<>();
@@ -157,9 +165,10 @@ final class TaskRoot {
                 next = task.resultAfter(Math.min(change - 1, known));
                 continue;
             }
-            Globals globals = WindowSummary.globalsOf(
-                    task.plan(),
-                    window -> Objects.requireNonNull(series.get(window)).at(slide));
+            Function<GlobalWindow, WindowSummary> summaries =
+                    window -> Objects.requireNonNull(series.get(window)).at(slide);
+            Globals globals =
+                    keeper.affordable(stream, task, slide, WindowSummary.globalsOf(task.plan(), summaries), summaries);
             items.add(new Span.Item(slide, globals.encode()));
             if (items.size() == MAX_GLOBALS_PER_DECISION) {
                 return new Span(after, slide, items);

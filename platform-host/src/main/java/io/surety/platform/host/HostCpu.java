@@ -21,7 +21,7 @@ final class HostCpu implements Cpu {
     }
 
     @Override
-    public long timeNanos(Runnable task) {
+    public long timeNanos(Runnable task, boolean heavy) {
         long startNanos = threads.getCurrentThreadCpuTime();
         task.run();
         return threads.getCurrentThreadCpuTime() - startNanos;

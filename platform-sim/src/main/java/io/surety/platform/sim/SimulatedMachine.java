@@ -75,7 +75,7 @@ public final class SimulatedMachine {
         }
     }
 
-    /** Sets the CPU time of each task that the node times, as a slower machine or heavier traffic would. */
+    /** Sets the CPU time of each heavy task, as a slower machine or heavier traffic would. */
     public void setTaskCostUs(long us) {
         taskCostUs = us;
     }

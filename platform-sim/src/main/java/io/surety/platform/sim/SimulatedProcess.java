@@ -114,11 +114,11 @@ final class SimulatedProcess implements Platform, Clock, Cpu, Network {
         return computedUs * 1_000;
     }
 
-    /** Only timed tasks cost more than a loop's few microseconds, and they hold their loop for that long. */
+    /** Only heavy tasks cost more than a loop's few microseconds, and they hold their loop for that long. */
     @Override
-    public long timeNanos(Runnable task) {
+    public long timeNanos(Runnable task, boolean heavy) {
         task.run();
-        long costUs = machine.taskCostUs();
+        long costUs = heavy ? machine.taskCostUs() : 0;
         if (running != null) {
             running.occupy(costUs);
         }

@@ -1,0 +1,215 @@
+package io.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.cluster.api.ClusterStatus;
+import io.surety.cluster.api.Gateway;
+import io.surety.cluster.api.ResultQuery;
+import io.surety.platform.sim.Simulation;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamRoute;
+import io.surety.query.manifest.Manifest;
+import io.surety.reference.Reading;
+import io.surety.reference.StreamModel;
+import io.surety.reference.Window;
+import io.surety.sql.ManifestCompiler;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** A cluster under steady live traffic, whose results are held against the truth that their labels claim. */
+final class LiveCluster {
+    private static final int WINDOW_SECONDS = 30;
+    private static final int HOMES = 60;
+    private static final String STREAM = """
+            streams:
+              readings:
+                columns: {ts: TIMESTAMP, home: BIGINT, plug: BIGINT, load: BIGINT}
+                time: ts
+                key: [home, plug]
+                lateness: 3s
+            tasks:
+            """;
+    private static final String OUTLIERS =
+            ("WITH plugs AS (SELECT window_end, home, plug, MEDIAN(load) AS m FROM HOP GROUP BY window_end, home, plug), "
+                            + "fleet AS (SELECT window_end, MEDIAN(load) AS fleet FROM HOP GROUP BY window_end) "
+                            + "SELECT home, COUNT(*) FILTER (WHERE m > fleet) AS above, COUNT(*) AS plugs FROM plugs JOIN fleet USING (window_end) GROUP BY window_end, home")
+                    .replace("HOP", "HOP(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '30' SECOND)");
+
+    final SimulatedCluster cluster;
+    final Simulation simulation;
+    /** The node that clients talk to. */
+    int contact;
+
+    private final StreamModel model = new StreamModel(3_000);
+    private final Set<ClusterStatus.Decision> decisions = new LinkedHashSet<>();
+    private long from;
+    private int refused;
+
+    LiveCluster(long seed, int nodes) {
+        cluster = new SimulatedCluster(seed, nodes);
+        simulation = cluster.simulation();
+    }
+
+    /** Each task is given as its name and the rest of its contract. */
+    void start(String... tasks) {
+        StringBuilder manifest = new StringBuilder(STREAM);
+        for (String task : tasks) {
+            String[] words = task.split(" ", 2);
+            manifest.append("  %s:\n    sql: %s\n    contract: {quality: exact, ceiling: 4s, %s}\n"
+                    .formatted(words[0], OUTLIERS, words[1]));
+        }
+        Gateway gateway = cluster.gateway(contact);
+        simulation.await(gateway.apply(
+                ManifestCompiler.compile(manifest.toString(), new Manifest(List.of(), List.of())), false));
+        StreamRoute route = simulation.await(gateway.route("readings"));
+        simulation.runFor(1_200 - simulation.nowMs() % 1000);
+        sendEverySecond(route);
+        from = simulation.nowMs() / 1000 + 2;
+        run(15);
+    }
+
+    ClusterStatus status() {
+        ClusterStatus status = cluster.status(contact);
+        decisions.addAll(status.decisions());
+        return status;
+    }
+
+    /** Every action so far that starts with some words. */
+    List<String> actions(String start) {
+        return decisions.stream()
+                .map(ClusterStatus.Decision::action)
+                .filter(action -> action.startsWith(start))
+                .toList();
+    }
+
+    List<List<String>> placements() {
+        ClusterStatus.StreamStatus stream = status().streams().getFirst();
+        return Stream.concat(
+                        stream.partitions().stream().map(ClusterStatus.PartitionStatus::replicas),
+                        stream.valueRanges().stream().map(ClusterStatus.RangeStatus::replicas))
+                .toList();
+    }
+
+    String stateOf(int node) {
+        return status().nodes().stream()
+                .filter(known -> known.id().equals(cluster.id(node)))
+                .findFirst()
+                .orElseThrow()
+                .state();
+    }
+
+    void run(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            simulation.runFor(1_000);
+            simulation.requireNoHalt();
+            status();
+        }
+    }
+
+    void runUntil(String goal, int seconds, BooleanSupplier reached) {
+        for (int second = 0; !reached.getAsBoolean(); second++) {
+            assertThat(second)
+                    .as(() -> "seed " + simulation.seed() + ": seconds until " + goal + ", after " + decisions
+                            + " with " + status())
+                    .isLessThan(seconds);
+            run(1);
+        }
+    }
+
+    int refused() {
+        return refused;
+    }
+
+    /** Checks all of a task's results but the newest few, and returns each one's label. */
+    List<String> checkedLabels(String task) {
+        long until = simulation.nowMs() / 1000 - 5;
+        List<JsonNode> results = Results.read(
+                cluster,
+                contact,
+                task,
+                new ResultQuery(from, until, ResultQuery.Rows.ALL, Long.MAX_VALUE, 1, List.of(), false));
+        assertThat(results).hasSize((int) (until - from + 1));
+        return results.stream().map(this::checkedLabel).toList();
+    }
+
+    private String checkedLabel(JsonNode result) {
+        Window window = model.window(result.get("window_end").asLong(), WINDOW_SECONDS);
+        JsonNode quality = result.get("quality");
+        long fleet = result.at("/globals/fleet").asLong();
+        assertThat(window.rankError(0.5, fleet))
+                .as("seed %d: %s", simulation.seed(), result)
+                .isLessThanOrEqualTo(quality.get("rank_error").asDouble());
+        Map<Object, Window.OutlierRow> rows = new HashMap<>();
+        result.get("rows")
+                .forEach(row -> rows.put(
+                        row.get(0).asLong(),
+                        new Window.OutlierRow(row.get(1).asLong(), row.get(2).asLong())));
+        assertThat(window.outliers(fleet)).containsAllEntriesOf(rows);
+        assertThat(quality.get("coverage").asDouble()).isEqualTo((double) rows.size() / HOMES);
+        return quality.get("level").asString()
+                + (quality.get("degraded").asBoolean() ? " degraded" : "")
+                + (quality.get("delayed").asBoolean() ? " delayed" : "")
+                + (quality.path("cause").asString("").startsWith("overload") ? " by overload" : "");
+    }
+
+    private void sendEverySecond(StreamRoute route) {
+        Map<Integer, List<Reading>> byPartition = new TreeMap<>();
+        for (long home = 0; home < HOMES; home++) {
+            for (long plug = 0; plug < 2; plug++) {
+                Reading reading = Reading.of(
+                        home, plug, simulation.nowMs(), simulation.random().nextLong(1_000_000));
+                byPartition
+                        .computeIfAbsent(
+                                route.split(batchOf(route, List.of(reading)))
+                                        .getFirst()
+                                        .partition(),
+                                _ -> new ArrayList<>())
+                        .add(reading);
+            }
+        }
+        byPartition.forEach((partition, readings) -> send(route, partition, readings));
+        simulation.schedule(1_000, () -> sendEverySecond(route));
+    }
+
+    private static ReadingBatch batchOf(StreamRoute route, List<Reading> readings) {
+        ReadingBatch batch = new ReadingBatch(route.schema(), readings.size());
+        for (Reading reading : readings) {
+            int row = batch.addRow();
+            long[] cells = {
+                reading.timeMs(),
+                (Long) reading.key().get(0),
+                (Long) reading.key().get(1),
+                reading.value()
+            };
+            IntStream.range(0, cells.length).forEach(column -> batch.longs(column)[row] = cells[column]);
+        }
+        return batch;
+    }
+
+    private void send(StreamRoute route, int partition, List<Reading> readings) {
+        var _ = cluster.gateway(contact)
+                .ingest(route.id(), partition, batchOf(route, readings).encode())
+                .whenComplete((verdicts, failure) -> simulation.schedule(50, () -> {
+                    if (failure != null) {
+                        send(route, partition, readings);
+                        return;
+                    }
+                    for (int row = 0; row < readings.size(); row++) {
+                        if (verdicts.of(row).refused()) {
+                            refused++;
+                        } else {
+                            model.save(readings.get(row));
+                        }
+                    }
+                }));
+    }
+}

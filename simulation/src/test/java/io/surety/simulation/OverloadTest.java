@@ -1,0 +1,95 @@
+package io.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.cluster.api.ClusterStatus;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Three tasks on machines whose operators are made to cost more than they can afford. */
+class OverloadTest {
+    private static final int TOO_SLOW_US = 60_000;
+
+    private final LiveCluster live = new LiveCluster(1, 3);
+
+    @BeforeEach
+    void overload() {
+        live.start(
+                "strict priority: 2",
+                "tolerant priority: 1, fallback: {rank_error: 0.1, min_coverage: 0.6}",
+                "background priority: 0");
+        setCost(TOO_SLOW_US);
+        live.run(40);
+    }
+
+    @Test
+    void tasksGiveWayLowestFirstAndComeBackOnceNodesAreAdded() {
+        IntStream.range(0, 6).forEach(_ -> live.cluster.addNode());
+        setCost(TOO_SLOW_US);
+        live.run(20);
+        // Still too much for three nodes, but not for an old node whose two remaining partitions share a worker.
+        setCost(TOO_SLOW_US * 2 / 3);
+        live.runUntil(
+                "the overload ends",
+                240,
+                () -> !live.actions("ended the overload").isEmpty());
+        live.run(60);
+
+        assertThat(live.actions("").stream()
+                        .filter(action -> action.matches(".*(overload|tolerant|background|strict).*")))
+                .containsSubsequence(
+                        "declared an overload",
+                        "left background to one replica of each partition",
+                        "moved tolerant to its fallback",
+                        "restored tolerant",
+                        "restored background",
+                        "ended the overload")
+                .doesNotHaveDuplicates()
+                .noneMatch(action -> action.startsWith("left strict"));
+        assertThat(live.checkedLabels("strict")).containsOnly("exact");
+        assertThat(live.checkedLabels("tolerant"))
+                .contains("approximate degraded by overload")
+                .endsWith("exact");
+        assertThat(live.checkedLabels("background"))
+                .allMatch(label -> label.startsWith("exact"))
+                .contains("exact delayed by overload")
+                .endsWith("exact");
+        assertThat(live.refused()).isZero();
+    }
+
+    @Test
+    void theOthersTakeOverFromTheOneReplicaThatComputes() {
+        assertThat(live.actions("moved tolerant")).isNotEmpty();
+        live.cluster.machine(1).kill();
+        live.run(5);
+        long stalledAt = newestOf("tolerant");
+        live.run(20);
+        assertThat(newestOf("tolerant")).isGreaterThan(stalledAt);
+
+        live.cluster.restart(1);
+        setCost(0);
+        live.runUntil(
+                "the overload ends",
+                120,
+                () -> !live.actions("ended the overload").isEmpty());
+        live.run(10);
+        for (String task : List.of("strict", "tolerant", "background")) {
+            assertThat(live.checkedLabels(task)).endsWith("exact");
+        }
+    }
+
+    private long newestOf(String name) {
+        return live.status().tasks().stream()
+                .filter(task -> task.name().equals(name))
+                .map(ClusterStatus.TaskStatus::newest)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void setCost(int us) {
+        IntStream.range(0, live.cluster.size())
+                .forEach(node -> live.cluster.machine(node).setTaskCostUs(us));
+    }
+}
