@@ -55,7 +55,9 @@ final class StatusCommand implements Callable<Integer> {
                         stream.name(),
                         stream.clock(),
                         stream.now() == null ? null : stream.now().toPlainString(),
-                        stream.partitions().size(),
+                        stream.partitions().stream()
+                                .filter(partition -> partition.state().equals("current"))
+                                .count(),
                         stream.valueRanges().size()));
         print(
                 new Table("task", "state", "newest", "lag (s)", "waiting for"),

@@ -9,7 +9,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * How many readings this partition may save in each open slide: an equal share of max_rate, plus what it has received,
+ * How many readings this partition may save in each open slide: its keys' share of max_rate, plus what it has received,
  * less what it has given. A gift is committed before anyone hears of it, so allowances never sum to more than the limit.
  * Replicated.
  */
@@ -29,10 +29,12 @@ final class Allowances {
 
     private final PartitionSpec spec;
     private final BlockStore store;
+    private final Tenure tenure;
     private final NavigableMap<Long, Account> accounts = new TreeMap<>();
     private List<RateLimit> limits = List.of();
 
-    Allowances(PartitionSpec spec, BlockStore store) {
+    Allowances(PartitionSpec spec, BlockStore store, Tenure tenure) {
+        this.tenure = tenure;
         this.spec = spec;
         this.store = store;
     }
@@ -59,8 +61,7 @@ final class Allowances {
 
     long share(long slide) {
         long limit = limit(slide);
-        int partitions = spec.partitionCount();
-        return limit == 0 ? UNLIMITED : limit / partitions + (spec.partition() < limit % partitions ? 1 : 0);
+        return limit == 0 ? UNLIMITED : spec.keys().shareOf(limit);
     }
 
     long allowance(long slide) {
@@ -98,7 +99,7 @@ final class Allowances {
         for (int i = 0; i < request.asks().size(); i++) {
             LoanRequest.Ask ask = request.asks().get(i);
             long slide = ask.slide();
-            if (slide > store.closedThrough() && ask.limit() > 0 && ask.limit() == limit(slide)) {
+            if (slide > store.closedThrough() && tenure.owns(slide) && ask.limit() > 0 && ask.limit() == limit(slide)) {
                 Account account = account(slide);
                 account.received.merge(ask.credits());
                 long saved = store.rowsIn(slide);
@@ -130,6 +131,11 @@ final class Allowances {
     /** Whether the slide has refused a reading, and so takes no more, whatever allowance it gets later. */
     boolean isRefusing(long slide) {
         return view(slide).refusing;
+    }
+
+    /** The newest slide whose allowance may have been lent or refused. Children start from their plain shares. */
+    long newestDealings() {
+        return accounts.isEmpty() ? Long.MIN_VALUE : accounts.lastKey();
     }
 
     void forgetClosed() {

@@ -73,7 +73,8 @@ final class Borrower {
 
     /** How many rounds a request may wait for: enough to widen to every lender, and then a few more. */
     int maxRounds() {
-        return LAST_ROUNDS + (Integer.SIZE - Integer.numberOfLeadingZeros(spec.partitionCount())) / 2;
+        return LAST_ROUNDS
+                + (Integer.SIZE - Integer.numberOfLeadingZeros(lenders().size() + 1)) / 2;
     }
 
     /** If a slide has outgrown its share, the next ones probably will: asks for them before any row has to wait. */
@@ -86,7 +87,7 @@ final class Borrower {
                 slide + SLIDES_AHEAD,
                 StreamSchema.slideOf(machine.clockMs() + spec.schema().aheadMs()));
         Map<Long, Long> amounts = new TreeMap<>();
-        for (long next = slide + 1; next <= last; next++) {
+        for (long next = slide + 1; next <= last && machine.tenure().owns(next); next++) {
             long expected = expectedRows(next);
             if (expected > allowances.allowance(next) && expected > askedAhead.getOrDefault(next, 0L)) {
                 askedAhead.put(next, withMargin(expected));
@@ -130,9 +131,15 @@ final class Borrower {
         }
     }
 
+    private List<Integer> lenders() {
+        return context.partitionsAfter(store.closedThrough()).stream()
+                .filter(number -> number != spec.partition())
+                .toList();
+    }
+
     /** Each attempt asks four times as many lenders as the one before. */
     private Effort effort(Map<Long, Long> amounts, int attempt) {
-        int others = spec.partitionCount() - 1;
+        int others = lenders().size();
         long shares = amounts.entrySet().stream()
                 .mapToLong(amount -> amount.getValue() / Math.max(1, allowances.share(amount.getKey())))
                 .max()
@@ -147,9 +154,10 @@ final class Borrower {
         askedAhead.headMap(store.closedThrough(), true).clear();
         // One silent lender does not leave the round short.
         int parts = effort.last ? 1 : Math.max(1, effort.lenders - 1);
+        List<Integer> lenders = lenders();
         for (int i = 0; i < effort.lenders; i++) {
-            lenderOffset = lenderOffset % (spec.partitionCount() - 1) + 1;
-            int lender = (spec.partition() + lenderOffset) % spec.partitionCount();
+            int lender = lenders.get((spec.partition() + lenderOffset) % lenders.size());
+            lenderOffset = (lenderOffset + 1) % lenders.size();
             List<LoanRequest.Ask> asks = new ArrayList<>();
             amounts.forEach((slide, amount) -> asks.add(askOf(lender, slide, Math.ceilDiv(amount, parts))));
             ByteWriter request = new ByteWriter();

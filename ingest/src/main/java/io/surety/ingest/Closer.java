@@ -53,7 +53,7 @@ final class Closer {
             checkIn(RETRY_MS);
             return;
         }
-        long due = machine.spec().schema().closedThrough(clockMs);
+        long due = machine.closableThrough(clockMs);
         // Under a wall clock the floor travels with the next close.
         long floor = context.wallClock() ? Long.MIN_VALUE : machine.safeFloor(context.floor());
         if (due > Math.max(proposedThrough, machine.store().closedThrough())
@@ -62,7 +62,8 @@ final class Closer {
             proposedFloor = floor;
             proposer.hurry(new Command.Sync(), _ -> {}, _ -> restart(RETRY_MS));
         }
-        checkIn(context.wallClock() ? Math.min(POLL_MS, machine.closeTimeMs(due + 1) - clockMs) : POLL_MS);
+        long next = machine.spec().schema().closedThrough(clockMs) + 1;
+        checkIn(context.wallClock() ? Math.min(POLL_MS, machine.closeTimeMs(next) - clockMs) : POLL_MS);
     }
 
     private void checkIn(long delayMs) {

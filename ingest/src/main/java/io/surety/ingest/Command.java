@@ -17,6 +17,9 @@ sealed interface Command {
             case Lend.TAG -> new Lend(LoanRequest.read(in), Formats.readList(in, ByteReader::getVarint));
             case Receive.TAG -> new Receive(LoanReply.read(in));
             case AskedAll.TAG -> new AskedAll(Formats.readList(in, ByteReader::getSigned));
+            case Fence.TAG -> new Fence(in.getSigned());
+            case Inherit.TAG -> new Inherit(in.getSigned());
+            case Import.TAG -> new Import(Extract.read(in));
             default -> throw new MalformedBytesException("a partition's log has the unknown command " + tag);
         };
     }
@@ -69,6 +72,36 @@ sealed interface Command {
         @Override
         public void write(ByteWriter out) {
             Formats.writeList(out.putByte(TAG), slides, out::putSigned);
+        }
+    }
+
+    /** Gives up every slide past this one, or past a later one that is in use already. Yields the last one kept. */
+    record Fence(long atLeast) implements Command {
+        static final int TAG = 5;
+
+        @Override
+        public void write(ByteWriter out) {
+            out.putByte(TAG).putSigned(atLeast);
+        }
+    }
+
+    /** Takes over the slides past the parent's fence. */
+    record Inherit(long parentFence) implements Command {
+        static final int TAG = 6;
+
+        @Override
+        public void write(ByteWriter out) {
+            out.putByte(TAG).putSigned(parentFence);
+        }
+    }
+
+    /** Closes the next slides with the parent's readings for them. Ignored unless they are the next. */
+    record Import(Extract extract) implements Command {
+        static final int TAG = 7;
+
+        @Override
+        public void write(ByteWriter out) {
+            extract.write(out.putByte(TAG));
         }
     }
 }

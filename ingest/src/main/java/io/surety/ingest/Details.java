@@ -25,8 +25,7 @@ final class Details {
         late = "its second has closed; the stream's lateness is " + duration(schema.latenessMs());
         forgotten = "its second closed longer ago than the stream remembers (" + duration(schema.rememberMs())
                 + "), so an earlier send may have counted";
-        wrongPartition =
-                key + ": the key does not belong to partition " + spec.partition() + " of " + spec.partitionCount();
+        wrongPartition = key + ": the key does not belong to partition " + spec.partition();
         tooManyKeys = key + ": the key is new, and its partition already has " + HashKeyTable.MAX_KEYS + " keys in use";
     }
 

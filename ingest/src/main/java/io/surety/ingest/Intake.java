@@ -9,7 +9,10 @@ import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
 import io.surety.protocol.bytes.MalformedBytesException;
 import io.surety.storage.MissingSlidesException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +44,7 @@ final class Intake {
     }
 
     /** Only the batch's header is read here. The rest is decoded, and so checked, once: as its entry applies. */
-    void accept(byte[] batch, long arrivalMs, CompletableFuture<Verdicts> reply) {
+    void accept(byte[] batch, long arrivalMs, CompletableFuture<Receipt> reply) {
         try {
             Request request = new Request(admit(batch), batch.length, reply);
             proposer.offer(new Command.Ingest(arrivalMs, batch), request.rows, request::ruled, request::fail);
@@ -84,15 +87,16 @@ final class Intake {
     private final class Request {
         private final int rows;
         private final int bytes;
-        private final CompletableFuture<Verdicts> reply;
+        private final CompletableFuture<Receipt> reply;
         private final Verdicts.Builder verdicts = new Verdicts.Builder();
+        private final List<Integer> elsewhere = new ArrayList<>();
 
         /** The request's row for each row that was proposed, which after borrowing are only some. */
         private IntUnaryOperator requestRow = row -> row;
 
         private int rounds;
 
-        Request(int rows, int bytes, CompletableFuture<Verdicts> reply) {
+        Request(int rows, int bytes, CompletableFuture<Receipt> reply) {
             this.rows = rows;
             this.bytes = bytes;
             this.reply = reply;
@@ -143,10 +147,12 @@ final class Intake {
         }
 
         private void finish(RulingReader reader) {
+            reader.rowsElsewhere().forEach(elsewhere::add);
             int[] deferred = reader.deferredRows();
             if (deferred.length == 0) {
                 release();
-                reply.complete(verdicts.build(rows));
+                Collections.sort(elsewhere);
+                reply.complete(new Receipt(verdicts.build(rows), elsewhere));
             } else if (rounds == borrower.maxRounds()) {
                 fail(SuretyException.unavailable(
                         name() + " has used its share of max_rate, and cannot reach the partitions that have more"));

@@ -35,14 +35,17 @@ final class Judge {
     private final StreamSchema schema;
     private final BlockStore store;
     private final Allowances allowances;
+    private final Tenure tenure;
     private final RowChecks checks;
     private final ReadingBatch batch;
     private final int[] ids = new int[HashKeyTable.LOOKUP_ROWS];
     private final Cursor[] cursors = new Cursor[CURSORS];
     private long batchNumber;
     private long openReadings;
+    private long dueThrough;
 
-    Judge(PartitionSpec spec, BlockStore store, Allowances allowances) {
+    Judge(PartitionSpec spec, BlockStore store, Allowances allowances, Tenure tenure) {
+        this.tenure = tenure;
         this.spec = spec;
         this.store = store;
         this.allowances = allowances;
@@ -59,6 +62,7 @@ final class Judge {
             return new Ruling.Malformed(String.valueOf(malformed.getMessage()));
         }
         batchNumber++;
+        dueThrough = schema.closedThrough(clockMs);
         boolean allValid = checks.allValid(batch);
         long lastTimeMs = clockMs + schema.aheadMs();
         HashKeyTable keys = store.keys();
@@ -109,14 +113,17 @@ final class Judge {
     private @Nullable Finding judgeRow(HashKeyTable keys, int row, int knownId, long lastTimeMs) {
         long timeMs = timeOf(row);
         long slide = StreamSchema.slideOf(timeMs);
-        if (knownId == HashKeyTable.ABSENT && batch.partitionOf(row, spec.partitionCount()) != spec.partition()) {
+        if (knownId == HashKeyTable.ABSENT && !spec.keys().contains(batch.hashOf(row))) {
             return Finding.WRONG_PARTITION;
-        }
-        if (timeMs > lastTimeMs) {
-            return Finding.FUTURE;
         }
         if (slide <= store.closedThrough()) {
             return Finding.CLOSED;
+        }
+        if (!tenure.owns(slide)) {
+            return Finding.ELSEWHERE;
+        }
+        if (timeMs > lastTimeMs) {
+            return Finding.FUTURE;
         }
         Cursor cursor = cursorOf(slide);
         SlideReadings readings = cursor.readings;
@@ -126,6 +133,9 @@ final class Judge {
             if (earlier != null) {
                 return earlier == Verdict.DUPLICATE ? Finding.DUPLICATE : Finding.CONFLICT;
             }
+        }
+        if (slide <= dueThrough) {
+            return Finding.LATE;
         }
         if (cursor.room <= 0) {
             return allowances.refuses(slide) ? Finding.OVER_RATE : Finding.DEFERRED;

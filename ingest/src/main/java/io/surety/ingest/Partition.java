@@ -7,7 +7,6 @@ import io.surety.platform.Platform;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.SuretyException;
-import io.surety.protocol.Verdicts;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.MalformedBytesException;
@@ -76,14 +75,13 @@ public final class Partition {
     }
 
     /** Gives every reading of an encoded {@link ReadingBatch} its verdict. The bytes come straight from a client. */
-    public CompletableFuture<Verdicts> ingest(byte[] batch) {
+    public CompletableFuture<Receipt> ingest(byte[] batch) {
         return withClock((reply, clockMs) -> intake.accept(batch, clockMs, reply));
     }
 
     /** Completes once the context's present clock and rate limits are committed. */
     public CompletableFuture<Void> sync() {
-        return withClock((reply, _) ->
-                proposer.hurry(new Command.Sync(), _ -> reply.complete(null), reply::completeExceptionally));
+        return commit(new Command.Sync()).thenAccept(_ -> {});
     }
 
     /** Answers another partition's {@link PartitionContext#borrow}. */
@@ -103,6 +101,34 @@ public final class Partition {
                         ErrorCode.BAD_REQUEST, "the loan request is malformed: " + malformed.getMessage()));
             }
         });
+    }
+
+    /**
+     * Gives up the slides past some slide, for good, and completes with that slide. It is no earlier than {@code
+     * atLeast} or any that is in use here, unless an earlier call has fixed it.
+     */
+    public CompletableFuture<Long> fence(long atLeast) {
+        return commit(new Command.Fence(atLeast)).thenApply(Long.class::cast);
+    }
+
+    /** Lets a child take readings for the slides past its parent's fence. */
+    public CompletableFuture<?> inherit(long parentFence) {
+        return commit(new Command.Inherit(parentFence));
+    }
+
+    /** Closes a child's next slides with its parent's readings. */
+    public CompletableFuture<?> takeIn(Extract extract) {
+        return commit(new Command.Import(extract));
+    }
+
+    /** The last slide that is this partition's, or Long.MAX_VALUE if it has no fence. */
+    public long ownsThrough() {
+        return machine.tenure().through();
+    }
+
+    /** The last slide that is its parent's; Long.MAX_VALUE until it inherits, and Long.MIN_VALUE if it has no parent. */
+    public long ownsAfter() {
+        return machine.tenure().after();
     }
 
     public long closedThrough() {
@@ -136,6 +162,10 @@ public final class Partition {
         closer.stop();
         List.copyOf(unanswered.values())
                 .forEach(reply -> reply.completeExceptionally(unavailable("has stopped on this node")));
+    }
+
+    private CompletableFuture<Object> commit(Command command) {
+        return withClock((reply, _) -> proposer.hurry(command, reply::complete, reply::completeExceptionally));
     }
 
     /** Starts a leader's work, unless this replica cannot do it now. */

@@ -17,6 +17,9 @@ public interface PartitionContext {
     /** Nothing needs the blocks up to this slide any more. */
     long floor();
 
+    /** The numbers of the partitions that answer for some slide past this one. */
+    List<Integer> partitionsAfter(long slide);
+
     /** Calls {@link Partition#lend} at the leader of another partition of the stream. May fail, or run twice. */
     CompletableFuture<byte[]> borrow(int partition, byte[] request);
 }

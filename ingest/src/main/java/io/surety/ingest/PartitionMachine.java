@@ -1,6 +1,7 @@
 package io.surety.ingest;
 
 import io.surety.consensus.ReplicatedMachine;
+import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.SlideLog;
@@ -12,7 +13,7 @@ import java.util.function.Supplier;
 
 /** A partition's replicated state: the clock, the readings and the allowances. Entries alone change it. */
 final class PartitionMachine implements ReplicatedMachine<Object> {
-    private static final int SNAPSHOT_VERSION = 1;
+    private static final int SNAPSHOT_VERSION = 2;
 
     /** What applying an entry yields: a result for each command, which is the command itself if it has none. */
     record Results(List<Object> byCommand) {}
@@ -21,6 +22,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     private final Supplier<SlideLog> log;
     private final Partition.Listener listener;
     private final BlockStore store;
+    private final Tenure tenure;
     private final Allowances allowances;
     private final Judge judge;
     private long clockMs;
@@ -31,8 +33,9 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         this.log = log;
         this.listener = listener;
         store = new BlockStore(spec.schema(), log, spec.origin(), hashSeed);
-        allowances = new Allowances(spec, store);
-        judge = new Judge(spec, store, allowances);
+        tenure = new Tenure(spec);
+        allowances = new Allowances(spec, store, tenure);
+        judge = new Judge(spec, store, allowances, tenure);
         clockMs = closeTimeMs(spec.origin());
     }
 
@@ -46,6 +49,17 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
 
     Allowances allowances() {
         return allowances;
+    }
+
+    Tenure tenure() {
+        return tenure;
+    }
+
+    /** How far a clock lets this partition close: not past its fence, and not at all until its imports are in. */
+    long closableThrough(long atMs) {
+        return store.closedThrough() < tenure.after()
+                ? store.closedThrough()
+                : Math.min(spec.schema().closedThrough(atMs), tenure.through());
     }
 
     long clockMs() {
@@ -97,6 +111,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
             return new CompletableFuture<>();
         }
         ByteWriter out = new ByteWriter().putByte(SNAPSHOT_VERSION).putSigned(clockMs);
+        tenure.write(out);
         allowances.write(out);
         store.write(out);
         byte[] snapshot = out.toBytes();
@@ -111,6 +126,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         ByteReader in = new ByteReader(snapshot);
         Formats.requireVersion(in, SNAPSHOT_VERSION, "a partition's snapshot");
         clockMs = in.getSigned();
+        tenure.restore(in);
         allowances.restore(in);
         store.restore(in);
         judge.restored();
@@ -128,14 +144,26 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
             }
             case Command.Receive(LoanReply reply) -> allowances.receive(reply);
             case Command.AskedAll(List<Long> slides) -> slides.forEach(allowances::askedAll);
+            case Command.Fence(long atLeast) -> {
+                return tenure.fence(Math.max(atLeast, Math.max(store.newestSlide(), allowances.newestDealings())));
+            }
+            case Command.Inherit(long parentFence) -> tenure.inherit(parentFence);
+            case Command.Import(Extract extract) -> takeIn(extract);
             case Command.Sync _ -> {}
         }
         return command;
     }
 
+    private void takeIn(Extract extract) {
+        if (extract.after() == store.closedThrough()) {
+            extract.batches().forEach(batch -> store.addAll(ReadingBatch.decode(spec.schema(), batch)));
+            store.closeThrough(extract.through());
+        }
+    }
+
     private void advanceClock(long stampMs) {
         clockMs = Math.max(clockMs, stampMs);
-        long due = spec.schema().closedThrough(clockMs);
+        long due = closableThrough(clockMs);
         if (due > store.closedThrough()) {
             judge.slidesClosed(store.closeThrough(due));
             allowances.forgetClosed();

@@ -1,10 +1,17 @@
 package io.surety.ingest;
 
+import io.surety.protocol.HashRange;
 import io.surety.protocol.StreamSchema;
 
 /**
  * What every replica of a partition is created with.
  *
- * @param origin the newest slide that was already closed when the stream's clock started
+ * @param origin the slide that its blocks start after
+ * @param child whether it was split from another, and so starts by importing that one's slides
  */
-public record PartitionSpec(StreamSchema schema, int partition, int partitionCount, long origin) {}
+public record PartitionSpec(StreamSchema schema, int partition, HashRange keys, long origin, boolean child) {
+    /** One of the equal partitions that a stream begins with. */
+    public PartitionSpec(StreamSchema schema, int partition, int partitionCount, long origin) {
+        this(schema, partition, HashRange.ALL.part(partition, partitionCount), origin, false);
+    }
+}

@@ -11,6 +11,10 @@ sealed interface Ruling {
         CONFLICT,
         /** Its slide has closed; the block tells whether it is a duplicate, a conflict or late. */
         CLOSED,
+        /** Its slide is due to close, and only waits for the parent's earlier ones. */
+        LATE,
+        /** No verdict here: its slide is the parent's or a child's. */
+        ELSEWHERE,
         FUTURE,
         OVER_RATE,
         /** No verdict yet: the partition must borrow allowance first. */

@@ -28,6 +28,7 @@ final class RulingReader {
     private final long[] timesMs;
     private final Long2ObjectSortedMap<IntArrayList> closed = new Long2ObjectAVLTreeMap<>();
     private final IntArrayList deferred = new IntArrayList();
+    private final IntArrayList elsewhere = new IntArrayList();
 
     /** Gives every verdict that needs neither a block nor a loan. */
     RulingReader(
@@ -82,6 +83,11 @@ final class RulingReader {
         return deferred.intStream().map(this::requestRowOf).toArray();
     }
 
+    /** The request's rows that another partition must judge. */
+    IntStream rowsElsewhere() {
+        return elsewhere.intStream().map(this::requestRowOf);
+    }
+
     ReadingBatch deferredReadings() {
         return unsaved.select(deferred.toIntArray());
     }
@@ -117,6 +123,8 @@ final class RulingReader {
             case CLOSED ->
                 IntStream.range(first, end)
                         .forEach(closed.computeIfAbsent(slideOf(first), _ -> new IntArrayList())::add);
+            case LATE -> give(first, end, Verdict.LATE, details.late);
+            case ELSEWHERE -> IntStream.range(first, end).forEach(elsewhere::add);
             case DEFERRED -> IntStream.range(first, end).forEach(deferred::add);
             case NO_ROOM -> throw new IllegalStateException("rows with no room have no verdict");
         }

@@ -51,7 +51,8 @@ class PartitionTest {
         TestStream two = new TestStream(1, PLUGS, 2);
         ReadingBatch batch = plugs(new long[] {now, 1, 1, 5});
         Partition other = two.partitions.get(1 - batch.partitionOf(0, 2));
-        assertThat(two.host.await(other.ingest(batch.encode())).of(0)).isEqualTo(Verdict.INVALID);
+        assertThat(two.host.await(other.ingest(batch.encode())).verdicts().of(0))
+                .isEqualTo(Verdict.INVALID);
     }
 
     @Test
@@ -63,7 +64,7 @@ class PartitionTest {
         var truncated = partition.ingest(Arrays.copyOf(good, good.length - 1));
         var whole = partition.ingest(good);
         assertFails(truncated, ErrorCode.BAD_REQUEST);
-        assertThat(stream.host.await(whole)).isEqualTo(Verdicts.allSaved(300));
+        assertThat(stream.host.await(whole).verdicts()).isEqualTo(Verdicts.allSaved(300));
         for (int trial = 0; trial < 2000; trial++) {
             byte[] damaged = good.clone();
             damaged[stream.random.nextInt(damaged.length)] = (byte) stream.random.nextInt();
@@ -113,13 +114,13 @@ class PartitionTest {
     @Test
     void aFullQueueIsOverloadedUntilItDrains() {
         byte[] batch = fleet(now, ReadingBatch.MAX_ROWS).encode();
-        List<CompletableFuture<Verdicts>> replies = new ArrayList<>();
+        List<CompletableFuture<Receipt>> replies = new ArrayList<>();
         while (replies.size() < Intake.MAX_WAITING_ROWS / ReadingBatch.MAX_ROWS) {
             replies.add(partition.ingest(batch));
         }
         assertFails(partition.ingest(batch), ErrorCode.OVERLOADED);
         stream.host.await(replies.getLast());
-        assertThat(stream.host.await(partition.ingest(batch)).count(Verdict.DUPLICATE))
+        assertThat(stream.host.await(partition.ingest(batch)).verdicts().count(Verdict.DUPLICATE))
                 .isEqualTo(ReadingBatch.MAX_ROWS);
     }
 
@@ -132,7 +133,7 @@ class PartitionTest {
         byte[] oneMore = fleet(now + 1, 1).encode();
         assertFails(partition.ingest(oneMore), ErrorCode.OVERLOADED);
         stream.advance(1000);
-        assertThat(stream.host.await(partition.ingest(oneMore))).isEqualTo(Verdicts.allSaved(1));
+        assertThat(stream.host.await(partition.ingest(oneMore)).verdicts()).isEqualTo(Verdicts.allSaved(1));
     }
 
     @Test

@@ -94,7 +94,9 @@ class ReplicatedPartitionTest {
                 Replica replica = replicas.get(NODES.get(attempt % NODES.size()));
                 CompletableFuture<Verdicts> reply = new CompletableFuture<>();
                 replica.loop.execute(() -> replica.loop.when(
-                        replica.partition.ingest(encoded), reply::complete, reply::completeExceptionally));
+                        replica.partition.ingest(encoded).thenApply(Receipt::verdicts),
+                        reply::complete,
+                        reply::completeExceptionally));
                 sim.runUntil(reply::isDone, 100);
                 if (reply.isCompletedExceptionally()) {
                     assertThat(((SuretyException) reply.exceptionNow()).code().retryable())
@@ -151,6 +153,11 @@ class ReplicatedPartitionTest {
         @Override
         public long floor() {
             return Long.MIN_VALUE;
+        }
+
+        @Override
+        public List<Integer> partitionsAfter(long slide) {
+            return List.of(0);
         }
 
         @Override

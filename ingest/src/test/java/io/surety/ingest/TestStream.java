@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** All the partitions of a stream, on one simulated machine, with the context that a cluster would give them. */
 final class TestStream implements PartitionContext, Partition.Listener {
@@ -80,7 +81,7 @@ final class TestStream implements PartitionContext, Partition.Listener {
         for (ReadingBatch.Part part : batch.split(partitions.size())) {
             all = all.thenCombine(
                     partitions.get(part.partition()).ingest(part.readings().encode()),
-                    (verdicts, some) -> verdicts.scatter(some, part.sourceRows()));
+                    (verdicts, some) -> verdicts.scatter(some.verdicts(), part.sourceRows()));
         }
         return all.thenApply(verdicts -> verdicts.build(batch.size()));
     }
@@ -121,6 +122,11 @@ final class TestStream implements PartitionContext, Partition.Listener {
     @Override
     public long floor() {
         return floor;
+    }
+
+    @Override
+    public List<Integer> partitionsAfter(long slide) {
+        return IntStream.range(0, partitions.size()).boxed().toList();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.surety.cluster.api;
 
+import io.surety.protocol.HashRange;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.SortedMap;
@@ -35,9 +36,21 @@ public record ClusterStatus(
             List<PartitionStatus> partitions,
             List<RangeStatus> valueRanges) {}
 
-    /** Where a partition lives. */
+    /**
+     * Where a partition lives.
+     *
+     * @param state preparing while it copies from its parent, then current, and retired once it is split
+     * @param afterSlide it answers for its keys past this slide; null if from the start, or while preparing
+     * @param lastSlide null until it is retired
+     */
     public record PartitionStatus(
-            int partition, List<String> replicas, @Nullable String leader) {}
+            int partition,
+            String state,
+            HashRange hashes,
+            @Nullable Long afterSlide,
+            @Nullable Long lastSlide,
+            List<String> replicas,
+            @Nullable String leader) {}
 
     /**
      * Who owns the counts of a measure's unscaled values from low to high, in the slides from {@code fromSlide} on.

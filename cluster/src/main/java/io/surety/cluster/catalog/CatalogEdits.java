@@ -90,7 +90,11 @@ public final class CatalogEdits {
                     wanted,
                     null,
                     limitFromTheStart(wanted),
-                    Partitioning.initial(draft, Placer.placePartitions(draft)),
+                    Partitioning.initial(
+                            draft,
+                            wanted.partitions() > 0
+                                    ? Placer.spread(draft, wanted.partitions())
+                                    : Placer.placePartitions(draft)),
                     List.of());
             draft.record("placed " + stream.partitions().size() + " partitions of " + wanted.name(), "new stream");
         } else if (stream.definition().equals(wanted)) {
@@ -113,7 +117,7 @@ public final class CatalogEdits {
 
     private static void checkChange(Draft draft, StreamEntry stream, StreamDefinition wanted) {
         if (!stream.schema().equals(wanted.schema())) {
-            throw conflict("only the clock, max_rate and value_ranges of stream " + stream.name()
+            throw conflict("only the clock, max_rate, partitions and value_ranges of stream " + stream.name()
                     + " can change; create a stream under a new name");
         }
         if (stream.definition().wallClock() && !wanted.wallClock()) {

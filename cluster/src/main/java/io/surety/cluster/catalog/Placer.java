@@ -3,6 +3,7 @@ package io.surety.cluster.catalog;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.net.Identity;
 import io.surety.operators.counts.ValueRange;
+import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.plan.Measure;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,7 +19,7 @@ import java.util.stream.IntStream;
 /** Chooses the nodes that new parts begin on. */
 public final class Placer {
     private static final int PARTITIONS_PER_NODE = 2;
-    private static final int MAX_PARTITIONS = 500;
+
     private static final int MAX_RANGES = 16;
 
     private Placer() {}
@@ -27,7 +28,7 @@ public final class Placer {
         return spread(
                 draft,
                 Math.min(
-                        MAX_PARTITIONS,
+                        StreamDefinition.MAX_PARTITIONS,
                         PARTITIONS_PER_NODE
                                 * Math.max(Identity.REPLICAS, nodesFor(draft).size())));
     }

@@ -70,6 +70,11 @@ public record StreamEntry(
                 .toList();
     }
 
+    /** Whether some partition is still being prepared. */
+    public boolean splitting() {
+        return partitions.stream().anyMatch(PartitionEntry::pending);
+    }
+
     /** The partitions that together hold a slide. Empty if it is so old that some of them have been deleted. */
     public List<PartitionEntry> ownersOf(long slide) {
         List<PartitionEntry> owners =
@@ -77,6 +82,13 @@ public record StreamEntry(
         return owners.stream().mapToLong(owner -> owner.keys().width()).sum() == HashRange.ALL.width()
                 ? owners
                 : List.of();
+    }
+
+    /** The partitions that one is being, or was, split into. */
+    public List<PartitionEntry> childrenOf(int number) {
+        return partitions.stream()
+                .filter(child -> child.parent() != null && child.parent().number() == number)
+                .toList();
     }
 
     /** The slide that a partition's blocks start after. */

@@ -28,6 +28,9 @@ public final class ControlCalls {
     /** The last measurement of one value range. */
     public record RangeLoad(long countsId, int range, ClusterStatus.RangeLoad load) {}
 
+    /** The last slide of a partition that is being split. */
+    public record Fenced(long streamId, int partition, long slide) {}
+
     /** What only the controller knows. */
     public record Report(
             List<ClusterStatus.TaskStatus> tasks, List<String> missingReplicas, List<RangeLoad> rangeLoads) {}
@@ -39,6 +42,7 @@ public final class ControlCalls {
     public static final Method<Drain, Long> DRAIN = edit("drain", Codec.json(Drain.class));
     public static final Method<Long, Long> DELETE_TASK = edit("delete-task", Codec.LONG);
     public static final Method<Long, Long> DELETE_STREAM = edit("delete-stream", Codec.LONG);
+    public static final Method<Fenced, Long> FENCED = edit("fenced", Codec.json(Fenced.class));
     public static final Method<SetClock, Long> SET_CLOCK = edit("set-clock", Codec.json(SetClock.class));
 
     public static final Method<Apply, Outcome> APPLY =

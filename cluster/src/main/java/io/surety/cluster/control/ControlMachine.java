@@ -26,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
  * command names the state that it follows, and is ignored otherwise, so whatever is decided is decided once.
  */
 public final class ControlMachine implements ReplicatedMachine<Boolean> {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final int UPDATE = 0;
     private static final int DECIDE = 1;
     static final Codec<ControlState.Update> UPDATE_CODEC = Codec.json(ControlState.Update.class);

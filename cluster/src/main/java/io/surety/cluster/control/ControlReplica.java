@@ -5,6 +5,7 @@ import io.surety.cluster.catalog.CatalogEdits;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.Draft;
 import io.surety.cluster.catalog.NodeEdits;
+import io.surety.cluster.catalog.Partitioning;
 import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.FeedStore;
@@ -139,6 +140,11 @@ public final class ControlReplica {
         office.serve(
                 ControlCalls.SET_CLOCK,
                 clock -> controller().edit(draft -> CatalogEdits.advanceClock(draft, clock.streamId(), clock.nowMs())));
+        office.serve(
+                ControlCalls.FENCED,
+                fenced -> controller()
+                        .edit(draft -> Partitioning.recordFence(
+                                draft, fenced.streamId(), fenced.partition(), fenced.slide())));
         office.serve(ControlCalls.APPLY, request -> controller().apply(request));
         office.serve(
                 ControlCalls.REPORT,

@@ -43,6 +43,7 @@ final class Controller {
     private final ControlReplica replica;
     private final ControlReplica.TaskRoots roots;
     private final Loop loop;
+    private final Splitter splitter;
     private final Deque<Edit> edits = new ArrayDeque<>();
     private final Map<String, Long> unreachableSinceMs = new TreeMap<>();
     private final Steward steward = new Steward();
@@ -58,6 +59,7 @@ final class Controller {
         this.replica = replica;
         this.roots = roots;
         this.loop = replica.loop();
+        this.splitter = new Splitter(links, loop);
     }
 
     void start() {
@@ -233,6 +235,7 @@ final class Controller {
     private void actOn(Survey taken, Draft draft) {
         long nowMs = links.platform().clock().monotonicMs();
         Retention.advance(draft, taken, replica.machine());
+        splitter.advance(draft, taken);
         // A replica's word that it is whole counts only if it knew the marks that it must be whole up to.
         Loads loads = new Loads(taken.loadsSince(marksVersion), taken.busy(), absent(draft, nowMs));
         marksVersion = draft.version();

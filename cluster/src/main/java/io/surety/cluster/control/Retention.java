@@ -4,6 +4,7 @@ import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.CountsEntry;
 import io.surety.cluster.catalog.Draft;
 import io.surety.cluster.catalog.GlobalWindow;
+import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.feed.Feed;
@@ -34,6 +35,16 @@ final class Retention {
             List<TaskEntry> tasks = map.tasksOf(stream.id());
             for (TaskEntry task : tasks) {
                 blocksFloor = Math.min(blocksFloor, advanceTask(draft, survey, machine, stream, task));
+            }
+            for (PartitionEntry partition : stream.partitions()) {
+                if (partition.parent() != null
+                        && draft.markOf(FeedId.blocks(stream.id(), 0)).floor() < partition.after()) {
+                    // Its parent must keep what it has yet to import.
+                    long imported = survey.onTwoDisks(FeedId.blocks(stream.id(), partition.number()));
+                    blocksFloor = imported >= partition.after()
+                            ? blocksFloor
+                            : Math.min(blocksFloor, Math.max(imported, stream.originOf(partition)));
+                }
             }
             for (CountsEntry counts : stream.counts()) {
                 FeedId rings = FeedId.counts(counts.id(), 0);

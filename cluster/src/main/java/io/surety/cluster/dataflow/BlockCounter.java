@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -48,13 +49,18 @@ final class BlockCounter {
     }
 
     CompletableFuture<Span> counts(CountsEntry counts, ValueRange range, long after) {
+        return whenClosedPast(after, through -> count(counts, range, after, through));
+    }
+
+    /** Waits until blocks past a slide can be read, then answers from how far they reach. */
+    <T> CompletableFuture<T> whenClosedPast(long after, Function<Long, T> answer) {
         return blocks.whenPast(after, held -> {
             if (after < partition.floor()) {
                 throw SuretyException.unavailable("slide " + (after + 1) + " is past retention");
             }
             // After a restart the log can be ahead of the key table, which filters may need.
             long through = Math.min(held, partition.closedThrough());
-            return through > after ? count(counts, range, after, through) : null;
+            return through > after ? answer.apply(through) : null;
         });
     }
 

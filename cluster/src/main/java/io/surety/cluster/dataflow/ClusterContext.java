@@ -1,6 +1,7 @@
 package io.surety.cluster.dataflow;
 
 import io.surety.cluster.catalog.ControlState;
+import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
@@ -58,6 +59,14 @@ final class ClusterContext implements PartitionContext {
     public long floor() {
         // A replica whose operators lag may hold blocks past the floor, and their key ids must still be good.
         return state.markOf(FeedId.blocks(stream.id(), 0)).floor() - Feed.MAX_HOLD_SLIDES;
+    }
+
+    @Override
+    public List<Integer> partitionsAfter(long slide) {
+        return stream.partitions().stream()
+                .filter(partition -> !partition.pending() && partition.through() > slide)
+                .map(PartitionEntry::number)
+                .toList();
     }
 
     @Override

@@ -46,6 +46,10 @@ public final class Dataflow {
                 PartitionCalls.COUNTS,
                 request -> on(request.blocks(), PartitionHost.class, host -> host.counts(request)));
         rpc.serve(
+                PartitionCalls.EXTRACT,
+                request -> on(request.blocks(), PartitionHost.class, host -> host.extract(request)));
+        rpc.serve(PartitionCalls.TRAFFIC, blocks -> on(blocks, PartitionHost.class, PartitionHost::traffic));
+        rpc.serve(
                 PartitionCalls.OPEN_COUNTS,
                 request -> on(request.counts().blocks(), PartitionHost.class, host -> host.openCounts(request)));
         rpc.serve(

@@ -3,9 +3,12 @@ package io.surety.cluster.dataflow;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.net.Codec;
 import io.surety.cluster.net.Method;
+import io.surety.ingest.Extract;
+import io.surety.ingest.Receipt;
+import io.surety.ingest.Traffic;
 import io.surety.operators.counts.ValueRange;
 import io.surety.platform.Network;
-import io.surety.protocol.Verdicts;
+import io.surety.protocol.HashRange;
 import io.surety.storage.Span;
 import java.util.List;
 
@@ -32,11 +35,33 @@ public final class PartitionCalls {
     /** The slide that a partition's rows have reached, and how many it has there. */
     public record RowsReached(long through, long rowCount) {}
 
-    public static final Method<byte[], Verdicts> INGEST = new Method<>(
-            "ingest",
+    /** Asks a parent for the readings of a child's keys in the closed slides past {@code after}. */
+    record ExtractRequest(FeedId blocks, HashRange keys, long after) {}
+
+    public static final Method<byte[], Receipt> INGEST = new Method<>(
+            "ingest", Network.Lane.BULK, Codec.BYTES, new Codec<>((out, receipt) -> receipt.write(out), Receipt::read));
+
+    /** Has a partition give up the slides past the given one, or a later one. It tells the controller which. */
+    public static final Method<Long, Long> FENCE = new Method<>("fence", Network.Lane.URGENT, Codec.LONG, Codec.LONG);
+
+    public static final Method<FeedId, Traffic> TRAFFIC = new Method<>(
+            "partition.traffic",
+            Network.Lane.URGENT,
+            new Codec<>((out, blocks) -> blocks.write(out), FeedId::read),
+            Codec.json(Traffic.class));
+
+    static final Method<ExtractRequest, Extract> EXTRACT = new Method<>(
+            "partition.extract",
             Network.Lane.BULK,
-            Codec.BYTES,
-            new Codec<>((out, verdicts) -> out.putBytes(verdicts.encode()), in -> Verdicts.decode(in.getBytes())));
+            new Codec<>(
+                    (out, request) -> request.blocks
+                            .write(out)
+                            .putVarint(request.keys.from())
+                            .putVarint(request.keys.to())
+                            .putSigned(request.after),
+                    in -> new ExtractRequest(
+                            FeedId.read(in), new HashRange(in.getVarint(), in.getVarint()), in.getSigned())),
+            new Codec<>((out, extract) -> extract.write(out), Extract::read));
 
     /** Replies once the partition judges by the given version of the control state. */
     public static final Method<Long, Boolean> SYNC =

@@ -12,8 +12,10 @@ import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Leaders;
 import io.surety.cluster.net.Links;
 import io.surety.consensus.GroupSpec;
+import io.surety.ingest.Extract;
 import io.surety.ingest.Partition;
 import io.surety.ingest.PartitionSpec;
+import io.surety.ingest.Traffic;
 import io.surety.platform.Loop;
 import io.surety.protocol.SuretyException;
 import io.surety.storage.Span;
@@ -37,6 +39,7 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
     private final Partition partition;
     private final BlockCounter counter;
     private final HeadStart headStart;
+    private final Handover handover;
     private final Map<Long, RowProducer> producers = new TreeMap<>();
     private boolean hasCaughtUp;
     private boolean deleted;
@@ -56,7 +59,7 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
                 brandNew,
                 entry.placement().replicas());
         PartitionSpec spec =
-                new PartitionSpec(stream.schema(), index, stream.partitions().size(), stream.origin());
+                new PartitionSpec(stream.schema(), index, entry.keys(), stream.originOf(entry), entry.parent() != null);
         this.partition = new Partition(
                 links.platform(),
                 loop,
@@ -67,11 +70,13 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
                 machine -> links.consensus().open(group, machine, loop));
         this.counter = new BlockCounter(partition, blocks);
         this.headStart = new HeadStart(loop, context, partition, counter);
+        this.handover = new Handover(services, loop, stream.id(), entry, partition);
         Leaders.Office office = links.leaders().open(groupName, partition.group(), loop);
         office.serve(PartitionCalls.INGEST, batch -> {
             DiskSpace.requireRoom(links.platform());
             return partition.ingest(batch);
         });
+        office.serve(PartitionCalls.FENCE, handover::fence);
         office.serve(PartitionCalls.LEND, partition::lend);
         office.serve(
                 PartitionCalls.SYNC,
@@ -106,6 +111,7 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
         partition
                 .group()
                 .steer(entry.placement().members(), entry.placement().replicas().getFirst());
+        handover.update(entry);
         Set<Long> unwanted = new TreeSet<>(producers.keySet());
         for (TaskEntry task : state.map().tasksOf(stream.id())) {
             if (task.plan().keyed() != null && !unwanted.remove(task.id())) {
@@ -140,6 +146,18 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
                 : producer.reached(request.after(), request.limit());
     }
 
+    CompletableFuture<Extract> extract(PartitionCalls.ExtractRequest request) {
+        return counter.whenClosedPast(
+                request.after(), through -> Extract.of(partition.blocks(), request.keys(), request.after(), through));
+    }
+
+    CompletableFuture<Traffic> traffic() {
+        if (deleted || partition.group().status().waitingFor() != null) {
+            throw SuretyException.unavailable(groupName + " is not current here");
+        }
+        return CompletableFuture.completedFuture(Traffic.of(partition.blocks(), partition.closedThrough()));
+    }
+
     private CountsEntry countsEntry(long id) {
         return context.stream().counts().stream()
                 .filter(entry -> entry.id() == id)
@@ -152,6 +170,7 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
         hasCaughtUp = hasCaughtUp || partition.group().status().waitingFor() == null;
         blocks.grown();
         headStart.plan();
+        handover.wake();
         producers.values().forEach(RowProducer::wake);
     }
 
@@ -208,6 +227,7 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
     public void delete() {
         deleted = true;
         headStart.stop();
+        handover.stop();
         partition.stop();
         producers.values().forEach(RowProducer::delete);
         producers.clear();

@@ -12,6 +12,7 @@ import io.surety.cluster.control.ControlCalls;
 import io.surety.cluster.control.ControlView;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.dataflow.PartitionCalls;
+import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Leaders;
 import io.surety.cluster.net.Links;
@@ -20,7 +21,6 @@ import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
-import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.query.manifest.Manifest;
 import java.util.ArrayList;
@@ -31,7 +31,6 @@ import java.util.function.Function;
 
 /** Carries out clients' requests on a node that has joined its cluster. Used on the main loop. */
 public final class ClientRequests {
-    private static final long INGEST_PATIENCE_MS = 2_000;
 
     /** Dates from year 0 to 9999, so that no sum of times and windows can overflow. */
     private static final long EARLIEST_CLOCK_MS = -62_167_219_200_000L;
@@ -42,12 +41,14 @@ public final class ClientRequests {
     private final Loop loop;
     private final ControlView control;
     private final Subscriptions subscriptions;
+    private final IngestRouter router;
 
     public ClientRequests(NodeServices services) {
         this.links = services.links();
         this.loop = links.platform().mainLoop();
         this.control = services.control();
         this.subscriptions = new Subscriptions(services);
+        this.router = new IngestRouter(links, control);
     }
 
     public CompletableFuture<Manifest> manifest() {
@@ -163,23 +164,11 @@ public final class ClientRequests {
                     "the manual clock of " + stream.name() + " has not started; set it with POST /v1/streams/"
                             + stream.name() + "/clock");
         }
-        if (stream.partition(partition).isEmpty()) {
+        if (partition < 0) {
             throw new SuretyException(
                     ErrorCode.BAD_REQUEST, "stream " + stream.name() + " has no partition " + partition);
         }
-        return callPartition(stream, partition, INGEST_PATIENCE_MS, PartitionCalls.INGEST, batch)
-                .thenApply(reply -> {
-                    if (links.peers().cutOff()) {
-                        // A slow disk can hold a batch for longer than a node that is cut off may go on answering.
-                        throw links.peers().cutOffError();
-                    }
-                    if (reply.resent() && reply.value().count(Verdict.FUTURE) > 0) {
-                        // Of all refusals only this one can lapse, and a stalled first attempt might yet save the
-                        // reading.
-                        throw SuretyException.unavailable("the partition changed leader");
-                    }
-                    return reply.value();
-                });
+        return router.ingest(stream, partition, batch);
     }
 
     private CompletableFuture<ControlState> delete(Method<Long, Long> method, long id) {
@@ -189,23 +178,21 @@ public final class ClientRequests {
     private CompletableFuture<ControlState> syncPartitions(ControlState state, long streamId) {
         List<CompletableFuture<Leaders.Reply<Boolean>>> synced = new ArrayList<>();
         state.map().stream(streamId).filter(stream -> stream.start() != null).ifPresent(stream -> {
+            long floor = state.markOf(FeedId.blocks(streamId, 0)).floor();
             for (PartitionEntry partition : stream.partitions()) {
-                synced.add(callPartition(
-                        stream, partition.number(), ControlView.PATIENCE_MS, PartitionCalls.SYNC, state.version()));
+                // One that ended below the floor has nothing left to judge, and may be deleted at any moment.
+                if (partition.through() > floor) {
+                    synced.add(links.leaders()
+                            .call(
+                                    stream.groupOf(partition.number()),
+                                    partition.placement().replicas(),
+                                    ControlView.PATIENCE_MS,
+                                    PartitionCalls.SYNC,
+                                    state.version()));
+                }
             }
         });
         return Async.all(loop, synced).thenApply(_ -> state);
-    }
-
-    private <Q, A> CompletableFuture<Leaders.Reply<A>> callPartition(
-            StreamEntry stream, int partition, long patienceMs, Method<Q, A> method, Q request) {
-        return links.leaders()
-                .call(
-                        stream.groupOf(partition),
-                        stream.partition(partition).orElseThrow().placement().replicas(),
-                        patienceMs,
-                        method,
-                        request);
     }
 
     /** Looks in this node's map, and before saying no, in the controller's. */

@@ -110,12 +110,24 @@ public final class StatusReport {
         return draining ? "draining" : "up";
     }
 
+    private static String stateOf(PartitionEntry partition) {
+        if (partition.pending()) {
+            return "preparing";
+        }
+        return partition.current() ? "current" : "retired";
+    }
+
     private static ClusterStatus.StreamStatus stream(
             Links links, ControlState state, StreamEntry stream, List<ControlCalls.RangeLoad> loads) {
+
         List<ClusterStatus.PartitionStatus> partitions = new ArrayList<>();
         for (PartitionEntry partition : stream.partitions()) {
             partitions.add(new ClusterStatus.PartitionStatus(
                     partition.number(),
+                    stateOf(partition),
+                    partition.keys(),
+                    partition.parent() == null || partition.pending() ? null : partition.after(),
+                    partition.through() == PartitionEntry.UNDECIDED ? null : partition.through(),
                     partition.placement().replicas(),
                     links.leaders().known(stream.groupOf(partition.number()))));
         }

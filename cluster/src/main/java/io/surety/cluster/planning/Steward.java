@@ -2,6 +2,7 @@ package io.surety.cluster.planning;
 
 import io.surety.cluster.catalog.Draft;
 import io.surety.cluster.catalog.Part;
+import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
 import java.util.List;
 
@@ -15,7 +16,10 @@ public final class Steward {
         balancer.observe(Part.allOf(draft.map()), loads, nowMs);
         Layout layout = new Layout(draft, loads, balancer::weight);
         Moves.advance(layout);
-        balancer.balance(layout, nowMs);
+        // During a split the same readings are worked on twice, so the loads say little about what will last.
+        if (draft.map().streams().stream().noneMatch(StreamEntry::splitting)) {
+            balancer.balance(layout, nowMs);
+        }
         layout.save();
         relief.plan(draft, loads, strained, nowMs);
     }

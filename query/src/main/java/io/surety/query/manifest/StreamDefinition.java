@@ -7,10 +7,17 @@ import io.surety.protocol.StreamSchema;
  *
  * @param maxRate the most readings in one second; 0 for no limit
  * @param fixedRanges whether value-range boundaries stay where they are, whatever the load
+ * @param partitions the fewest partitions that it should have; 0 leaves that to the controller
  */
 public record StreamDefinition(
-        String name, StreamSchema schema, boolean wallClock, long maxRate, boolean fixedRanges) {
+        String name, StreamSchema schema, boolean wallClock, long maxRate, boolean fixedRanges, int partitions) {
+    public static final int MAX_PARTITIONS = 500;
+
     public StreamDefinition(String name, StreamSchema schema, boolean wallClock, long maxRate) {
-        this(name, schema, wallClock, maxRate, false);
+        this(name, schema, wallClock, maxRate, false, 0);
+    }
+
+    public StreamDefinition withPartitions(int fewest) {
+        return new StreamDefinition(name, schema, wallClock, maxRate, fixedRanges, fewest);
     }
 }

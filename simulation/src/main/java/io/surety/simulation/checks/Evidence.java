@@ -47,6 +47,9 @@ public final class Evidence {
         LateReadingsAreRefused.check(evidence, counted);
         ResultsAreInOrderAndTrue.check(evidence);
         LabelsKeepTheContract.check(evidence);
+        if (history.layout.splits() > 0) {
+            evidence.sightings.put(Sighting.SPLIT, history.layout.splits());
+        }
         return evidence.sightings;
     }
 
@@ -54,8 +57,8 @@ public final class Evidence {
         return results.getOrDefault(task, new TreeMap<>());
     }
 
-    /** The partition of a row whose key starts with a home. */
-    int partitionOf(List<Long> key) {
-        return history.partitionOf(key.getFirst() / Result.UNIT);
+    /** The partition of a row whose key starts with a home, at a slide. */
+    int partitionOf(List<Long> key, long slide) {
+        return history.layout.partitionOf(key.getFirst() / Result.UNIT, slide);
     }
 }

@@ -90,18 +90,18 @@ final class LabelsKeepTheContract {
                 .mapToLong(Result::windowEnd)
                 .findFirst()
                 .orElse(Long.MIN_VALUE);
-        long[] fewest = rowCounts(evidence, task, result.windowEnd());
+        long[] fewest = rowCounts(evidence, task, result.windowEnd(), result.windowEnd());
         long[] most = fewest.clone();
         long oldest = Math.max(since, evidence.history.attempts.getFirst().slide() - 30);
         for (long slide = result.windowEnd(); slide >= oldest; slide -= task.slideSeconds()) {
-            long[] counts = rowCounts(evidence, task, slide);
+            long[] counts = rowCounts(evidence, task, slide, result.windowEnd());
             Arrays.setAll(
                     fewest, partition -> since == Long.MIN_VALUE ? 0 : Math.min(fewest[partition], counts[partition]));
             Arrays.setAll(most, partition -> Math.max(most[partition], counts[partition]));
         }
         for (List<Long> key : rows.keySet()) {
-            fewest[evidence.partitionOf(key)] = 0;
-            most[evidence.partitionOf(key)] = 0;
+            fewest[evidence.partitionOf(key, result.windowEnd())] = 0;
+            most[evidence.partitionOf(key, result.windowEnd())] = 0;
         }
         boolean possible = LongStream.rangeClosed(
                         Arrays.stream(fewest).sum(), Arrays.stream(most).sum())
@@ -116,9 +116,11 @@ final class LabelsKeepTheContract {
                 result);
     }
 
-    private static long[] rowCounts(Evidence evidence, Task task, long slide) {
-        long[] counts = new long[evidence.history.partitions.size()];
-        TrueRows.of(task, evidence.truth, slide, 0).keySet().forEach(key -> counts[evidence.partitionOf(key)]++);
+    private static long[] rowCounts(Evidence evidence, Task task, long slide, long ownersAt) {
+        long[] counts = new long[evidence.history.layout.numberLimit()];
+        TrueRows.of(task, evidence.truth, slide, 0)
+                .keySet()
+                .forEach(key -> counts[evidence.partitionOf(key, ownersAt)]++);
         return counts;
     }
 

@@ -126,9 +126,10 @@ final class ResultsAreInOrderAndTrue {
         }
         Map<List<Long>, List<Long>> expected = TrueRows.of(task, evidence.truth, slide, median == null ? 0 : median);
         if (!result.label().complete()) {
-            Set<Integer> shown =
-                    rows.keySet().stream().map(evidence::partitionOf).collect(Collectors.toSet());
-            expected.keySet().removeIf(key -> !shown.contains(evidence.partitionOf(key)));
+            Set<Integer> shown = rows.keySet().stream()
+                    .map(key -> evidence.partitionOf(key, slide))
+                    .collect(Collectors.toSet());
+            expected.keySet().removeIf(key -> !shown.contains(evidence.partitionOf(key, slide)));
         }
         CHECK.require(rows.equals(expected), "%s: the rows should be %s in %s", task, expected.values(), result);
     }

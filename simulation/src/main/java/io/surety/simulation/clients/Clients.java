@@ -3,6 +3,8 @@ package io.surety.simulation.clients;
 import io.surety.cluster.api.Applied;
 import io.surety.cluster.api.Gateway;
 import io.surety.platform.sim.Simulation;
+import io.surety.protocol.HashRange;
+import io.surety.protocol.Routing;
 import io.surety.protocol.StreamRoute;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.StreamDefinition;
@@ -26,6 +28,10 @@ public final class Clients {
     private final Fleet fleet;
     private final List<Sender> senders = new ArrayList<>();
     private final List<Subscriber> subscribers = new ArrayList<>();
+    /** The senders of the route in use. Those of earlier routes go on until they have their verdicts. */
+    private List<Sender> routed = List.of();
+
+    private Routing routing = new Routing(List.of(HashRange.ALL));
     private boolean sending = true;
 
     public Clients(Calls calls, History history) {
@@ -59,10 +65,9 @@ public final class Clients {
             simulation.await(gateway.advanceClock(stream.name(), clock.nowMs()));
             clock.run();
         }
-        StreamRoute route = simulation.await(gateway.route(stream.name()));
-        history.partitions =
-                route.partitions().stream().map(StreamRoute.Target::keys).toList();
-        route.partitions().forEach(target -> senders.add(new Sender(calls, history, clock, route, target.number())));
+        follow(simulation.await(gateway.route(stream.name())));
+        history.layout.learn(calls.cluster().status(0));
+        watchPartitions();
         for (Task task : setup.tasks()) {
             history.firstResults.put(task.name(), task.resultFrom(firstOpen));
             subscribe(task);
@@ -118,11 +123,38 @@ public final class Clients {
         }
     }
 
+    private void follow(StreamRoute route) {
+        routing = route.routing();
+        routed = route.partitions().stream()
+                .map(target -> new Sender(calls, history, clock, route, target.number()))
+                .toList();
+        senders.addAll(routed);
+    }
+
+    /** The route is refreshed seldom, so that readings keep coming for partitions that have been split. */
+    private void watchPartitions() {
+        calls.after(1_000, () -> {
+            Gateway gateway = calls.cluster().gateway(calls.anyNode());
+            calls.once(gateway.status(), history.layout::learn, _ -> {});
+            if (dice.chance(0.3)) {
+                calls.once(
+                        gateway.route(setup.stream().name()),
+                        route -> {
+                            if (route.partitionCount() != routed.size()) {
+                                follow(route);
+                            }
+                        },
+                        _ -> {});
+            }
+            watchPartitions();
+        });
+    }
+
     private void send() {
         if (sending) {
             int pauseMs = dice.between(100, 500);
             for (Reading reading : fleet.next(clock.nowMs(), pauseMs / (clock.live() ? 1000.0 : 500.0))) {
-                senders.get(history.partitionOf((Long) reading.key().getFirst()))
+                routed.get(routing.rangeOf(Routing.hashOf((Long) reading.key().getFirst())))
                         .add(reading);
             }
             senders.forEach(Sender::flush);

@@ -31,6 +31,7 @@ final class Operator {
     private final StreamClock clock;
     private final Set<String> deleted = new HashSet<>();
     private int unfinished;
+    private int partitions;
 
     Operator(Calls calls, History history, StreamClock clock) {
         this.calls = calls;
@@ -52,10 +53,15 @@ final class Operator {
                 steps.add(() -> changeContract(task));
             }
         }
+        partitions = dice.chance(0.5) ? 2 * setup.nodes() + dice.between(1, 4) : 0;
         if (setup.clock() == Setup.ClockMode.BACKFILL_THEN_WALL) {
             steps.add(() -> clock.stop(this::goLive));
         } else if (setup.stream().maxRate() > 0 && dice.chance(0.25)) {
             steps.add(this::changeRate);
+        } else if (partitions > 0) {
+            // These may undo each other, which only means fewer splits.
+            steps.add(this::askForMorePartitions);
+            steps.add(this::askForMorePartitions);
         }
         unfinished = steps.size();
         steps.forEach(step -> calls.after(dice.between(0, withinMs), step));
@@ -99,8 +105,16 @@ final class Operator {
     private void changeRate() {
         StreamDefinition stream = setup.stream();
         long rate = calls.dice().between(setup.plugs() / 2, setup.plugs() * 2);
-        StreamDefinition changed = new StreamDefinition(stream.name(), stream.schema(), stream.wallClock(), rate);
+        StreamDefinition changed = new StreamDefinition(stream.name(), stream.schema(), stream.wallClock(), rate)
+                .withPartitions(partitions);
         change(new Manifest(List.of(changed), List.of()), stream.maxRate(), rate, change -> history.maxRate = change);
+    }
+
+    private void askForMorePartitions() {
+        StreamDefinition stream = setup.stream();
+        StreamDefinition changed = stream.withPartitions(partitions);
+        apply("ask for " + partitions + " partitions", new Manifest(List.of(changed), List.of()), _ -> {});
+        partitions += calls.dice().between(1, 6);
     }
 
     private void goLive() {
@@ -109,7 +123,8 @@ final class Operator {
         apply(
                 "go live",
                 new Manifest(
-                        List.of(new StreamDefinition(stream.name(), stream.schema(), true, stream.maxRate())),
+                        List.of(new StreamDefinition(stream.name(), stream.schema(), true, stream.maxRate())
+                                .withPartitions(partitions)),
                         List.of()),
                 _ -> history.liveConfirmedMs = calls.nowMs());
     }

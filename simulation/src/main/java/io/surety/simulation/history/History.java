@@ -1,7 +1,5 @@
 package io.surety.simulation.history;
 
-import io.surety.protocol.HashRange;
-import io.surety.protocol.Routing;
 import io.surety.query.manifest.Contract;
 import io.surety.simulation.setup.Setup;
 import io.surety.simulation.setup.Task;
@@ -9,7 +7,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /** Everything that a scenario's clients sent and got. Times are true wall times. */
 public final class History {
@@ -35,8 +32,7 @@ public final class History {
 
     public final Map<String, Changing<Contract>> contracts = new HashMap<>();
     public Changing<Long> maxRate;
-    /** The keys of each partition. */
-    public List<HashRange> partitions = List.of();
+    public final Layout layout = new Layout();
     /** When the stream was first asked to follow the wall clock, and when that was confirmed. */
     public long liveAskedMs = Long.MAX_VALUE;
 
@@ -45,14 +41,6 @@ public final class History {
     public History(Setup setup) {
         this.setup = setup;
         this.maxRate = Changing.never(setup.stream().maxRate());
-    }
-
-    public int partitionOf(long home) {
-        long hash = Routing.hashOf(home);
-        return IntStream.range(0, partitions.size())
-                .filter(index -> partitions.get(index).contains(hash))
-                .findFirst()
-                .orElseThrow();
     }
 
     public Changing<Contract> contractOf(Task task) {

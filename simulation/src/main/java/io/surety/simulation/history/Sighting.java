@@ -19,6 +19,7 @@ public enum Sighting {
     WITHHELD,
     DELAYED,
     GONE,
+    SPLIT,
     CUT_OFF;
 
     public void countIn(Map<Sighting, Long> counts) {

@@ -45,6 +45,7 @@ public final class StreamFields {
                 "ahead",
                 "remember",
                 "max_rate",
+                "partitions",
                 "clock",
                 "time_unit",
                 "time_zone",
@@ -55,7 +56,10 @@ public final class StreamFields {
                 !stream.get("clock").isPresent() || stream.get("clock").choice(CLOCKS) == 0,
                 stream.get("max_rate").isPresent() ? stream.get("max_rate").wholeNumber(1, MAX_RATE) : 0,
                 stream.get("value_ranges").isPresent()
-                        && stream.get("value_ranges").choice(VALUE_RANGES) == 1);
+                        && stream.get("value_ranges").choice(VALUE_RANGES) == 1,
+                stream.get("partitions").isPresent()
+                        ? (int) stream.get("partitions").wholeNumber(1, StreamDefinition.MAX_PARTITIONS)
+                        : 0);
     }
 
     public static void write(StreamDefinition stream, ObjectNode out) {
@@ -75,6 +79,9 @@ public final class StreamFields {
         out.put("remember", Durations.format(schema.rememberMs()));
         if (stream.maxRate() > 0) {
             out.put("max_rate", stream.maxRate());
+        }
+        if (stream.partitions() > 0) {
+            out.put("partitions", stream.partitions());
         }
         out.put("clock", CLOCKS.get(stream.wallClock() ? 0 : 1));
         out.put("time_unit", TIME_UNITS.get(TIME_UNIT_NANOS.indexOf(schema.timeUnitNanos())));

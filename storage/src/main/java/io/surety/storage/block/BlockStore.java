@@ -107,6 +107,11 @@ public final class BlockStore implements BlockSource {
         return readings == null ? 0 : readings.size();
     }
 
+    /** The newest slide that is closed or holds a reading. */
+    public long newestSlide() {
+        return open.isEmpty() ? closedThrough : open.lastLongKey();
+    }
+
     /** The readings in all open slides. Visits each of those slides. */
     public long openRows() {
         return open.values().stream().mapToLong(SlideReadings::size).sum();

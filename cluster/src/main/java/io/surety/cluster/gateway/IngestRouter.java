@@ -1,0 +1,173 @@
+package io.surety.cluster.gateway;
+
+import io.surety.cluster.catalog.PartitionEntry;
+import io.surety.cluster.catalog.StreamEntry;
+import io.surety.cluster.control.ControlView;
+import io.surety.cluster.dataflow.PartitionCalls;
+import io.surety.cluster.net.Async;
+import io.surety.cluster.net.ClusterClock;
+import io.surety.cluster.net.Links;
+import io.surety.ingest.Receipt;
+import io.surety.platform.Loop;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.Routing;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdict;
+import io.surety.protocol.Verdicts;
+import io.surety.protocol.bytes.MalformedBytesException;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Takes each reading of a batch to the partition that owns its key and slide. Nearly always that is the one addressed,
+ * and the batch passes through unread. Around a split it is decoded and shared out. Any loop may call.
+ */
+final class IngestRouter {
+    private static final long PATIENCE_MS = 2_000;
+    private static final long RETRY_DELAY_MS = 15;
+
+    private final Links links;
+    private final ControlView control;
+
+    IngestRouter(Links links, ControlView control) {
+        this.links = links;
+        this.control = control;
+    }
+
+    CompletableFuture<Verdicts> ingest(StreamEntry stream, int number, byte[] batch) {
+        Delivery delivery = new Delivery(stream, links.platform().workerLoop(number), nowMs() + PATIENCE_MS);
+        PartitionEntry addressed = stream.partition(number)
+                .filter(partition -> ownsAllOpenSlides(stream, partition))
+                .orElse(null);
+        return addressed != null
+                ? delivery.send(addressed, batch)
+                : Async.call(delivery.loop, () -> delivery.shareOut(delivery.decode(batch)));
+    }
+
+    /** Only a guess at what saves work, since a partition hands back any row that is not its own. */
+    private boolean ownsAllOpenSlides(StreamEntry stream, PartitionEntry partition) {
+        long clockMs = control.state().clockMs(stream, links.clock().nowMs());
+        return partition.current()
+                && (clockMs == ClusterClock.UNKNOWN
+                        || partition.after() <= stream.schema().closedThrough(clockMs));
+    }
+
+    private long nowMs() {
+        return links.platform().clock().monotonicMs();
+    }
+
+    /** One client's batch on its way. */
+    private final class Delivery {
+        private final StreamEntry stream;
+        private final Loop loop;
+        private final long deadlineMs;
+        /** Used on the main loop, where replies arrive. */
+        private boolean resent;
+
+        Delivery(StreamEntry stream, Loop loop, long deadlineMs) {
+            this.stream = stream;
+            this.loop = loop;
+            this.deadlineMs = deadlineMs;
+        }
+
+        CompletableFuture<Verdicts> send(PartitionEntry partition, byte[] batch) {
+            return links.leaders()
+                    .call(
+                            stream.groupOf(partition.number()),
+                            partition.placement().replicas(),
+                            deadlineMs - nowMs(),
+                            PartitionCalls.INGEST,
+                            batch)
+                    .thenCompose(reply -> {
+                        Receipt receipt = reply.value();
+                        resent |= reply.resent();
+                        if (resent && receipt.verdicts().count(Verdict.FUTURE) > 0) {
+                            // Of all refusals only this one can lapse, and a stalled first attempt might yet save the
+                            // reading.
+                            throw SuretyException.unavailable("the partition changed leader");
+                        }
+                        return receipt.elsewhere().isEmpty()
+                                ? CompletableFuture.completedFuture(receipt.verdicts())
+                                : sendOn(batch, receipt);
+                    });
+        }
+
+        CompletableFuture<Verdicts> shareOut(ReadingBatch batch) {
+            StreamEntry latest = control.map().stream(stream.id())
+                    .orElseThrow(() -> new SuretyException(ErrorCode.NOT_FOUND, "the stream was deleted"));
+            List<ReadingBatch.Part> parts = split(latest, batch);
+            List<CompletableFuture<Verdicts>> answers = parts.stream()
+                    .map(part -> send(
+                            latest.partition(part.partition()).orElseThrow(),
+                            part.readings().encode()))
+                    .toList();
+            return Async.all(loop, answers).handle((all, failure) -> {
+                if (failure != null) {
+                    // Other parts may still be running, which a reply of overload would deny.
+                    throw SuretyException.unavailable(Async.expected(failure).detail());
+                }
+                Verdicts.Builder verdicts = new Verdicts.Builder();
+                IntStream.range(0, parts.size())
+                        .forEach(index -> verdicts.scatter(
+                                all.get(index), parts.get(index).sourceRows()));
+                return verdicts.build(batch.size());
+            });
+        }
+
+        ReadingBatch decode(byte[] batch) {
+            try {
+                return ReadingBatch.decode(stream.schema(), batch);
+            } catch (MalformedBytesException malformed) {
+                throw new SuretyException(ErrorCode.BAD_REQUEST, "the batch is malformed: " + malformed.getMessage());
+            }
+        }
+
+        /** Waits a moment first: either this node or the partition has yet to hear of the fence. */
+        private CompletableFuture<Verdicts> sendOn(byte[] batch, Receipt receipt) {
+            if (nowMs() > deadlineMs) {
+                return Async.unavailable("a partition of " + stream.name() + " is being split");
+            }
+            int[] rows =
+                    receipt.elsewhere().stream().mapToInt(Integer::intValue).toArray();
+            CompletableFuture<Boolean> waited = new CompletableFuture<>();
+            loop.execute(() -> loop.schedule(RETRY_DELAY_MS, () -> waited.complete(true)));
+            return Async.then(loop, waited, _ -> shareOut(decode(batch).select(rows)))
+                    .thenApply(rest -> {
+                        Verdicts.Builder verdicts = new Verdicts.Builder();
+                        receipt.verdicts()
+                                .runs()
+                                .forEach(run -> verdicts.add(run.first(), run.last(), run.verdict(), run.detail()));
+                        return verdicts.scatter(rest, rows)
+                                .build(receipt.verdicts().rows());
+                    });
+        }
+    }
+
+    /** A row goes to the current partition of its key, or to the ancestor that owns its slide, while that exists. */
+    private static List<ReadingBatch.Part> split(StreamEntry stream, ReadingBatch batch) {
+        List<PartitionEntry> all = stream.partitions();
+        List<Integer> numbers = all.stream().map(PartitionEntry::number).toList();
+        List<PartitionEntry> current = stream.currentPartitions();
+        Routing routing = new Routing(current.stream().map(PartitionEntry::keys).toList());
+        int[] indexOfRange = current.stream()
+                .mapToInt(partition -> Collections.binarySearch(numbers, partition.number()))
+                .toArray();
+        int[] indexOfParent = all.stream()
+                .mapToInt(partition -> partition.parent() == null
+                        ? -1
+                        : Collections.binarySearch(numbers, partition.parent().number()))
+                .toArray();
+        long[] timesMs = batch.longs(stream.schema().timeColumn());
+        return batch.split(numbers, row -> {
+            int index = indexOfRange[routing.rangeOf(batch.hashOf(row))];
+            while (StreamSchema.slideOf(timesMs[row]) <= all.get(index).after() && indexOfParent[index] >= 0) {
+                index = indexOfParent[index];
+            }
+            return index;
+        });
+    }
+}

@@ -1,0 +1,24 @@
+package io.surety.ingest;
+
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.Verdicts;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import java.util.List;
+
+/**
+ * A partition's answer to a batch.
+ *
+ * @param elsewhere the rows, ascending, whose slides are its parent's or its children's. They have no verdict yet,
+ *     though {@code verdicts} shows them as saved.
+ */
+public record Receipt(Verdicts verdicts, List<Integer> elsewhere) {
+    public void write(ByteWriter out) {
+        Formats.writeList(out.putBytes(verdicts.encode()), elsewhere, row -> out.putVarint(row));
+    }
+
+    public static Receipt read(ByteReader in) {
+        return new Receipt(
+                Verdicts.decode(in.getBytes()), Formats.readList(in, _ -> in.getCount(ReadingBatch.MAX_ROWS)));
+    }
+}

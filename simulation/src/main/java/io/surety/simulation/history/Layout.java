@@ -1,0 +1,42 @@
+package io.surety.simulation.history;
+
+import io.surety.cluster.api.ClusterStatus;
+import io.surety.protocol.Routing;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Which partition has answered for which keys and slides, from all the statuses that nodes have given. */
+public final class Layout {
+    private final Map<Integer, ClusterStatus.PartitionStatus> partitions = new TreeMap<>();
+
+    /** Takes in a node's view, which may be an old one. */
+    public void learn(ClusterStatus status) {
+        status.streams().stream()
+                .flatMap(stream -> stream.partitions().stream())
+                .filter(seen -> !seen.state().equals("preparing"))
+                .forEach(seen -> partitions.merge(
+                        seen.partition(), seen, (known, _) -> known.lastSlide() == null ? seen : known));
+    }
+
+    /** Every partition's number is below this. */
+    public int numberLimit() {
+        return Collections.max(partitions.keySet()) + 1;
+    }
+
+    public long splits() {
+        return partitions.values().stream()
+                .filter(partition -> partition.lastSlide() != null)
+                .count();
+    }
+
+    /** The newest partition that took over a home before the slide. */
+    public int partitionOf(long home, long slide) {
+        return partitions.values().stream()
+                .filter(partition -> partition.hashes().contains(Routing.hashOf(home))
+                        && (partition.afterSlide() == null || partition.afterSlide() < slide))
+                .mapToInt(ClusterStatus.PartitionStatus::partition)
+                .max()
+                .orElseThrow();
+    }
+}
