@@ -111,6 +111,7 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
         partition
                 .group()
                 .steer(entry.placement().members(), entry.placement().replicas().getFirst());
+        blocks.setGrowing(entry.placement().replicas().contains(services.links().self()));
         handover.update(entry);
         Set<Long> unwanted = new TreeSet<>(producers.keySet());
         for (TaskEntry task : state.map().tasksOf(stream.id())) {

@@ -43,6 +43,7 @@ public final class Feed {
     private final Waiters waiters;
     private @Nullable SlideLog log;
     private boolean repairing;
+    private boolean growing = true;
     private boolean deleted;
 
     Feed(FeedId id, Loop loop, Owner owner, FeedStore store) {
@@ -83,6 +84,14 @@ public final class Feed {
         waiters.wake();
     }
 
+    /** A copy that is leaving its group gets no more slides, so readers must not be left waiting at it. */
+    public void setGrowing(boolean stillGrowing) {
+        if (growing != stillGrowing) {
+            growing = stillGrowing;
+            waiters.wake();
+        }
+    }
+
     /** Waits until the slide past {@code after} is held, then answers from how far the feed reaches. */
     public <T> CompletableFuture<T> whenPast(long after, Function<Long, @Nullable T> answer) {
         return waiters.await(WAIT_MS, "the next slide of " + id, () -> {
@@ -90,7 +99,7 @@ public final class Feed {
                 throw SuretyException.unavailable(id + " is no longer on this node");
             }
             long held = log().heldThrough(after);
-            if (held == after && after < dueThrough()) {
+            if (held == after && (!growing || after < dueThrough())) {
                 throw SuretyException.unavailable("this copy of " + id + " lacks slide " + (after + 1));
             }
             return held == after ? null : answer.apply(held);
