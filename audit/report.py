@@ -1,5 +1,6 @@
 """Runs the checks over records, and prints what they found."""
 
+import gc
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -23,6 +24,7 @@ class Report:
 
 
 def check(record: Path, clock_error_s: float) -> Report:
+    gc.disable()  # A record is millions of small objects with no cycles, which the collector would scan again and again.
     evidence = Evidence(read_record(record), clock_error_s)
     report = Report(seen=_seen(evidence), delays_s=_delays(evidence))
     for promise in CHECKS:

@@ -1,8 +1,10 @@
 """The true answers, by sorting the acknowledged readings of each window."""
 
+from array import array
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from decimal import Decimal
+from itertools import chain
 
 from audit.job import PLUG_WINDOW_S, Task
 from audit.record import Reading
@@ -19,14 +21,13 @@ class Truth:
         self._slides: dict[int, list[tuple[int, int, int]]] = defaultdict(list)
         for reading in readings:
             self._slides[reading.slide].append((reading.milliwatts or 0, reading.home, reading.plug))
-        for slide in self._slides.values():
-            slide.sort()
+        self._loads = {end: array("q", sorted(load for load, _, _ in slide)) for end, slide in self._slides.items()}
 
     def counts(self) -> Counter[int]:
         return Counter({slide: len(readings) for slide, readings in self._slides.items()})
 
     def loads(self, slide: int, window_s: int) -> list[int]:
-        return sorted(load for load, _, _ in self._window(slide, window_s))
+        return sorted(chain(*(self._loads.get(end, ()) for end in range(slide - window_s + 1, slide + 1))))
 
     def rows(self, task: Task, slide: int, fleet_median: int | None) -> frozenset[Row]:
         """What the task's query gives with this value for the global median."""
@@ -38,12 +39,9 @@ class Truth:
         if task.shape == "median":
             return frozenset([(Decimal(fleet_median) / 1000,)])
         plugs = defaultdict(list)
-        for load, home, plug in self._window(slide, PLUG_WINDOW_S):
+        for load, home, plug in chain(*(self._slides.get(slide - age, ()) for age in range(PLUG_WINDOW_S))):
             plugs[home, plug].append(load)
         above = defaultdict(list)
         for (home, _), loads in plugs.items():
             above[home].append((median(sorted(loads)) or 0) > fleet_median)
         return frozenset((home, sum(flags), len(flags)) for home, flags in above.items())
-
-    def _window(self, slide: int, window_s: int) -> list[tuple[int, int, int]]:
-        return [each for end in range(slide - window_s + 1, slide + 1) for each in self._slides.get(end, [])]
