@@ -190,7 +190,7 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
     @Override
     public long keepAfter() {
         return producers.values().stream()
-                .mapToLong(RowProducer::blocksNeededAfter)
+                .mapToLong(RowProducer::blocksKeptAfter)
                 .min()
                 .orElse(Long.MAX_VALUE);
     }

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * state is all derived, so when it cannot go on it starts afresh from the slide that peers are known to hold.
  */
 final class RowProducer implements Feed.Owner, RowCopier.Producer {
+    /** A restart then replays about a twentieth of what a load would read. */
+    private static final int CHECKPOINTS_PER_WINDOW = 24;
+
     private final NodeServices services;
     private final Loop loop;
     private final Partition partition;
@@ -36,6 +39,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
     private final long windowSeconds;
     private final Feed rows;
     private final Slices slices;
+    private final CheckpointFile checkpoints;
     private final long start;
     private PartitionEntry entry;
     private final RowCopier copier;
@@ -53,6 +57,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         Span globals;
         boolean pulling;
         boolean caughtUp;
+        boolean ignoresCheckpoint;
 
         Run(long position) {
             this.position = position;
@@ -79,6 +84,12 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         this.run = new Run(resumePoint());
         this.slices = new Slices(slice -> loop.executeSlice(task.id(), priority, !run.caughtUp, slice), this::work);
         this.copier = new RowCopier(services, loop, rows.id(), this);
+        this.checkpoints = new CheckpointFile(
+                services.links().platform(), loop, rows.sideFile("operators"), windowSeconds / CHECKPOINTS_PER_WINDOW);
+        byte[] checkpoint = checkpoints.read();
+        if (checkpoint != null) {
+            checkpoints.restoredAt(KeyedOperators.slideOf(checkpoint));
+        }
     }
 
     void update(PartitionEntry newer, ClusterMap map) {
@@ -133,7 +144,15 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         return item < base ? 0 : RowChanges.rowCountOf(rows.log().getPart(item, 0, RowChanges.ROW_COUNT_BYTES));
     }
 
-    long blocksNeededAfter() {
+    /** A restart from the checkpoint must expire the blocks that it counts, until it is too old to be of use. */
+    long blocksKeptAfter() {
+        long age = run.position - Math.min(run.position, checkpoints.slide());
+        return finished() || age > windowSeconds / 2
+                ? blocksNeededAfter()
+                : task.resultThrough(run.position - age) - windowSeconds;
+    }
+
+    private long blocksNeededAfter() {
         return finished() ? Long.MAX_VALUE : task.resultThrough(run.position) - windowSeconds;
     }
 
@@ -159,6 +178,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
     void delete() {
         deleted = true;
         copier.stop();
+        checkpoints.delete();
         rows.delete();
     }
 
@@ -193,6 +213,9 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
             // A hole above the floor is being repaired, and the repair wakes this again.
             if (inputsAreGone(true)) {
                 restart();
+            } else if (run.operators != null && run.operators.needsOlderBlocks()) {
+                restart();
+                run.ignoresCheckpoint = true;
             }
             return false;
         }
@@ -229,6 +252,9 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
             current.caughtUp |=
                     current.position == current.globals.through() && current.position == partition.closedThrough();
             rows.append(changes);
+            if (operators.canCheckpoint()) {
+                checkpoints.maybeSave(current.position, operators::checkpoint);
+            }
         }
         return true;
     }
@@ -271,5 +297,9 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
                 : Globals.decode(lastGlobals.getFirst().value());
         current.operators =
                 new KeyedOperators(task.plan(), partition.blocks(), origin, start + 1, current.position, globals);
+        byte[] checkpoint = current.ignoresCheckpoint ? null : checkpoints.read();
+        if (checkpoint != null) {
+            current.operators.restore(checkpoint);
+        }
     }
 }

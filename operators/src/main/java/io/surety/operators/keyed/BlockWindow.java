@@ -6,9 +6,12 @@ import io.surety.operators.expression.Vector;
 import io.surety.operators.keyed.aggregate.Accumulator;
 import io.surety.operators.keyed.aggregate.GroupSet;
 import io.surety.operators.keyed.aggregate.GroupedValues;
+import io.surety.operators.keyed.aggregate.Restorable;
 import io.surety.operators.keyed.aggregate.Slice;
 import io.surety.operators.keyed.aggregate.WindowReadings;
 import io.surety.operators.keyed.group.Grouping;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
 import io.surety.query.plan.Expression;
 import io.surety.query.plan.Measure;
 import io.surety.query.plan.WindowAggregation;
@@ -35,6 +38,7 @@ final class BlockWindow {
 
     private final WindowAggregation plan;
     private final BlockSource blocks;
+    private final long origin;
     private final Grouping grouping;
     private final GroupSet touched;
     private final int sortColumn;
@@ -50,6 +54,7 @@ final class BlockWindow {
     BlockWindow(WindowAggregation plan, BlockSource blocks, long origin, Grouping grouping, GroupSet touched) {
         this.plan = plan;
         this.blocks = blocks;
+        this.origin = origin;
         this.grouping = grouping;
         this.touched = touched;
         sortColumn = blocks.schema().valueColumns().stream().findFirst().orElse(-1);
@@ -114,6 +119,40 @@ final class BlockWindow {
             enteredThrough = next;
         }
         return false;
+    }
+
+    /** Whether blocks from before the window that ends at {@code end} are still to expire. */
+    boolean holdsOlderBlocks(long end) {
+        return !isEmpty() && expiredThrough < end - plan.windowSeconds();
+    }
+
+    /** Whether a checkpoint now would lead to the window that ends at {@code end}, or a later one. */
+    boolean canWrite(long end) {
+        return grouping.isStable()
+                && enteredThrough <= end
+                && expiredThrough <= Math.max(origin, end - plan.windowSeconds())
+                && !isEmpty()
+                && failure() == null
+                && accumulators.stream().allMatch(Restorable.class::isInstance);
+    }
+
+    void write(ByteWriter out) {
+        out.putSigned(expiredThrough).putSigned(enteredThrough).putVarint(groupCapacity);
+        accumulators.forEach(accumulator -> ((Restorable) accumulator).write(out));
+    }
+
+    /** Starts from a checkpoint, unless loading the window that ends at {@code end} afresh reads fewer blocks. */
+    void restore(ByteReader in, long end) {
+        long savedExpired = in.getSigned();
+        long savedEntered = in.getSigned();
+        long start = end - plan.windowSeconds();
+        if (start - savedExpired < savedEntered - start) {
+            expiredThrough = savedExpired;
+            enteredThrough = savedEntered;
+            makeRoom(in.getCount(Integer.MAX_VALUE));
+            accumulators.forEach(accumulator -> ((Restorable) accumulator).restore(in));
+            touched.addEverything();
+        }
     }
 
     /** Lets an accumulator of a measure read the window again. */

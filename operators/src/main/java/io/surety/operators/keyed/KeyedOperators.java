@@ -6,6 +6,8 @@ import io.surety.operators.expression.Scalars;
 import io.surety.operators.keyed.aggregate.Slice;
 import io.surety.operators.keyed.threshold.BandLimits;
 import io.surety.operators.rows.PartitionRows;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
 import io.surety.query.plan.KeyedPlan;
 import io.surety.query.plan.QueryPlan;
 import io.surety.storage.MissingSlidesException;
@@ -126,6 +128,48 @@ public final class KeyedOperators {
             more |= window.prepareThresholds(slice);
         }
         return more;
+    }
+
+    /** Whether the operators stand at a result, with a window that can be saved. */
+    public boolean canCheckpoint() {
+        long end = roundDown(position, plan.slideSeconds());
+        return target == null && windows.stream().anyMatch(each -> each.window().canWrite(end));
+    }
+
+    /** What spares later operators of the same partition and plan most of their loading. */
+    public byte[] checkpoint() {
+        long end = roundDown(position, plan.slideSeconds());
+        ByteWriter out = new ByteWriter().putSigned(end);
+        for (WindowRows each : windows) {
+            ByteWriter saved = new ByteWriter();
+            if (each.window().canWrite(end)) {
+                each.window().write(saved);
+            }
+            out.putBytes(saved.toBytes());
+        }
+        return out.toBytes();
+    }
+
+    public static long slideOf(byte[] checkpoint) {
+        return new ByteReader(checkpoint).getSigned();
+    }
+
+    /** Before any other call, takes what helps from a checkpoint: nothing, if it is ahead or far behind. */
+    public void restore(byte[] checkpoint) {
+        ByteReader in = new ByteReader(checkpoint);
+        long slide = in.getSigned();
+        for (WindowRows each : windows) {
+            byte[] saved = in.getBytes();
+            if (saved.length > 0 && target != null && slide <= target.windowEnd) {
+                each.window().restore(new ByteReader(saved), target.windowEnd);
+            }
+        }
+    }
+
+    /** Whether a checkpoint makes them read blocks before {@link #readsAfter}. If those are gone, start without it. */
+    public boolean needsOlderBlocks() {
+        long end = roundDown(position, plan.slideSeconds());
+        return windows.stream().anyMatch(each -> each.window().holdsOlderBlocks(end));
     }
 
     /** The slide from which a reader replays changes to have the rows at {@code windowEnd}. It needs none before it. */

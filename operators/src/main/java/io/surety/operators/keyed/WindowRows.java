@@ -52,6 +52,10 @@ final class WindowRows {
         return window.isEmpty() && rowCount == 0;
     }
 
+    BlockWindow window() {
+        return window;
+    }
+
     long nextToEnter(long windowEnd) {
         return window.nextToEnter(windowEnd);
     }

@@ -41,6 +41,7 @@ public final class KeyedBenchmark {
     private static final Path MANIFEST = Path.of("examples", "voltline.yaml");
     private static final int WINDOW = 3600;
     private static final int TIMED_SLIDES = 600;
+    private static final int CHECKPOINT_AGE = 90;
     private static final int LAST = WINDOW + TIMED_SLIDES;
 
     private final BlockStore blocks;
@@ -157,6 +158,7 @@ public final class KeyedBenchmark {
         long loadNs = repeat(operators::prepare);
         longestCallNs = 0;
         long prepareNs = 0;
+        byte[] checkpoint = {};
         long[] advanceNs = new long[TIMED_SLIDES];
         for (int slide = WINDOW + 1; slide <= LAST; slide++) {
             Span span = new Span(
@@ -164,13 +166,20 @@ public final class KeyedBenchmark {
                     slide,
                     List.of(new Span.Item(slide, globals(threshold, slide).encode())));
             advanceNs[slide - WINDOW - 1] = repeat(() -> operators.advance(span).through() < span.through());
+            if (slide == LAST - CHECKPOINT_AGE) {
+                checkpoint = operators.checkpoint();
+            }
             prepareNs += repeat(operators::prepare);
         }
         long heap = usedHeap() - heapBefore;
         operators.prepare(); // Keeps them reachable while the heap is measured.
+        KeyedOperators restarted = new KeyedOperators(plan, blocks, 0, 1, LAST, globals(threshold, LAST));
+        restarted.restore(checkpoint);
+        long restoreNs = repeat(restarted::prepare);
         Arrays.sort(advanceNs);
-        return "load %.2f ns; slide %.1f ns; globals to rows p50 %.2f ms, p99 %.1f, max %.1f; longest call %.1f ms; %d MB"
+        return "restore %d ms; load %.2f ns; slide %.1f ns; globals to rows p50 %.2f ms, p99 %.1f, max %.1f; longest call %.1f ms; %d MB"
                 .formatted(
+                        restoreNs / 1_000_000,
                         (double) loadNs / readingsThrough[WINDOW],
                         (double) (prepareNs + Arrays.stream(advanceNs).sum())
                                 / (readingsThrough[LAST] - readingsThrough[WINDOW]),

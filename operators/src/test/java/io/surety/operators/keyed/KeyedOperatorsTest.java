@@ -91,6 +91,33 @@ class KeyedOperatorsTest {
         assertThat(blocks.readingsRead()).isLessThan(3L * perSlide * seconds);
     }
 
+    @Test
+    void aRestartFromACheckpointReadsOnlyTheSlidesSince() {
+        NavigableMap<Long, List<Sample>> slides = new TreeMap<>();
+        for (long slide = 1; slide <= 205; slide++) {
+            slides.put(slide, List.of(new Sample(0, "a", 1, slide, 0)));
+        }
+        SampleBlocks blocks = new SampleBlocks(slides, 0, new SplittableRandom(1), 0);
+        blocks.closeThrough(205);
+        QueryPlan plan = Plans.of(1, List.of(Plans.byKey(100, Kind.SUM, Plans.LOAD)));
+        Globals globals = Globals.ofEmptyWindows(plan);
+        KeyedOperators first = new KeyedOperators(plan, blocks, 0, 1, 199, globals);
+        first.advance(Span.empty(199, 200));
+        byte[] checkpoint = first.checkpoint();
+        Span expected = first.advance(Span.empty(200, 205));
+        long readBefore = blocks.readingsRead();
+
+        KeyedOperators second = new KeyedOperators(plan, blocks, 0, 1, 204, globals);
+        second.restore(checkpoint);
+        assertThat(second.needsOlderBlocks()).isTrue();
+        Span changes = second.advance(Span.empty(204, 205));
+
+        assertThat(changes.items().getFirst().value())
+                .isEqualTo(expected.items().getLast().value());
+        assertThat(blocks.readingsRead() - readBefore).isEqualTo(10);
+        assertThat(second.needsOlderBlocks()).isFalse();
+    }
+
     private static void check(QueryPlan plan, SplittableRandom random) {
         Scenario scenario = Scenario.random(random);
         long firstResult = Math.ceilDiv(scenario.origin() + Plans.pick(random, 1, 1, 50), plan.slideSeconds())
@@ -99,6 +126,37 @@ class KeyedOperatorsTest {
         assertThat(items.keySet()).allMatch(slide -> slide >= firstResult && slide % plan.slideSeconds() == 0);
         checkRows(plan, scenario, firstResult, items);
         assertThat(run(plan, scenario, firstResult, random, true)).containsExactlyEntriesOf(items);
+        assertThat(runFromCheckpoints(plan, scenario, firstResult, random)).containsExactlyEntriesOf(items);
+    }
+
+    /** Restarts every few slides, from the last of the checkpoints that it takes now and then. */
+    private static NavigableMap<Long, byte[]> runFromCheckpoints(
+            QueryPlan plan, Scenario scenario, long firstResult, SplittableRandom random) {
+        NavigableMap<Long, byte[]> items = new TreeMap<>();
+        SampleBlocks blocks = new SampleBlocks(scenario.slides(), scenario.origin(), random, 0);
+        byte[] checkpoint = null;
+        long position = scenario.origin();
+        while (position < scenario.end()) {
+            Globals globals = scenario.globalsAt(plan, position - position % plan.slideSeconds());
+            KeyedOperators operators = new KeyedOperators(
+                    plan, blocks, scenario.origin(), firstResult, position, globals, 4000, TINY_BAND);
+            if (checkpoint != null) {
+                operators.restore(checkpoint);
+            }
+            long stop = Math.min(scenario.end(), position + random.nextInt(1, 40));
+            while (position < stop) {
+                blocks.closeThrough(position + 1);
+                prepare(operators, random.nextInt(3));
+                Span changes = operators.advance(scenario.span(plan, position, position + 1));
+                changes.items().forEach(item -> items.put(item.slide(), item.value()));
+                position = changes.through();
+                if (random.nextInt(3) == 0 && operators.canCheckpoint()) {
+                    checkpoint = operators.checkpoint();
+                    blocks.dropThrough(KeyedOperators.readsAfter(plan, KeyedOperators.slideOf(checkpoint)));
+                }
+            }
+        }
+        return items;
     }
 
     /** A troubled run has restarts, holes, tiny slices, a tiny band and spans of any length. */

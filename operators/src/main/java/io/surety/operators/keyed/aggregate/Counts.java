@@ -1,30 +1,52 @@
 package io.surety.operators.keyed.aggregate;
 
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.PackedLongs;
+import java.util.Arrays;
+
 /** COUNT. */
-public final class Counts implements Accumulator {
-    private final Counters counts = new Counters();
+public final class Counts implements Restorable {
+    private long[] counts = new long[0];
 
     @Override
     public void grow(int groupLimit) {
-        counts.grow(groupLimit);
+        counts = Arrays.copyOf(counts, groupLimit);
     }
 
     @Override
     public void add(long slide, GroupedValues readings) {
-        counts.tally(readings.groups(), 0, readings.size(), 1);
+        tally(counts, readings.groups(), 0, readings.size(), 1);
     }
 
     @Override
     public void remove(long slide, GroupedValues readings) {
-        counts.tally(readings.groups(), 0, readings.size(), -1);
+        tally(counts, readings.groups(), 0, readings.size(), -1);
     }
 
     @Override
     public boolean isEmpty(int group) {
-        return counts.get(group) == 0;
+        return counts[group] == 0;
     }
 
     public long count(int group) {
-        return counts.get(group);
+        return counts[group];
+    }
+
+    /** Adds {@code delta} to the count of each group in groups[from, to). */
+    public static void tally(long[] counts, int[] groups, int from, int to, int delta) {
+        for (int i = from; i < to; i++) {
+            counts[groups[i]] += delta;
+        }
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        PackedLongs.write(out, counts, 0, counts.length);
+    }
+
+    @Override
+    public void restore(ByteReader in) {
+        PackedLongs.read(in, counts, 0, counts.length);
     }
 }

@@ -1,9 +1,12 @@
 package io.surety.operators.keyed.aggregate;
 
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.PackedLongs;
 import java.util.Arrays;
 
 /** SUM, in 128 bits, so that a sum which overflows is exact again once its cause has expired. */
-public final class Sums implements Accumulator {
+public final class Sums implements Restorable {
     private final Counts counts = new Counts();
     // A sum is wrapped + wraps * 2^64.
     private long[] wrapped = new long[0];
@@ -58,5 +61,19 @@ public final class Sums implements Accumulator {
     /** Meaningless while the group {@link #overflows}. */
     public long sum(int group) {
         return wrapped[group];
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        counts.write(out);
+        PackedLongs.write(out, wrapped, 0, wrapped.length);
+        PackedLongs.write(out, wraps, 0, wraps.length);
+    }
+
+    @Override
+    public void restore(ByteReader in) {
+        counts.restore(in);
+        PackedLongs.read(in, wrapped, 0, wrapped.length);
+        PackedLongs.read(in, wraps, 0, wraps.length);
     }
 }

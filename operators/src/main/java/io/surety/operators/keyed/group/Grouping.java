@@ -33,6 +33,11 @@ public sealed interface Grouping permits WholeKeyGrouping, PartKeyGrouping, Valu
     /** A new row of {@code width} columns that starts with those of a group that has readings. */
     Row newRow(int group, int width);
 
+    /** Whether groups have the same numbers wherever the operators start, as a checkpoint needs. */
+    default boolean isStable() {
+        return false;
+    }
+
     /** Frees the numbers of groups with no readings left. Their rows must have been withdrawn. */
     default void reclaim() {}
 }

@@ -21,4 +21,9 @@ record WholeKeyGrouping(KeyColumns columns) implements Grouping {
     public Row newRow(int group, int width) {
         return columns.newRow(group, width);
     }
+
+    @Override
+    public boolean isStable() {
+        return true;
+    }
 }

@@ -3,6 +3,8 @@ package io.surety.operators.keyed.threshold;
 import io.surety.operators.keyed.aggregate.GroupedValues;
 import io.surety.operators.keyed.aggregate.Slice;
 import io.surety.operators.keyed.aggregate.WindowReadings;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,9 +12,8 @@ import org.jspecify.annotations.Nullable;
  * near the pivot are in a {@link Band}, which is extended ahead of need. A move past the band reads them from the blocks.
  */
 final class Pivot {
-    // Shares of the band's memory, for one side of the pivot. A side that falls under the margin is extended, and is
-    // then
-    // the side ahead. A pivot that stays put has none ahead.
+    // Shares of the band's memory, for one side of the pivot. A side that falls under the margin is extended,
+    // and is then the side ahead. A pivot that stays put has none ahead.
     private static final double MARGIN = 1 / 8.0;
     private static final double BEHIND = 1 / 4.0;
     private static final double AHEAD = 1 - BEHIND;
@@ -22,8 +23,9 @@ final class Pivot {
     private final WindowReadings window;
     private final BandLimits limits;
     private long value;
-    // Always covers the value, except while a jump is being loaded.
     private Band band = new Band(Long.MIN_VALUE, Long.MAX_VALUE);
+    // After a jump or a restore, the band is the value alone, with no readings, until a new one is loaded.
+    private boolean bandIsLost;
     private @Nullable BandLoad load;
     // Directions are 1 for up, -1 for down and 0 for neither.
     private int shortDirection;
@@ -43,7 +45,9 @@ final class Pivot {
 
         blockCount++;
         sides.count(readings, value, 1);
-        band.add(readings, cellPostings(), sides.groupLimit());
+        if (!bandIsLost) {
+            band.add(readings, cellPostings(), sides.groupLimit());
+        }
         tidyAfter(readings.size());
     }
 
@@ -52,12 +56,15 @@ final class Pivot {
 
         blockCount--;
         sides.count(readings, value, -1);
-        band.remove(readings);
+        if (!bandIsLost) {
+            band.remove(readings);
+        }
         if (load != null) {
             load.remove(slide, readings);
         }
         if (sides.readingCount() == 0) {
             band = new Band(Long.MIN_VALUE, Long.MAX_VALUE);
+            bandIsLost = false;
             load = null;
             shortDirection = 0;
         }
@@ -82,7 +89,8 @@ final class Pivot {
                 workSinceTidying += work;
             }
             if (reached != target) {
-                startJump(new Move(value, target));
+                loseBand();
+                startBand(target, new Move(value, target));
             }
         }
         tidyAfter(0);
@@ -90,7 +98,9 @@ final class Pivot {
     }
 
     boolean prepare(Slice slice) {
-        if (load == null && shortDirection != 0) {
+        if (load == null && bandIsLost) {
+            startBand(value, null);
+        } else if (load == null && shortDirection != 0) {
             startExtension(shortDirection);
         }
         if (load != null) {
@@ -99,11 +109,27 @@ final class Pivot {
         return load != null || shortDirection != 0;
     }
 
-    private void startJump(Move jump) {
-        band = new Band(value, value);
+    /** The band is left out: it is far larger than the counts, and slices of the blocks give it back. */
+    void write(ByteWriter out) {
+        requireNoJump();
+        sides.write(out.putSigned(value).putVarint(blockCount));
+    }
 
+    void restore(ByteReader in) {
+        value = in.getSigned();
+        blockCount = in.getVarint();
+        sides.restore(in);
+        loseBand();
+    }
+
+    private void loseBand() {
+        band = new Band(value, value);
+        bandIsLost = true;
+    }
+
+    private void startBand(long centre, @Nullable Move jump) {
         Band fresh = new Band(Long.MIN_VALUE, Long.MAX_VALUE);
-        load = new BandLoad(fresh, jump.to(), share(BEHIND), share(BEHIND), blockCount, jump);
+        load = new BandLoad(fresh, centre, share(BEHIND), share(BEHIND), blockCount, jump);
     }
 
     private void startExtension(int direction) {
@@ -119,11 +145,12 @@ final class Pivot {
             return false;
         }
         Move jump = current.jump();
-        if (jump == null) {
-            band.join(current.band());
-        } else {
+        if (bandIsLost) {
             band = current.band();
-            value = jump.to();
+            bandIsLost = false;
+            value = jump == null ? value : jump.to();
+        } else {
+            band.join(current.band());
         }
         load = null;
         tidy();
@@ -133,7 +160,7 @@ final class Pivot {
     /** Tidying visits every cell, so it waits until other work has paid for that. */
     private void tidyAfter(long work) {
         workSinceTidying += work;
-        if (workSinceTidying > 8L * band.cellCount()) {
+        if (!bandIsLost && workSinceTidying > 8L * band.cellCount()) {
             tidy();
         }
     }

@@ -1,6 +1,5 @@
 package io.surety.operators.keyed.threshold;
 
-import io.surety.operators.keyed.aggregate.Counters;
 import io.surety.operators.keyed.aggregate.GroupedValues;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -85,10 +84,9 @@ final class PostingCell extends Cell {
     /** Cells that cover the same values, in order: a tie's counts, or two halves with any common value between them. */
     List<Cell> split(int groupLimit) {
         if (low == high) {
-            Counters counts = new Counters();
-            counts.grow(groupLimit);
+            long[] counts = new long[groupLimit];
             for (int at = head; at < tail; at += postingBytes) {
-                counts.add(groupAt(at), 1);
+                counts[groupAt(at)]++;
             }
             return List.of(new TieCell(low, counts, size));
         }

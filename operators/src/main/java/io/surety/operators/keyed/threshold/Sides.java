@@ -1,68 +1,69 @@
 package io.surety.operators.keyed.threshold;
 
-import io.surety.operators.keyed.aggregate.Counters;
+import io.surety.operators.keyed.aggregate.Counts;
 import io.surety.operators.keyed.aggregate.GroupSet;
 import io.surety.operators.keyed.aggregate.GroupedValues;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.PackedLongs;
 import io.surety.query.plan.Quantile;
-import java.math.BigInteger;
+import java.util.Arrays;
 
 /**
- * How many of each group's readings lie on either side of a pivot, and which groups' verdicts may have changed. For the
- * quantile a/b, the verdict follows the sign of the balance {@code a * above - (b - a) * atMost}, and an empty group's
- * balance is 0. So only a group whose balance came near 0 needs another look, and few do.
+ * How many of each group's readings lie on either side of a pivot, and so whether its quantile is above the pivot. A
+ * reading costs one addition; verdicts are reached afterwards, once for all of a result's readings.
  */
 final class Sides {
     private static final long BILLION = 1_000_000_000;
-    private static final int AT_MOST = 0;
-    private static final int ABOVE = 1;
 
-    private final GroupSet doubtful;
-    private final int aboveWeight;
-    private final int atMostWeight;
-    // Two for each group, side by side in one cache line.
-    private final Counters counts = new Counters();
+    private static final byte EMPTY = 0;
+    private static final byte AT_MOST = 1;
+    private static final byte ABOVE = 2;
+
+    private final Quantile quantile;
+    private final GroupSet crossed = new GroupSet();
+    private long[] atMost = {};
+    private long[] above = {};
+    private byte[] verdicts = {};
     private long readingCount;
 
-    /** @param doubtful told of every group whose verdict or emptiness may have changed */
-    Sides(Quantile quantile, GroupSet doubtful) {
-        this.doubtful = doubtful;
-        long divisor = BigInteger.valueOf(quantile.billionths())
-                .gcd(BigInteger.valueOf(BILLION))
-                .longValueExact();
-        aboveWeight = (int) (quantile.billionths() / divisor);
-        atMostWeight = (int) (BILLION / divisor) - aboveWeight;
+    Sides(Quantile quantile) {
+        this.quantile = quantile;
     }
 
     void grow(int groupLimit) {
-        counts.grow(2 * groupLimit);
+        atMost = Arrays.copyOf(atMost, groupLimit);
+        above = Arrays.copyOf(above, groupLimit);
+        verdicts = Arrays.copyOf(verdicts, groupLimit);
+        crossed.grow(groupLimit);
     }
 
     int groupLimit() {
-        return counts.size() / 2;
+        return verdicts.length;
     }
 
     long readingCount() {
         return readingCount;
     }
 
-    long atMost(int group) {
-        return counts.get(2 * group + AT_MOST);
+    boolean isEmpty(int group) {
+        return verdicts[group] == EMPTY;
     }
 
-    long total(int group) {
-        return atMost(group) + counts.get(2 * group + ABOVE);
+    boolean isAbove(int group) {
+        return verdicts[group] == ABOVE;
     }
 
     void count(GroupedValues readings, long pivot, int delta) {
         int[] groups = readings.groups();
         if (readings.sorted()) {
             int split = readings.firstAbove(pivot);
-            tally(groups, 0, split, AT_MOST, delta);
-            tally(groups, split, readings.size(), ABOVE, delta);
+            Counts.tally(atMost, groups, 0, split, delta);
+            Counts.tally(above, groups, split, readings.size(), delta);
         } else {
             long[] values = readings.values();
             for (int i = 0; i < readings.size(); i++) {
-                tally(groups, i, i + 1, values[i] <= pivot ? AT_MOST : ABOVE, delta);
+                (values[i] <= pivot ? atMost : above)[groups[i]] += delta;
             }
         }
         readingCount += (long) delta * readings.size();
@@ -70,9 +71,9 @@ final class Sides {
 
     /** Notes that the pivot rose past {@code readings} of a group, or fell past them if that is negative. */
     void cross(int group, long readings) {
-        counts.add(2 * group + AT_MOST, readings);
-        counts.add(2 * group + ABOVE, -readings);
-        doubtful.add(group);
+        atMost[group] += readings;
+        above[group] -= readings;
+        crossed.add(group);
     }
 
     void cross(GroupedValues readings, Move move) {
@@ -80,11 +81,12 @@ final class Sides {
         long low = move.low();
         long high = move.high();
         int direction = move.direction();
+        crossed.addEverything();
         if (readings.sorted()) {
             int from = readings.firstAbove(low - 1);
             int to = readings.firstAbove(high);
-            tally(groups, from, to, AT_MOST, direction);
-            tally(groups, from, to, ABOVE, -direction);
+            Counts.tally(atMost, groups, from, to, direction);
+            Counts.tally(above, groups, from, to, -direction);
             return;
         }
         long[] values = readings.values();
@@ -95,16 +97,58 @@ final class Sides {
         }
     }
 
-    private void tally(int[] groups, int from, int to, int side, int delta) {
-        int ownWeight = side == ABOVE ? aboveWeight : atMostWeight;
-        int otherWeight = side == ABOVE ? atMostWeight : aboveWeight;
-        for (int i = from; i < to; i++) {
-            int at = 2 * groups[i] + side;
-            int balance = counts.add(at, delta) * ownWeight - counts.lowBits(at ^ 1) * otherWeight;
-            // Whether the balance is within this step of 0. Asking modulo 2^16 only adds a few needless doubts.
-            if ((char) (balance + ownWeight) <= 2 * ownWeight) {
-                doubtful.add(groups[i]);
+    /** Brings the verdicts of the touched and crossed groups up to date, and adds those that change. */
+    void judge(GroupSet touched, GroupSet changed) {
+        crossed.addAll(touched);
+        if (crossed.size() == groupLimit() && readingCount < Long.MAX_VALUE / BILLION) {
+            for (int group = nextDoubtful(0); group < verdicts.length; group = nextDoubtful(group + 1)) {
+                judge(group, changed);
+            }
+        } else {
+            for (int i = 0; i < crossed.size(); i++) {
+                judge(crossed.get(i), changed);
             }
         }
+        crossed.clear();
+    }
+
+    private void judge(int group, GroupSet changed) {
+        long total = atMost[group] + above[group];
+        byte verdict = total == 0 ? EMPTY : atMost[group] < quantile.rank(total) ? ABOVE : AT_MOST;
+        if (verdict != verdicts[group]) {
+            verdicts[group] = verdict;
+            changed.add(group);
+        }
+    }
+
+    /** Passes over the groups whose verdicts stand, with no division and no branch to mispredict. */
+    private int nextDoubtful(int from) {
+        long[] low = atMost;
+        long[] high = above;
+        byte[] known = verdicts;
+        long share = quantile.billionths();
+        // The least reading has rank 1, even for the quantile 0.
+        long slack = share == 0 ? 1 : 0;
+        int group = from;
+        for (; group < known.length; group++) {
+            long total = low[group] + high[group];
+            long present = -total >>> 63;
+            long tooFewAtMost = (low[group] * BILLION - total * share - slack) >>> 63;
+            if (present << tooFewAtMost != known[group]) {
+                break;
+            }
+        }
+        return group;
+    }
+
+    void write(ByteWriter out) {
+        PackedLongs.write(out.putVarint(readingCount), atMost, 0, atMost.length);
+        PackedLongs.write(out, above, 0, above.length);
+    }
+
+    void restore(ByteReader in) {
+        readingCount = in.getVarint();
+        PackedLongs.read(in, atMost, 0, atMost.length);
+        PackedLongs.read(in, above, 0, above.length);
     }
 }

@@ -1,0 +1,72 @@
+package io.surety.cluster.dataflow;
+
+import io.surety.platform.Loop;
+import io.surety.platform.Platform;
+import io.surety.storage.CheckedFile;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Saves an operator's state now and then, so that a restart replays minutes of its input, not a whole window. */
+final class CheckpointFile {
+    private static final int FORMAT_VERSION = 1;
+    private static final long MIN_MS_BETWEEN = 15_000;
+
+    private final Platform platform;
+    private final Loop loop;
+    private final String path;
+    private final long minSlidesBetween;
+    private long savedSlide = Long.MAX_VALUE;
+    private long dueAtSlide = Long.MIN_VALUE;
+    private long dueAtMs;
+    private boolean saving;
+    private boolean deleted;
+
+    CheckpointFile(Platform platform, Loop loop, String path, long minSlidesBetween) {
+        this.platform = platform;
+        this.loop = loop;
+        this.path = path;
+        this.minSlidesBetween = minSlidesBetween;
+        this.dueAtMs = platform.clock().monotonicMs() + MIN_MS_BETWEEN;
+    }
+
+    byte @Nullable [] read() {
+        return CheckedFile.read(platform.disk(), path, FORMAT_VERSION);
+    }
+
+    /** Notes the slide of what was read. */
+    void restoredAt(long slide) {
+        savedSlide = slide;
+    }
+
+    /** The slide that a restart would begin from, or Long.MAX_VALUE. */
+    long slide() {
+        return savedSlide;
+    }
+
+    void maybeSave(long slide, Supplier<byte[]> content) {
+        long nowMs = platform.clock().monotonicMs();
+        if (saving || slide < dueAtSlide || nowMs < dueAtMs) {
+            return;
+        }
+        saving = true;
+        // Spread out, so that replicas do not all stall on the same slide.
+        dueAtSlide = slide + minSlidesBetween + platform.random().nextLong(minSlidesBetween / 4 + 1);
+        dueAtMs = nowMs + MIN_MS_BETWEEN;
+        loop.when(
+                CheckedFile.write(platform.disk(), path, FORMAT_VERSION, content.get()),
+                _ -> {
+                    saving = false;
+                    savedSlide = slide;
+                },
+                failure -> {
+                    if (!deleted) {
+                        throw new IllegalStateException("cannot write " + path, failure);
+                    }
+                });
+    }
+
+    void delete() {
+        deleted = true;
+        platform.disk().delete(path);
+    }
+}
