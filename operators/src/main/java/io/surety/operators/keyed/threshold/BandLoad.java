@@ -22,6 +22,7 @@ final class BandLoad {
     private final long bytesAbove;
     private final long expectedBlocks;
     private final @Nullable Move jump;
+    private boolean fillsBand = true;
     private long loadedThrough = Long.MIN_VALUE;
     private long loadedBlocks;
     private long readingsSinceTrim;
@@ -34,6 +35,17 @@ final class BandLoad {
         this.bytesAbove = bytesAbove;
         this.expectedBlocks = expectedBlocks;
         this.jump = jump;
+    }
+
+    /** Applies a jump to every block, and keeps nothing. */
+    static BandLoad ofJumpAlone(Move jump) {
+        BandLoad load = new BandLoad(new Band(jump.high(), jump.high()), jump.to(), 0, 0, 0, jump);
+        load.fillsBand = false;
+        return load;
+    }
+
+    boolean fillsBand() {
+        return fillsBand;
     }
 
     Band band() {
@@ -51,7 +63,7 @@ final class BandLoad {
         }
     }
 
-    /** Reads more blocks, and says whether the band now holds the whole window. */
+    /** Reads more blocks, and says whether it has read the whole window. */
     boolean advance(WindowReadings window, Sides sides, int cellPostings, Slice slice) {
         while (!slice.isOver()) {
             long slide = window.nextBlock(loadedThrough);
@@ -67,8 +79,10 @@ final class BandLoad {
             }
             loadedThrough = slide;
             loadedBlocks++;
-            keep(readings, cellPostings, sides.groupLimit());
-            slice.spend((long) WORK_PER_POSTING * readings.size());
+            if (fillsBand) {
+                keep(readings, cellPostings, sides.groupLimit());
+                slice.spend((long) WORK_PER_POSTING * readings.size());
+            }
         }
         return false;
     }

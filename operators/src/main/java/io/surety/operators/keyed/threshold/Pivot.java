@@ -26,6 +26,8 @@ final class Pivot {
     private Band band = new Band(Long.MIN_VALUE, Long.MAX_VALUE);
     // After a jump or a restore, the band is the value alone, with no readings, until a new one is loaded.
     private boolean bandIsLost;
+    // Whether prepare had nothing left to do when it was last called, with no block since.
+    private boolean wasPrepared;
     private @Nullable BandLoad load;
     // Directions are 1 for up, -1 for down and 0 for neither.
     private int shortDirection;
@@ -44,6 +46,7 @@ final class Pivot {
         requireNoJump();
 
         blockCount++;
+        wasPrepared = false;
         sides.count(readings, value, 1);
         if (!bandIsLost) {
             band.add(readings, cellPostings(), sides.groupLimit());
@@ -89,8 +92,7 @@ final class Pivot {
                 workSinceTidying += work;
             }
             if (reached != target) {
-                loseBand();
-                startBand(target, new Move(value, target));
+                startJump(new Move(value, target));
             }
         }
         tidyAfter(0);
@@ -106,7 +108,8 @@ final class Pivot {
         if (load != null) {
             continueLoad(load, slice);
         }
-        return load != null || shortDirection != 0;
+        wasPrepared = load == null && shortDirection == 0 && !bandIsLost;
+        return !wasPrepared;
     }
 
     /** The band is left out: it is far larger than the counts, and slices of the blocks give it back. */
@@ -119,6 +122,20 @@ final class Pivot {
         value = in.getSigned();
         blockCount = in.getVarint();
         sides.restore(in);
+        loseBand();
+    }
+
+    /**
+     * Half of a jump's time goes on the new band, so that is left to {@link #prepare}, after the result. But if that
+     * has not been keeping up, the next move would read every block again.
+     */
+    private void startJump(Move jump) {
+        if (wasPrepared) {
+            load = BandLoad.ofJumpAlone(jump);
+        } else {
+            startBand(jump.to(), jump);
+        }
+        wasPrepared = false;
         loseBand();
     }
 
@@ -145,14 +162,18 @@ final class Pivot {
             return false;
         }
         Move jump = current.jump();
+        load = null;
+        value = jump == null ? value : jump.to();
+        if (!current.fillsBand()) {
+            loseBand();
+            return true;
+        }
         if (bandIsLost) {
             band = current.band();
             bandIsLost = false;
-            value = jump == null ? value : jump.to();
         } else {
             band.join(current.band());
         }
-        load = null;
         tidy();
         return true;
     }
