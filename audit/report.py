@@ -24,7 +24,7 @@ class Report:
 
 
 def check(record: Path, clock_error_s: float) -> Report:
-    gc.disable()  # A record is millions of small objects with no cycles, which the collector would scan again and again.
+    gc.disable()  # A record is millions of small objects with no cycles, so collecting only costs time.
     evidence = Evidence(read_record(record), clock_error_s)
     report = Report(seen=_seen(evidence), delays_s=_delays(evidence))
     for promise in CHECKS:

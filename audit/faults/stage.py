@@ -89,7 +89,9 @@ class Stage:
     def _revive(self, node: Node, restarts: int) -> None:
         log = node.log.read_text(errors="replace").rpartition("AUDIT start")[2]
         last_words = log[log.rfind(" ERROR ") :][:1000] if " ERROR " in log else log[-1000:]
-        self.recorder.add(Exit(node.id, time.time(), node in self.excused, last_words))
+        self.recorder.add(
+            Exit(node.id, time.time(), node in self.excused, f"status {node.exit_status()}: {last_words}")
+        )
         if restarts == MAX_RESTARTS + 1 and node in self.excused:
             node.disk.empty()  # As an operator would, once restarts have not helped.
         self.start(node)

@@ -56,8 +56,12 @@ class Node:
             self._process.wait()
         self._process = None
 
+    def exit_status(self) -> int | None:
+        """None unless it stopped by itself."""
+        return self._process.poll() if self._process else None
+
     def has_exited(self) -> bool:
-        return self._process is not None and self._process.poll() is not None
+        return self.exit_status() is not None
 
     def offset_clock(self, seconds: int) -> None:
         staged = self._clock.with_suffix(".new")
