@@ -42,7 +42,7 @@ public final class Benchmark {
     private Report run() throws IOException, InterruptedException {
         describe();
         boolean live = settings.scenario().live();
-        long fillSeconds = settings.scenario() == Scenario.REPLAY ? 0 : settings.windowSeconds();
+        long fillSeconds = settings.fillSeconds();
         long start = Session.nowSecond() - fillSeconds - (live ? latenessSeconds : settings.seconds() + PAST_SECONDS);
         try (Session session = new Session(api, settings, start, progress)) {
             long lastEnd = live ? timeLive(session) : timeFlatOut(session, start + fillSeconds);

@@ -7,6 +7,7 @@ import io.surety.workload.Profile;
 /**
  * One benchmark run, apart from the cluster that it runs on.
  *
+ * @param fillSeconds of event time that are replayed before the timing
  * @param seconds of event time that are timed; a run with faults also lasts until they are done
  * @param batchPlugs the plugs whose readings are handed to the client together
  * @param subscribers to each task
@@ -20,8 +21,7 @@ public record Settings(
         int homes,
         int plugs,
         int windowSeconds,
-        int seconds,
-        int faults,
+        int fillSeconds, int seconds, int faults,
         Protocol protocol,
         int batchPlugs,
         Results.RowMode rows,
@@ -40,6 +40,7 @@ public record Settings(
     public Settings {
         require(homes >= 1 && plugs >= homes, "there must be a home, and at least as many plugs as homes");
         require(windowSeconds >= 1, "the window must be at least one second");
+        require(fillSeconds >= 0, "the fill cannot be negative");
         require(seconds >= 0 && faults >= 0 && (seconds > 0 || faults > 0), "there must be seconds or faults to time");
         require(protocol != Protocol.MQTT || scenario.live(), scenario + " is not live, so it cannot use mqtt");
         require(protocol == Protocol.MQTT || scenario != Scenario.RECONNECT, scenario + " needs mqtt");

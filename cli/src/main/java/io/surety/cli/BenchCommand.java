@@ -53,6 +53,12 @@ final class BenchCommand implements Callable<Integer> {
     private int windowSeconds = 3600;
 
     @Option(
+            names = "--fill",
+            paramLabel = "SECONDS",
+            description = "Seconds of history to replay first. Default: the window; none for replay.")
+    private @Nullable Integer fill;
+
+    @Option(
             names = "--faults",
             paramLabel = "N",
             description = "Single-node faults, in a live scenario. Default: 24 for faults, otherwise none.")
@@ -139,7 +145,8 @@ final class BenchCommand implements Callable<Integer> {
     private Settings settings() {
         int faultCount = Objects.requireNonNullElse(faults, scenario.defaultFaults());
         int timedSeconds = Objects.requireNonNullElse(seconds, scenario.defaultSeconds());
-        double readings = fleet.plugs * ((double) windowSeconds + timedSeconds);
+        int fillSeconds = Objects.requireNonNullElse(fill, scenario == Scenario.REPLAY ? 0 : windowSeconds);
+        double readings = fleet.plugs * ((double) fillSeconds + timedSeconds);
         int affordableHomes = (int) Math.ceil(fleet.homes() * Math.min(1, READINGS_CHECKED_IN_FULL / readings));
         return new Settings(
                 scenario,
@@ -148,6 +155,7 @@ final class BenchCommand implements Callable<Integer> {
                 fleet.homes(),
                 fleet.plugs,
                 windowSeconds,
+                fillSeconds,
                 timedSeconds,
                 faultCount,
                 Objects.requireNonNullElse(
