@@ -95,7 +95,14 @@ public final class Benchmark {
             if (settings.scenario() == Scenario.RECONNECT) {
                 report.put("reconnect_ms", session.reconnectHomes());
             }
-            long until = aligned(session, Math.max(from + settings.seconds(), Session.nowSecond() + 1));
+            if (settings.scenario().measuresSkew()) {
+                SkewMeter skew = new SkewMeter(api);
+                skew.watch(from, settings.seconds(), progress);
+                skew.addTo(report);
+            }
+            long until = aligned(
+                    session,
+                    Math.max(from + settings.seconds(), Session.nowSecond() + (settings.scenario().measuresSkew() ? 0 : 1)));
             long lastEnd = until - latenessSeconds;
             // The load goes on until the last timed result is in.
             session.awaitResults(lastEnd);
@@ -125,9 +132,10 @@ public final class Benchmark {
         return lastEnd;
     }
 
-    /** With outages, only whole cycles are timed. */
+    /** With outages or skew, only whole cycles are timed. */
     private long aligned(Session session, long second) {
-        int cycle = settings.delivery() == Delivery.OUTAGE ? Delivery.OUTAGE_CYCLE_SECONDS : 1;
+        int shortest = settings.scenario().measuresSkew() ? SkewMeter.STAY_SECONDS : 1;
+        int cycle = settings.delivery() == Delivery.OUTAGE ? Delivery.OUTAGE_CYCLE_SECONDS : shortest;
         return second + Math.floorMod(session.startSecond() - second, cycle);
     }
 

@@ -29,6 +29,19 @@ public final class Report {
         figures.put(key, String.format(Locale.ROOT, "%." + decimals + "f", value));
     }
 
+    /** Adds the figures of the same run with fixed boundaries. Its wrong answers count too. */
+    public void addControl(Report fixed) {
+        fixed.figures.forEach((key, value) -> {
+            if (key.contains("skew") || key.startsWith("range_") || key.startsWith("result_")) {
+                figures.put("fixed_" + key, value);
+            }
+        });
+        figures.merge(
+                "wrong",
+                fixed.figures.getOrDefault("wrong", "1"),
+                (one, other) -> Long.toString(Long.parseLong(one) + Long.parseLong(other)));
+    }
+
     public Map<String, String> figures() {
         return new LinkedHashMap<>(figures);
     }

@@ -14,6 +14,10 @@ public enum Scenario {
     BURST(240, 0),
     /** Live over MQTT. Every home drops its connection and makes a new one, all at once, as timing starts. */
     RECONNECT(60, 0),
+    /** As STEADY, comparing the range owners' CPU time after each move of the hot range. */
+    SKEW(120, 0),
+    /** The control for SKEW, whose value-range boundaries stay where they began. */
+    SKEW_FIXED(120, 0),
     /** As FLAT_OUT, but timed from an empty stream until the day's window has been expiring for an hour. */
     REPLAY(90_000, 0),
     /** Live from an empty stream: the load rises past capacity and stays there for a while, and then nodes are added. */
@@ -33,6 +37,10 @@ public enum Scenario {
 
     public int defaultFaults() {
         return defaultFaults;
+    }
+
+    boolean measuresSkew() {
+        return this == SKEW || this == SKEW_FIXED;
     }
 
     boolean live() {

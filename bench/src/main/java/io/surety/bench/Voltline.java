@@ -15,7 +15,7 @@ import java.util.Objects;
  *
  * @param windowSeconds in place of the hour; the day is 24 times as long
  */
-public record Voltline(int plugs, int windowSeconds, int latenessSeconds, int aheadSeconds) {
+public record Voltline(int plugs, int windowSeconds, int latenessSeconds, int aheadSeconds, boolean fixedRanges) {
     private static final int HOUR_SECONDS = 3600;
 
     public List<Task> tasks() {
@@ -31,6 +31,9 @@ public record Voltline(int plugs, int windowSeconds, int latenessSeconds, int ah
     public String manifest(String clock) {
         String text = example();
         text = replace(text, "clock: wall", "clock: " + clock + "\n    ahead: " + aheadSeconds + "s");
+        if (fixedRanges) {
+            text = replace(text, "lateness: 5s", "lateness: 5s\n    value_ranges: fixed");
+        }
         text = replace(text, "max_rate: 600000", "max_rate: " + Math.ceilDiv(3L * plugs, 2));
         text = replace(text, "lateness: 5s", "lateness: " + latenessSeconds + "s");
         text = replace(text, "ceiling: 6s", "ceiling: " + (latenessSeconds + 1) + "s");

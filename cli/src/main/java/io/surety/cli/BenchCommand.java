@@ -43,7 +43,7 @@ final class BenchCommand implements Callable<Integer> {
             names = "--seconds",
             paramLabel = "N",
             description =
-                    "Seconds of event time to measure. Default: steady 300, flat-out 1800, burst 240, reconnect 60, replay 90000.")
+                    "Seconds of event time to measure. Default: steady 300, flat-out 1800, burst 240, reconnect 60, skew 120, replay 90000.")
     private @Nullable Integer seconds;
 
     @Option(
@@ -127,13 +127,9 @@ final class BenchCommand implements Callable<Integer> {
         if (plot != null && scenario != Scenario.RAMP) {
             throw new IllegalArgumentException("only ramp draws a plot");
         }
-        Settings settings = settings();
-        Report report;
-        try (Site site = urls != null
-                ? Site.remote(credentials.api(urls), settings)
-                : Site.local(ProcessCluster.suretyCommand(), dir, nodeCount, port, nodeCores, keep, tls)) {
-            report = Benchmark.run(
-                    settings, site, line -> System.err.printf("%tT %s%n", LocalTime.now(ZoneId.systemDefault()), line));
+        Report report = run(settings(scenario));
+        if (scenario == Scenario.SKEW) {
+            report.addControl(run(settings(Scenario.SKEW_FIXED)));
         }
         if (plot != null) {
             Files.writeString(plot, report.plot().orElseThrow());
@@ -142,14 +138,23 @@ final class BenchCommand implements Callable<Integer> {
         return report.right() ? 0 : 1;
     }
 
-    private Settings settings() {
+    private Report run(Settings settings) throws IOException, InterruptedException {
+        try (Site site = urls != null
+                ? Site.remote(credentials.api(urls), settings)
+                : Site.local(ProcessCluster.suretyCommand(), dir, nodeCount, port, nodeCores, keep, tls)) {
+            return Benchmark.run(
+                    settings, site, line -> System.err.printf("%tT %s%n", LocalTime.now(ZoneId.systemDefault()), line));
+        }
+    }
+
+    private Settings settings(Scenario played) {
         int faultCount = Objects.requireNonNullElse(faults, scenario.defaultFaults());
         int timedSeconds = Objects.requireNonNullElse(seconds, scenario.defaultSeconds());
         int fillSeconds = Objects.requireNonNullElse(fill, scenario == Scenario.REPLAY ? 0 : windowSeconds);
         double readings = fleet.plugs * ((double) fillSeconds + timedSeconds);
         int affordableHomes = (int) Math.ceil(fleet.homes() * Math.min(1, READINGS_CHECKED_IN_FULL / readings));
         return new Settings(
-                scenario,
+                played,
                 seed,
                 fleet.profile,
                 fleet.homes(),

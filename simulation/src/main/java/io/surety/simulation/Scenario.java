@@ -77,7 +77,9 @@ public final class Scenario {
         }
         try {
             scenario.play();
-            return scenario.outcome(null, Evidence.check(scenario.history));
+            Map<Sighting, Long> sightings = Evidence.check(scenario.history);
+            scenario.countMoves(sightings);
+            return scenario.outcome(null, sightings);
         } catch (Violation violation) {
             return scenario.outcome(violation, Map.of());
         } catch (RuntimeException | AssertionError error) {
@@ -110,6 +112,12 @@ public final class Scenario {
             }
             simulation.runFor(100);
         }
+    }
+
+    private void countMoves(Map<Sighting, Long> sightings) {
+        calls.cluster().status(machines.nodes().getFirst()).decisions().stream()
+                .filter(decision -> decision.action().contains("value-range boundaries"))
+                .forEach(_ -> Sighting.BOUNDARIES_MOVED.countIn(sightings));
     }
 
     private void watchHealth() {

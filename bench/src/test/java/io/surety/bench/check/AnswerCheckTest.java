@@ -30,7 +30,7 @@ class AnswerCheckTest {
     private static final int WINDOW_SECONDS = 10;
 
     private final Trace trace = Trace.of(new TraceSpec(4, Profile.CHURN, 60, 300, START));
-    private final List<Task> tasks = new Voltline(300, WINDOW_SECONDS, 5, 10).tasks();
+    private final List<Task> tasks = new Voltline(300, WINDOW_SECONDS, 5, 10, false).tasks();
     private final StreamModel model = new StreamModel(0);
 
     AnswerCheckTest() {

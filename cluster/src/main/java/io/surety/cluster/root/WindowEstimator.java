@@ -6,6 +6,8 @@ import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.dataflow.RangeCalls;
 import io.surety.cluster.net.Answer;
 import io.surety.cluster.net.Async;
+import io.surety.cluster.net.Identity;
+import io.surety.cluster.net.Rpc;
 import io.surety.operators.counts.RankBounds;
 import io.surety.platform.Loop;
 import io.surety.protocol.SuretyException;
@@ -85,13 +87,7 @@ final class WindowEstimator {
     private CompletableFuture<Estimate> look(StreamEntry stream, long slide, int attempts) {
         List<RangeCalls.Window> ranges = directory.windows(seconds);
         List<CompletableFuture<Answer<RangeCalls.Overlay>>> overlays = ranges.stream()
-                .map(range -> services.links()
-                        .rpc()
-                        .askAny(
-                                services.control().replicas(range.ring()),
-                                OWNER_PATIENCE_MS,
-                                RangeCalls.OVERLAY,
-                                new RangeCalls.TotalsRequest(range, slide)))
+                .map(range -> askForOverlay(range, slide, ranges.size()))
                 .toList();
         return Async.then(loop, Async.all(loop, overlays), answers -> {
             CompletableFuture<Estimate> found = Async.call(loop, () -> findRanks(stream, slide, ranges, answers));
@@ -99,6 +95,17 @@ final class WindowEstimator {
                     ? found
                     : found.exceptionallyCompose(_ -> Async.call(loop, () -> look(stream, slide, attempts - 1)));
         });
+    }
+
+    /** In a larger cluster, asking this node first would make it build the overlays of all three of its ranges. */
+    private CompletableFuture<Answer<RangeCalls.Overlay>> askForOverlay(
+            RangeCalls.Window range, long slide, int ranges) {
+        Rpc rpc = services.links().rpc();
+        List<String> owners = services.control().replicas(range.ring());
+        RangeCalls.TotalsRequest request = new RangeCalls.TotalsRequest(range, slide);
+        return ranges > Identity.REPLICAS
+                ? rpc.askInTurn(owners, OWNER_PATIENCE_MS, RangeCalls.OVERLAY, request)
+                : rpc.askAny(owners, OWNER_PATIENCE_MS, RangeCalls.OVERLAY, request);
     }
 
     private void carryOver(StreamEntry stream, Estimate known, Estimate into) {

@@ -20,6 +20,7 @@ public enum Sighting {
     DELAYED,
     GONE,
     SPLIT,
+    BOUNDARIES_MOVED,
     CUT_OFF;
 
     public void countIn(Map<Sighting, Long> counts) {
