@@ -102,7 +102,9 @@ public final class Benchmark {
             }
             long until = aligned(
                     session,
-                    Math.max(from + settings.seconds(), Session.nowSecond() + (settings.scenario().measuresSkew() ? 0 : 1)));
+                    Math.max(
+                            from + settings.seconds(),
+                            Session.nowSecond() + (settings.scenario().measuresSkew() ? 0 : 1)));
             long lastEnd = until - latenessSeconds;
             // The load goes on until the last timed result is in.
             session.awaitResults(lastEnd);

@@ -25,11 +25,11 @@ final class SkewMeter {
     private final List<Double> soon = new ArrayList<>();
     private final List<Double> later = new ArrayList<>();
     private final List<Double> byRange = new ArrayList<>();
-    private final List<Double> pairs = new ArrayList<>();
+    private final List<Double> estimates = new ArrayList<>();
     private final List<Double> meanMsPerSecond = new ArrayList<>();
 
-    /** Running totals of CPU time, and the pairs of a slide. */
-    private record Sample(Map<String, Long> usByNode, Map<String, Long> usByRange, List<Long> pairsByRange) {}
+    /** Running totals of CPU time, and the estimated cost of a slide. */
+    private record Sample(Map<String, Long> usByNode, Map<String, Long> usByRange, List<Long> estimatesByRange) {}
 
     SkewMeter(ClusterApi api) {
         this.api = api;
@@ -45,9 +45,10 @@ final class SkewMeter {
             soon.add(busiestOverMean(spent(first.usByNode, second.usByNode)));
             later.add(busiestOverMean(used));
             byRange.add(busiestOverMean(spent(second.usByRange, last.usByRange)));
-            pairs.add(busiestOverMean(last.pairsByRange));
+            estimates.add(busiestOverMean(last.estimatesByRange));
             meanMsPerSecond.add(statistics(used).getAverage() / 1000 / (STAY_SECONDS - SECOND_LOOK_SECONDS));
-            progress.accept("range work by node, in microseconds: " + used + "; pairs by range: " + last.pairsByRange);
+            progress.accept(
+                    "range work by node, in microseconds: " + used + "; estimates by range: " + last.estimatesByRange);
         }
     }
 
@@ -56,7 +57,7 @@ final class SkewMeter {
         report.put("skew_10s_each", each(soon));
         report.put("skew_later_each", each(later));
         report.put("range_skew_each", each(byRange));
-        report.put("pair_skew_each", each(pairs));
+        report.put("estimated_skew_each", each(estimates));
         report.put("range_ms_per_s_each", each(meanMsPerSecond));
     }
 
@@ -65,8 +66,9 @@ final class SkewMeter {
         Sample sample = new Sample(new TreeMap<>(), new TreeMap<>(), new ArrayList<>());
         for (JsonNode range : JsonMapper.shared().readTree(api.status()).at("/streams/0/value_ranges")) {
             if (range.hasNonNull("load")) {
-                String name = Integer.toString(sample.pairsByRange.size());
-                sample.pairsByRange.add(range.at("/load/pairs_per_slide").asLong());
+                String name = Integer.toString(sample.estimatesByRange.size());
+                sample.estimatesByRange.add(
+                        range.at("/load/estimated_ns_per_slide").asLong());
                 range.at("/load/cpu_us").forEachEntry((node, us) -> {
                     sample.usByNode.merge(node, us.asLong(), Long::sum);
                     sample.usByRange.merge(name, us.asLong(), Long::sum);

@@ -77,13 +77,13 @@ class MovingRangesTest {
         run.goLive();
         run.simulation.runFor(40_000);
         assertThat(run.moves()).hasSize(1);
-        LongSummaryStatistics pairs = run.ranges().stream()
+        LongSummaryStatistics loads = run.ranges().stream()
                 .map(ClusterStatus.RangeStatus::load)
                 .filter(Objects::nonNull)
-                .mapToLong(ClusterStatus.RangeLoad::pairsPerSlide)
+                .mapToLong(ClusterStatus.RangeLoad::estimatedNsPerSlide)
                 .summaryStatistics();
-        assertThat(pairs.getCount()).isEqualTo(5);
-        assertThat((double) pairs.getMax()).isLessThan(1.5 * pairs.getAverage());
+        assertThat(loads.getCount()).isEqualTo(5);
+        assertThat((double) loads.getMax()).isLessThan(1.5 * loads.getAverage());
     }
 
     @Test

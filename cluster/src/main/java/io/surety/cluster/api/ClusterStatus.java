@@ -68,10 +68,10 @@ public record ClusterStatus(
     /**
      * What a value range costs.
      *
-     * @param pairsPerSlide the (value, count) pairs that it has lately merged and stored
+     * @param estimatedNsPerSlide what its newest slides' counts should take to merge and apply
      * @param cpuUs by owner, a running total of the CPU time spent on the range
      */
-    public record RangeLoad(long pairsPerSlide, SortedMap<String, Long> cpuUs) {}
+    public record RangeLoad(long estimatedNsPerSlide, SortedMap<String, Long> cpuUs) {}
 
     /** A task, whose state is running, warming_up, waiting or delayed. Lag counts closed seconds with no result yet. */
     public record TaskStatus(

@@ -40,7 +40,7 @@ public final class BoundaryMoves {
     /** Whether the cluster has room for more ranges, or other boundaries would do clearly better under this load. */
     public static boolean isDue(ClusterMap map, CountsEntry counts, BucketLoad load) {
         int count = counts.ranges().size();
-        return load.pairsIn(ValueRange.ALL) > 0
+        return load.nsIn(ValueRange.ALL) > 0
                 && (Placer.rangeCount(map) > count || load.isWorthMoving(counts.boundaries(), load.split(count)));
     }
 
@@ -83,6 +83,6 @@ public final class BoundaryMoves {
 
     private static String timesTheMean(BucketLoad load, List<ValueRange> ranges) {
         return String.format(
-                Locale.ROOT, "%.2f", (double) load.busiest(ranges) * ranges.size() / load.pairsIn(ValueRange.ALL));
+                Locale.ROOT, "%.2f", (double) load.busiest(ranges) * ranges.size() / load.nsIn(ValueRange.ALL));
     }
 }

@@ -69,8 +69,8 @@ final class CountsCollector {
         return lastCollected;
     }
 
-    List<RangeCalls.BucketPairs> recentPairs() {
-        return recent.pairs(position);
+    List<RangeCalls.BucketCost> recentCosts() {
+        return recent.costs(position);
     }
 
     /** Takes the boundaries, and the slide up to which they are final, from one control state. */

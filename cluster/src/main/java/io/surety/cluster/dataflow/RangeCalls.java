@@ -39,15 +39,15 @@ public final class RangeCalls {
     /** A range's totals, with proof of the boundaries behind them. */
     public record Totals(RangeWindow.Totals windows, Collected lastCollected) {}
 
-    /** The pairs that fell into one bucket. */
-    public record BucketPairs(int bucket, long pairs) {}
+    /** The estimated cost of one bucket. */
+    public record BucketCost(int bucket, long ns) {}
 
-    /** The pairs of an owner's newest {@link #SLIDES} slides, and a running total of its CPU time. */
-    public record Load(long through, List<BucketPairs> buckets, long cpuNs) {
+    /** The cost of an owner's newest {@link #SLIDES} slides, and a running total of its CPU time. */
+    public record Load(long through, List<BucketCost> buckets, long cpuNs) {
         public static final int SLIDES = 2;
 
-        public long pairs() {
-            return buckets.stream().mapToLong(BucketPairs::pairs).sum();
+        public long estimatedNs() {
+            return buckets.stream().mapToLong(BucketCost::ns).sum();
         }
     }
 
@@ -112,9 +112,9 @@ public final class RangeCalls {
                             ? new ValueAt(in.getSigned(), in.getVarint())
                             : new PartsOf(in.getSigned(), new ValueCell(in.getSigned(), in.getSigned())))
             .list();
-    private static final Codec<List<BucketPairs>> BUCKETS = new Codec<BucketPairs>(
-                    (out, bucket) -> out.putVarint(bucket.bucket).putVarint(bucket.pairs),
-                    in -> new BucketPairs(in.getCount(ValueRange.BUCKETS - 1), in.getVarint()))
+    private static final Codec<List<BucketCost>> BUCKETS = new Codec<BucketCost>(
+                    (out, bucket) -> out.putVarint(bucket.bucket).putVarint(bucket.ns),
+                    in -> new BucketCost(in.getCount(ValueRange.BUCKETS - 1), in.getVarint()))
             .list();
     private static final Codec<List<WindowTotal>> TOTAL_LIST =
             new Codec<WindowTotal>((out, total) -> total.write(out), WindowTotal::read).list();

@@ -97,7 +97,7 @@ final class RangeHost implements Hosted, Feed.Owner {
     }
 
     RangeCalls.Load load() {
-        return new RangeCalls.Load(collector.position(), collector.recentPairs(), loop.cpuNs());
+        return new RangeCalls.Load(collector.position(), collector.recentCosts(), loop.cpuNs());
     }
 
     CompletableFuture<RangeCalls.Overlay> overlay(RangeCalls.Window window, long slide) {

@@ -1,6 +1,6 @@
 package io.surety.cluster.dataflow;
 
-import io.surety.operators.counts.SlideCounts;
+import io.surety.operators.counts.BucketLoad;
 import io.surety.operators.counts.ValueRange;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,24 +9,24 @@ import java.util.TreeMap;
 
 /** The counts that a range last merged and stored, from which its load is worked out when somebody asks. */
 final class RecentSlides {
-    private final NavigableMap<Long, List<byte[]>> bySlide = new TreeMap<>();
+    private final NavigableMap<Long, Slide> bySlide = new TreeMap<>();
+
+    private record Slide(List<byte[]> contributions, byte[] merged) {}
 
     void add(long slide, List<byte[]> contributions, byte[] merged) {
-        List<byte[]> all = new ArrayList<>(contributions);
-        all.add(merged);
-        bySlide.put(slide, all);
+        bySlide.put(slide, new Slide(contributions, merged));
         bySlide.headMap(slide - RangeCalls.Load.SLIDES, true).clear();
     }
 
-    List<RangeCalls.BucketPairs> pairs(long through) {
-        long[] pairs = new long[ValueRange.BUCKETS];
+    List<RangeCalls.BucketCost> costs(long through) {
+        long[] ns = new long[ValueRange.BUCKETS];
         bySlide.tailMap(through - RangeCalls.Load.SLIDES, false)
                 .values()
-                .forEach(slide -> slide.forEach(counts -> SlideCounts.addPairsByBucket(counts, pairs)));
-        List<RangeCalls.BucketPairs> used = new ArrayList<>();
-        for (int bucket = 0; bucket < pairs.length; bucket++) {
-            if (pairs[bucket] > 0) {
-                used.add(new RangeCalls.BucketPairs(bucket, pairs[bucket]));
+                .forEach(slide -> BucketLoad.addSlide(slide.contributions, slide.merged, ns));
+        List<RangeCalls.BucketCost> used = new ArrayList<>();
+        for (int bucket = 0; bucket < ns.length; bucket++) {
+            if (ns[bucket] > 0) {
+                used.add(new RangeCalls.BucketCost(bucket, ns[bucket]));
             }
         }
         return used;

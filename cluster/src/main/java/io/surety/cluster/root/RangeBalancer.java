@@ -122,28 +122,29 @@ final class RangeBalancer {
 
     /** Empty unless every range has measured slides with the newest boundaries, which also spaces the moves. */
     private static Optional<BucketLoad> loadOf(Look look) {
-        long[] pairs = new long[ValueRange.BUCKETS];
+        long[] ns = new long[ValueRange.BUCKETS];
         for (SortedMap<String, RangeCalls.Load> owners : look.ranges) {
             Optional<RangeCalls.Load> load = fullest(owners);
             if (load.isEmpty() || load.get().through() - RangeCalls.Load.SLIDES < look.counts.movedAfter()) {
                 return Optional.empty();
             }
-            load.get().buckets().forEach(bucket -> pairs[bucket.bucket()] += bucket.pairs());
+            load.get().buckets().forEach(bucket -> ns[bucket.bucket()] += bucket.ns());
         }
-        return Optional.of(new BucketLoad(pairs));
+        return Optional.of(new BucketLoad(ns));
     }
 
     /** An owner that has just started, or has copied its slides, has measured less than its peers. */
     private static Optional<RangeCalls.Load> fullest(SortedMap<String, RangeCalls.Load> owners) {
         return owners.values().stream()
-                .max(Comparator.comparingLong(RangeCalls.Load::through).thenComparingLong(RangeCalls.Load::pairs));
+                .max(Comparator.comparingLong(RangeCalls.Load::through)
+                        .thenComparingLong(RangeCalls.Load::estimatedNs));
     }
 
     private static ClusterStatus.RangeLoad statusOf(SortedMap<String, RangeCalls.Load> owners) {
         SortedMap<String, Long> cpuUs = new TreeMap<>();
         owners.forEach((node, load) -> cpuUs.put(node, load.cpuNs() / 1000));
         return new ClusterStatus.RangeLoad(
-                fullest(owners).map(RangeCalls.Load::pairs).orElse(0L) / RangeCalls.Load.SLIDES, cpuUs);
+                fullest(owners).map(RangeCalls.Load::estimatedNs).orElse(0L) / RangeCalls.Load.SLIDES, cpuUs);
     }
 
     private void commit(Consumer<Draft> change) {

@@ -107,14 +107,4 @@ public final class SlideCounts {
         CountsHeader header = CountsHeader.read(new ByteReader(counts));
         return Math.addExact(header.count(), header.failures());
     }
-
-    /**
-     * Adds each bucket's number of pairs, which is what it costs its owner, to an array of {@link ValueRange#BUCKETS}.
-     * Decodes no pairs.
-     */
-    public static void addPairsByBucket(byte[] counts, long[] pairsByBucket) {
-        for (CountsReader reader = new CountsReader(counts); reader.hasSection(); reader.advance()) {
-            pairsByBucket[reader.bucket()] += reader.pairs();
-        }
-    }
 }

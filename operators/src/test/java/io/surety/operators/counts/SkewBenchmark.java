@@ -31,7 +31,7 @@ public final class SkewBenchmark {
     private final List<SlideLog> rings = new ArrayList<>();
     private final List<List<RangeWindow>> windows = new ArrayList<>();
     private final long[] nanos = new long[RANGES];
-    private final long[] pairs = new long[RANGES];
+    private final long[] estimates = new long[RANGES];
     private List<ValueRange> ranges =
             ValueRange.split(new Measure(new Expression.Input(0, ColumnType.decimal(9, 3)), null), RANGES);
     private List<ValueRange> planned = ranges;
@@ -64,12 +64,13 @@ public final class SkewBenchmark {
         ranges = slide == plannedFrom ? planned : ranges;
         if (slide % STAY_SLIDES == 10) {
             Arrays.fill(nanos, 0);
-            Arrays.fill(pairs, 0);
+            Arrays.fill(estimates, 0);
         }
-        long[] pairsByBucket = new long[ValueRange.BUCKETS];
-        IntStream.range(0, RANGES).forEach(range -> work(slide, parts, range, pairsByBucket));
-        BucketLoad load = new BucketLoad(pairsByBucket);
-        Arrays.setAll(pairs, range -> pairs[range] + load.pairsIn(ranges.get(range)));
+        long[] nsByBucket = new long[ValueRange.BUCKETS];
+        // Whichever goes first finds the caches cold.
+        IntStream.range(0, RANGES).forEach(turn -> work(slide, parts, (int) ((slide + turn) % RANGES), nsByBucket));
+        BucketLoad load = new BucketLoad(nsByBucket);
+        Arrays.setAll(estimates, range -> estimates[range] + load.nsIn(ranges.get(range)));
         if (moving && slide > plannedFrom && load.isWorthMoving(ranges, load.split(RANGES))) {
             planned = load.split(RANGES);
             plannedFrom = slide + LEAD_SLIDES + 1;
@@ -84,10 +85,10 @@ public final class SkewBenchmark {
                             .mapToLong(range -> nanos[range % RANGES])
                             .sum());
             System.out.printf(
-                    "%-6s slide %d: pairs %.2f, CPU by range %.2f, by node %.2f; %.2f ms a range a slide; %d moves%n",
+                    "%-6s slide %d: estimates %.2f, CPU by range %.2f, by node %.2f; %.2f ms a range a slide; %d moves%n",
                     moving ? "moving" : "fixed",
                     slide,
-                    skew(pairs),
+                    skew(estimates),
                     skew(nanos),
                     skew(byNode),
                     Arrays.stream(nanos).sum() / 1e6 / RANGES / (STAY_SLIDES - 10),
@@ -95,7 +96,7 @@ public final class SkewBenchmark {
         }
     }
 
-    private void work(long slide, List<byte[]> parts, int range, long[] pairsByBucket) {
+    private void work(long slide, List<byte[]> parts, int range, long[] nsByBucket) {
         List<byte[]> slices = parts.stream()
                 .map(part -> SlideCounts.slice(part, ranges.get(range)))
                 .filter(Objects::nonNull)
@@ -111,8 +112,7 @@ public final class SkewBenchmark {
             }
         }
         nanos[range] += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startedNs;
-        slices.forEach(slice -> SlideCounts.addPairsByBucket(slice, pairsByBucket));
-        merged.forEach(item -> SlideCounts.addPairsByBucket(item.value(), pairsByBucket));
+        merged.forEach(item -> BucketLoad.addSlide(slices, item.value(), nsByBucket));
     }
 
     private static double skew(long[] amounts) {

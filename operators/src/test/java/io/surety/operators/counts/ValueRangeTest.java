@@ -45,9 +45,8 @@ class ValueRangeTest {
     void splitSharesOutThePairsOfTypicalLoads() {
         long[] loads = ValueMix.LOADS.sorted(new SplittableRandom(1), 400_000, 0);
         long[] pairs = new long[ValueRange.BUCKETS];
-        SlideCounts.addPairsByBucket(SlideCounts.ofSorted(loads, loads.length, 0), pairs);
+        Arrays.stream(loads).distinct().forEach(load -> pairs[Buckets.of(load)]++);
         long all = Arrays.stream(pairs).sum();
-        assertThat(all).isEqualTo(Arrays.stream(loads).distinct().count());
         for (ValueRange range : ValueRange.split(measureOf(ColumnType.decimal(9, 3)), 6)) {
             assertThat(Arrays.stream(pairs, range.fromBucket(), range.toBucket())
                             .sum())
