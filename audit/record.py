@@ -120,7 +120,7 @@ class Recovery(Period):
 
 @dataclass
 class Exit:
-    """A node stopped by itself. That is excused on a disk that it cannot use."""
+    """A node stopped by itself. That is excused on a full disk."""
 
     node: str
     at: float

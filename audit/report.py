@@ -46,7 +46,7 @@ def _seen(evidence: Evidence) -> Counter[str]:
         seen["results degraded"] += quality["degraded"]
         seen["results delayed"] += quality["delayed"]
         seen["results incomplete"] += not quality["complete"]
-    seen["exits on an unusable disk"] = sum(halt.excused for halt in evidence.all(Exit))
+    seen["exits on a full disk"] = sum(halt.excused for halt in evidence.all(Exit))
     return seen
 
 

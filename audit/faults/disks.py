@@ -74,7 +74,7 @@ def corruption(stage: Stage) -> str:
     node.kill()
     kinds: dict[str, list[Path]] = defaultdict(list)
     for file in sorted(node.disk.data.rglob("*")):
-        if file.is_file() and file.stat().st_size:
+        if file.is_file() and file.stat().st_size and file.name != ".lock":
             kinds[re.sub(r"[-_]?\d+", "", str(file.relative_to(node.disk.data)))].append(file)
     kind = min(stage.random.sample(sorted(kinds), len(kinds)), key=stage.kinds_damaged.count)
     stage.kinds_damaged.append(kind)
@@ -89,8 +89,6 @@ def corruption(stage: Stage) -> str:
         else:
             del content[at:]
         file.write_bytes(content)
-    if kind == "identity":
-        stage.excused.add(node)
     stage.start(node)
     return f"{node.id} {how} {kind}"
 

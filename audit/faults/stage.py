@@ -10,8 +10,6 @@ from audit.record import CutOff, Exit, Recovery, Survivable
 from audit.rig.node import Node
 from audit.waiting import wait_until
 
-MAX_RESTARTS = 2
-
 
 class Stage:
     def __init__(self, nodes: list[Node], clients: Clients, seed: int, heap: str) -> None:
@@ -69,13 +67,11 @@ class Stage:
     def recover(self) -> bool:
         """Waits for health. Like a supervisor, it restarts a node that exits."""
         start = time.time()
-        restarts = dict.fromkeys(self.nodes, 0)
 
         def healthy() -> bool:
             for node in self.nodes:
                 if node.has_exited():
-                    restarts[node] += 1
-                    self._revive(node, restarts[node])
+                    self._revive(node)
                     return False
             return not self.clients.complaints(start)
 
@@ -86,14 +82,12 @@ class Stage:
             self._keep_evidence()
         return recovered
 
-    def _revive(self, node: Node, restarts: int) -> None:
+    def _revive(self, node: Node) -> None:
         log = node.log.read_text(errors="replace").rpartition("AUDIT start")[2]
         last_words = log[log.rfind(" ERROR ") :][:1000] if " ERROR " in log else log[-1000:]
         self.recorder.add(
             Exit(node.id, time.time(), node in self.excused, f"status {node.exit_status()}: {last_words}")
         )
-        if restarts == MAX_RESTARTS + 1 and node in self.excused:
-            node.disk.empty()  # As an operator would, once restarts have not helped.
         self.start(node)
 
     def _keep_evidence(self) -> None:
