@@ -36,13 +36,19 @@ final class ApplyCommand implements Callable<Integer> {
         add(table, "task", applied.tasks());
         System.out.print(table);
         for (JsonNode task : reply.path("tasks")) {
-            JsonNode plan = task.path("plan");
-            if (!plan.isMissingNode()) {
-                String text = plan.isString() ? plan.asString() : plan.toPrettyString();
-                System.out.print("\nPlan of " + task.path("name").asString() + ":\n" + text.indent(2));
+            if (dryRun) {
+                explain(task);
             }
         }
         return 0;
+    }
+
+    private static void explain(JsonNode task) {
+        System.out.println("\n" + task.path("name").asString());
+        for (String section : List.of("plan", "shares", "state", "fallbacks")) {
+            System.out.println("  " + section);
+            task.path(section).forEach(line -> System.out.println("    " + line.asString()));
+        }
     }
 
     private static void add(Table table, String kind, List<Applied.Change> changes) {

@@ -109,7 +109,8 @@ public final class Node implements Gateway {
         return Async.call(
                 loop,
                 () -> member == null
-                        ? CompletableFuture.completedFuture(StatusReport.unformed(messenger.self()))
+                        ? CompletableFuture.completedFuture(StatusReport.unformed(
+                                messenger.self(), platform.disk().freeBytes()))
                         : member.status());
     }
 

@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.surety.cluster.api.Gateway;
 import io.surety.server.access.Access;
 import io.surety.server.binary.BinaryConnection;
@@ -23,6 +24,8 @@ import io.surety.server.http.HttpConnection;
 import io.surety.server.mqtt.MqttPort;
 import io.surety.server.request.MemoryBudget;
 import io.surety.server.request.Merger;
+import io.surety.server.watch.MeteredGateway;
+import io.surety.server.watch.StatusLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -49,6 +52,8 @@ public final class Server implements AutoCloseable {
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("merge", true));
     private final ExecutorService parsers =
             Executors.newFixedThreadPool(Math.min(CORES, 4), new DefaultThreadFactory("http-parse", true));
+    private final ScheduledExecutorService statusLog =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("status-log", true));
     private final ExecutorService compiler =
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("http-compile", true));
     private final Access access;
@@ -71,7 +76,7 @@ public final class Server implements AutoCloseable {
     }
 
     static Server start(
-            Gateway gateway,
+            Gateway node,
             Access access,
             String bindHost,
             int httpPort,
@@ -79,10 +84,12 @@ public final class Server implements AutoCloseable {
             int mqttPort,
             long httpBytes,
             long binaryBytes) {
+        PrometheusRegistry registry = new PrometheusRegistry();
+        Gateway gateway = new MeteredGateway(node, registry);
         InetSocketAddress httpAddress = new InetSocketAddress(bindHost, httpPort);
         Server server = new Server(access);
         Merger merger = new Merger(gateway, server.merging);
-        Endpoints endpoints = new Endpoints(gateway, merger, server.parsers, server.compiler);
+        Endpoints endpoints = new Endpoints(gateway, merger, registry, server.parsers, server.compiler);
         BrowserGuard guard = new BrowserGuard(httpAddress);
         MemoryBudget httpBudget = new MemoryBudget(httpBytes);
         MemoryBudget binaryBudget = new MemoryBudget(binaryBytes);
@@ -98,6 +105,7 @@ public final class Server implements AutoCloseable {
                 pipeline -> pipeline.addLast(new BinaryConnection(gateway, access, binaryBudget)));
         MqttPort mqtt = new MqttPort(gateway, merger, server.merging, access, new MemoryBudget(MQTT_BUDGET_BYTES));
         server.mqttPort = server.listen(server.mqttLoops, new InetSocketAddress(bindHost, mqttPort), mqtt::serve);
+        StatusLog.start(gateway, server.statusLog);
         return server;
     }
 
@@ -122,6 +130,7 @@ public final class Server implements AutoCloseable {
         merging.shutdownNow();
         parsers.shutdownNow();
         compiler.shutdownNow();
+        statusLog.shutdownNow();
     }
 
     private int listen(EventLoopGroup loops, InetSocketAddress address, Consumer<ChannelPipeline> protocol) {

@@ -151,7 +151,8 @@ final class FakeGateway implements Gateway {
                 List.of(),
                 List.of(),
                 List.of(),
-                List.of()));
+                List.of(),
+                0));
     }
 
     @Override

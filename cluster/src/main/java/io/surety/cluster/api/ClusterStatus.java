@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param serving whether this node has caught up, so that another may be restarted
  * @param reasons why not
+ * @param diskFreeBytes on this node
  */
 public record ClusterStatus(
         NodeAddress node,
@@ -23,7 +24,8 @@ public record ClusterStatus(
         List<StreamStatus> streams,
         List<TaskStatus> tasks,
         List<String> missingReplicas,
-        List<Decision> decisions) {
+        List<Decision> decisions,
+        long diskFreeBytes) {
 
     /** A node, whose state is up, unreachable, draining, drained or removed. */
     public record NodeStatus(String id, String url, String state) {}
@@ -80,7 +82,8 @@ public record ClusterStatus(
             @Nullable Long first,
             @Nullable Long newest,
             long lagSeconds,
-            @Nullable String waitingFor) {}
+            @Nullable String waitingFor,
+            @Nullable Achieved recent) {}
 
     /** Something that the controller did, at a time in epoch milliseconds, and why. */
     public record Decision(long atMs, String action, String cause) {}

@@ -47,6 +47,15 @@ public record ResultHeader(long decidedAtMs, long ceilingMs, double declaredErro
         return ceilingMs > 0 && decidedAtMs > windowEnd * 1000 + ceilingMs;
     }
 
+    public boolean exact(Globals globals) {
+        return globals.rankError() == 0 && coverage.complete();
+    }
+
+    /** The root that settled for an estimate may have lost office before it could say why. */
+    public String shownCause() {
+        return cause.isEmpty() ? "input was missing at the ceiling" : cause;
+    }
+
     public boolean degraded(Globals globals) {
         return globals.rankError() > declaredError || !coverage.complete();
     }

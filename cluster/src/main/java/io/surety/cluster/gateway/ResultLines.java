@@ -25,7 +25,7 @@ final class ResultLines {
         boolean delayed = header.delayed(windowEnd);
         boolean degraded = header.degraded(globals);
         ResultHeader.Coverage coverage = header.coverage();
-        String level = globals.rankError() == 0 && coverage.complete() ? "exact" : "approximate";
+        String level = header.exact(globals) ? "exact" : "approximate";
         out.putRaw(opening, 0, opening.length);
         text(
                 out,
@@ -33,12 +33,7 @@ final class ResultLines {
                         + ",\"complete\":" + coverage.complete() + ",\"coverage\":" + number(coverage.share())
                         + ",\"degraded\":" + degraded + ",\"delayed\":" + delayed);
         if (delayed || degraded) {
-            // The root that settled for an estimate may have lost office before it could say why.
-            text(
-                    out,
-                    ",\"cause\":"
-                            + Json.MAPPER.writeValueAsString(
-                                    header.cause().isEmpty() ? "input was missing at the ceiling" : header.cause()));
+            text(out, ",\"cause\":" + Json.MAPPER.writeValueAsString(header.shownCause()));
         }
         text(
                 out,

@@ -31,11 +31,22 @@ public final class StatusReport {
 
     private StatusReport() {}
 
-    public static ClusterStatus unformed(NodeAddress self) {
+    public static ClusterStatus unformed(NodeAddress self, long diskFreeBytes) {
         List<String> reasons =
                 List.of("this node belongs to no cluster yet: it waits for `surety init`, or to hear from its cluster");
         return new ClusterStatus(
-                self, false, reasons, null, false, null, List.of(), List.of(), List.of(), List.of(), List.of());
+                self,
+                false,
+                reasons,
+                null,
+                false,
+                null,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                diskFreeBytes);
     }
 
     /** Called on the main loop. */
@@ -84,7 +95,8 @@ public final class StatusReport {
                                     .toList(),
                             report.map(ControlCalls.Report::tasks).orElse(List.of()),
                             report.map(ControlCalls.Report::missingReplicas).orElse(List.of()),
-                            state.map().decisions());
+                            state.map().decisions(),
+                            links.platform().disk().freeBytes());
                 }));
     }
 

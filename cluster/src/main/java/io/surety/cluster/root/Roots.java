@@ -64,7 +64,7 @@ public final class Roots implements ControlReplica.TaskRoots {
         StreamRoots roots = streams.get(stream.id());
         if (roots == null || clockMs == ClusterClock.UNKNOWN) {
             return new ClusterStatus.TaskStatus(
-                    task.name(), "waiting", task.first(), null, 0, "the clock of stream " + stream.name());
+                    task.name(), "waiting", task.first(), null, 0, "the clock of stream " + stream.name(), null);
         }
         TaskRoot root = roots.rootOf(task);
         long decided = root.resultsThrough();
@@ -72,7 +72,7 @@ public final class Roots implements ControlReplica.TaskRoots {
         Long newest = decided > task.start() ? Long.valueOf(task.resultThrough(decided)) : null;
         if (newest == null && lagSeconds == 0 && task.start() >= task.resultAfter(stream.origin())) {
             return new ClusterStatus.TaskStatus(
-                    task.name(), "warming_up", task.first(), null, 0, "its first whole window");
+                    task.name(), "warming_up", task.first(), null, 0, "its first whole window", null);
         }
         boolean overdue = stream.definition().wallClock()
                 && clockMs
@@ -80,6 +80,12 @@ public final class Roots implements ControlReplica.TaskRoots {
                                 + task.definition().contract().ceilingMs();
         String waitingFor = lagSeconds > 0 ? root.waitingFor() : "slide " + task.resultAfter(decided) + " to close";
         return new ClusterStatus.TaskStatus(
-                task.name(), overdue ? "delayed" : "running", task.first(), newest, lagSeconds, waitingFor);
+                task.name(),
+                overdue ? "delayed" : "running",
+                task.first(),
+                newest,
+                lagSeconds,
+                waitingFor,
+                newest == null ? null : RecentLabels.of(control.machine(), task, newest));
     }
 }

@@ -5,6 +5,7 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import io.netty.handler.codec.http.HttpMethod;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.server.access.Role;
@@ -28,12 +29,13 @@ public final class Endpoints {
     private final Gateway gateway;
     private final List<Endpoint> table;
 
-    public Endpoints(Gateway gateway, Merger merger, Executor parsers, Executor compiler) {
+    public Endpoints(Gateway gateway, Merger merger, PrometheusRegistry registry, Executor parsers, Executor compiler) {
         this.gateway = gateway;
         ReadingsCall readings = new ReadingsCall(gateway, merger, parsers);
         ManifestCalls manifests = new ManifestCalls(gateway, compiler);
         ControlCalls control = new ControlCalls(gateway);
-        MetricsCall metrics = new MetricsCall(compiler);
+        MetricsCall metrics = new MetricsCall(gateway, registry, compiler);
+        TopCall top = new TopCall(gateway, compiler);
         table = List.of(
                 new Endpoint(
                         POST,
@@ -63,6 +65,9 @@ public final class Endpoints {
                         MAX_DOCUMENT_BYTES,
                         _ -> control.status()),
                 endpoint(GET, "/metrics", _ -> metrics.get()),
+                endpoint(GET, "/v1/tasks/NAME/top", top::get, "by", "order", "limit"),
+                endpoint(GET, "/", _ -> DashboardFiles.get("index.html")),
+                endpoint(GET, "/dashboard/NAME", request -> DashboardFiles.get(request.name())),
                 endpoint(POST, "/v1/apply", manifests::apply, "dry_run"),
                 endpoint(GET, "/v1/manifest", _ -> manifests.show()),
                 endpoint(DELETE, "/v1/tasks/NAME", control::deleteTask),

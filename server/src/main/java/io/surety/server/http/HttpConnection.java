@@ -212,7 +212,10 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static FullHttpResponse response(Reply.Whole reply) {
         FullHttpResponse response = new DefaultFullHttpResponse(
                 HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(reply.status()), Unpooled.wrappedBuffer(reply.body()));
-        response.headers().set(HttpHeaderNames.CONTENT_TYPE, reply.mediaType());
+        response.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, reply.mediaType())
+                .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, DashboardFiles.CONTENT_SECURITY_POLICY)
+                .set("x-content-type-options", "nosniff");
         HttpUtil.setContentLength(response, reply.body().length);
         if (reply.status() == ErrorCode.OVERLOADED.httpStatus()
                 || reply.status() == ErrorCode.UNAVAILABLE.httpStatus()) {

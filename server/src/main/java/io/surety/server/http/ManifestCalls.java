@@ -2,15 +2,14 @@ package io.surety.server.http;
 
 import io.surety.cluster.api.Applied;
 import io.surety.cluster.api.Gateway;
-import io.surety.protocol.StreamSchema;
 import io.surety.query.Json;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.TaskDefinition;
+import io.surety.server.explain.Explanation;
 import io.surety.sql.ManifestCompiler;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -46,18 +45,10 @@ record ManifestCalls(Gateway gateway, Executor compiler) {
             for (TaskDefinition task : declared.tasks()) {
                 if (task.name().equals(change.path("name").asString())) {
                     ((ObjectNode) change)
-                            .putPOJO("plan", ManifestCompiler.explain(task, schemaOf(task, declared, current)));
+                            .setAll(Json.MAPPER.<ObjectNode>valueToTree(Explanation.of(task, declared, current)));
                 }
             }
         }
         return reply.put("dry_run", true);
-    }
-
-    private static StreamSchema schemaOf(TaskDefinition task, Manifest declared, Manifest current) {
-        return Stream.concat(declared.streams().stream(), current.streams().stream())
-                .filter(stream -> stream.name().equals(task.stream()))
-                .findFirst()
-                .orElseThrow()
-                .schema();
     }
 }

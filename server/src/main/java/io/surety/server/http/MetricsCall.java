@@ -3,6 +3,9 @@ package io.surety.server.http;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.surety.cluster.api.ClusterStatus;
+import io.surety.cluster.api.Gateway;
+import io.surety.server.watch.StatusMetrics;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,24 +14,28 @@ import java.util.concurrent.Executor;
 
 /** The node's metrics, as Prometheus text. */
 final class MetricsCall {
-    private final PrometheusRegistry registry = new PrometheusRegistry();
+    private final Gateway gateway;
+    private final PrometheusRegistry registry;
     private final PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
     private final Executor executor;
 
     /** Collecting reads files, so it is kept off the network's threads. */
-    MetricsCall(Executor executor) {
+    MetricsCall(Gateway gateway, PrometheusRegistry registry, Executor executor) {
+        this.gateway = gateway;
+        this.registry = registry;
         this.executor = executor;
         ProcessMetrics.builder().register(registry);
     }
 
     CompletableFuture<Reply> get() {
-        return CompletableFuture.supplyAsync(this::scrape, executor);
+        return gateway.status().thenApplyAsync(this::scrape, executor);
     }
 
-    private Reply scrape() {
+    private Reply scrape(ClusterStatus status) {
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         try {
             writer.write(text, registry.scrape());
+            writer.write(text, StatusMetrics.of(status));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

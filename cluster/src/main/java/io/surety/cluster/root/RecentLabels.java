@@ -1,0 +1,86 @@
+package io.surety.cluster.root;
+
+import io.surety.cluster.api.Achieved;
+import io.surety.cluster.catalog.TaskEntry;
+import io.surety.cluster.control.ControlMachine;
+import io.surety.cluster.control.ResultHeader;
+import io.surety.cluster.feed.FeedId;
+import io.surety.operators.Globals;
+import io.surety.storage.MissingSlidesException;
+import io.surety.storage.SlideLog;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Sums up a task's newest labels from what was decided, so it costs nothing unasked and outlives a change of controller. */
+final class RecentLabels {
+    private static final long SPAN_SECONDS = 60;
+
+    private int results;
+    private int approximate;
+    private int degraded;
+    private int delayed;
+    private double maxRankError;
+    private double minCoverage = 1;
+    private long ceilingMs;
+    private long delayMs;
+    private long maxDelayMs;
+    private String cause = "";
+
+    private RecentLabels() {}
+
+    /** Null while this node's copy of the newest result is under repair. */
+    static @Nullable Achieved of(ControlMachine machine, TaskEntry task, long newest) {
+        SlideLog headers = machine.feed(FeedId.results(task.id())).log();
+        SlideLog globals = machine.feed(FeedId.globals(task.id())).log();
+        RecentLabels sum = new RecentLabels();
+        long after = Math.max(task.start(), newest - SPAN_SECONDS);
+        try {
+            for (long end = newest; end > after; end -= task.plan().slideSeconds()) {
+                // A header stands at the last slide of its run.
+                long headerAt = headers.nextItem(end - 1);
+                if (headers.heldThrough(end - 1) < headerAt) {
+                    break;
+                }
+                byte[] values = globals.get(end);
+                sum.addOlder(
+                        end,
+                        ResultHeader.decode(Objects.requireNonNull(headers.get(headerAt))),
+                        values == null ? Globals.ofEmptyWindows(task.plan()) : Globals.decode(values));
+            }
+        } catch (MissingSlidesException _) {
+            // Older results are no longer retained, or are under repair.
+        }
+        return sum.results == 0 ? null : sum.total();
+    }
+
+    private void addOlder(long windowEnd, ResultHeader header, Globals globals) {
+        long tookMs = header.ceilingMs() == 0 ? 0 : header.decidedAtMs() - windowEnd * 1000;
+        if (results++ == 0) {
+            ceilingMs = header.ceilingMs();
+            delayMs = tookMs;
+        }
+        approximate += header.exact(globals) ? 0 : 1;
+        degraded += header.degraded(globals) ? 1 : 0;
+        delayed += header.delayed(windowEnd) ? 1 : 0;
+        maxRankError = Math.max(maxRankError, globals.rankError());
+        minCoverage = Math.min(minCoverage, header.coverage().share());
+        maxDelayMs = Math.max(maxDelayMs, tookMs);
+        if (cause.isEmpty() && degraded + delayed > 0) {
+            cause = header.shownCause();
+        }
+    }
+
+    private Achieved total() {
+        return new Achieved(
+                results,
+                approximate,
+                degraded,
+                delayed,
+                maxRankError,
+                minCoverage,
+                ceilingMs,
+                delayMs,
+                maxDelayMs,
+                cause);
+    }
+}

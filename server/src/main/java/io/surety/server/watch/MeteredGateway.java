@@ -1,0 +1,130 @@
+package io.surety.server.watch;
+
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.Unit;
+import io.surety.cluster.api.Applied;
+import io.surety.cluster.api.ClusterStatus;
+import io.surety.cluster.api.Gateway;
+import io.surety.cluster.api.NodeAddress;
+import io.surety.cluster.api.ResultQuery;
+import io.surety.cluster.api.Subscription;
+import io.surety.protocol.StreamRoute;
+import io.surety.protocol.Verdict;
+import io.surety.protocol.Verdicts;
+import io.surety.query.manifest.Manifest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Counts and times the batches that clients of every protocol send through a node. Nothing is paid for each reading. */
+public final class MeteredGateway implements Gateway {
+    private final Gateway node;
+    private final Counter readings;
+    private final Counter unanswered;
+    private final Histogram acknowledgement;
+
+    public MeteredGateway(Gateway node, PrometheusRegistry registry) {
+        this.node = node;
+        readings = Counter.builder()
+                .name("surety_readings_total")
+                .help("Readings that were sent through this node and judged by a partition")
+                .labelNames("verdict")
+                .withoutExemplars()
+                .register(registry);
+        for (Verdict verdict : Verdict.values()) {
+            readings.initLabelValues(verdict.wireName());
+        }
+        unanswered = Counter.builder()
+                .name("surety_failed_batches_total")
+                .help("Batches that got an error in place of verdicts")
+                .withoutExemplars()
+                .register(registry);
+        acknowledgement = Histogram.builder()
+                .name("surety_acknowledgement_seconds")
+                .help("From this node's taking a batch to its verdicts")
+                .unit(Unit.SECONDS)
+                .classicOnly()
+                .classicUpperBounds(0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5)
+                .withoutExemplars()
+                .register(registry);
+    }
+
+    @Override
+    public CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] batch) {
+        long startedNs = System.nanoTime();
+        CompletableFuture<Verdicts> answer = node.ingest(streamId, partition, batch);
+        var _ = answer.whenComplete((verdicts, _) -> count(verdicts, startedNs));
+        return answer;
+    }
+
+    private void count(@Nullable Verdicts verdicts, long startedNs) {
+        if (verdicts == null) {
+            unanswered.inc();
+            return;
+        }
+        acknowledgement.observe(Unit.nanosToSeconds(System.nanoTime() - startedNs));
+        for (Verdict verdict : Verdict.values()) {
+            int count = verdicts.count(verdict);
+            if (count > 0) {
+                readings.labelValues(verdict.wireName()).inc(count);
+            }
+        }
+    }
+
+    @Override
+    public CompletableFuture<Void> form(List<NodeAddress> nodes, boolean singleMachine) {
+        return node.form(nodes, singleMachine);
+    }
+
+    @Override
+    public CompletableFuture<Void> removeNode(String id) {
+        return node.removeNode(id);
+    }
+
+    @Override
+    public CompletableFuture<Void> drainNode(String id, boolean drain) {
+        return node.drainNode(id, drain);
+    }
+
+    @Override
+    public CompletableFuture<Manifest> manifest() {
+        return node.manifest();
+    }
+
+    @Override
+    public CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun) {
+        return node.apply(manifest, dryRun);
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteTask(String name) {
+        return node.deleteTask(name);
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteStream(String name) {
+        return node.deleteStream(name);
+    }
+
+    @Override
+    public CompletableFuture<Void> advanceClock(String stream, long nowMs) {
+        return node.advanceClock(stream, nowMs);
+    }
+
+    @Override
+    public CompletableFuture<StreamRoute> route(String stream) {
+        return node.route(stream);
+    }
+
+    @Override
+    public CompletableFuture<Subscription> subscribe(String task, ResultQuery query) {
+        return node.subscribe(task, query);
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> status() {
+        return node.status();
+    }
+}

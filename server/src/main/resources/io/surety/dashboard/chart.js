@@ -1,0 +1,38 @@
+// A line over time.
+
+import { html, number, svg, time } from "./dom.js";
+
+const [WIDTH, HEIGHT, LEFT, TOP, BOTTOM] = [640, 120, 64, 8, 18];
+
+/** Points are {second, value, tone}. A null value leaves a gap, a tone adds a mark, and a limit is a dashed line. */
+export function chart(title, points, from, until, limit) {
+  const known = points.filter((point) => point.value !== null);
+  const values = known.map((point) => point.value).concat(limit ?? []);
+  const [low, high] = values.length > 0 ? [Math.min(...values), Math.max(...values)] : [0, 0];
+  const x = (second) => LEFT + ((second - from) / (until - from)) * (WIDTH - LEFT - 4);
+  const y = (value) => TOP + (high === low ? 0.5 : (high - value) / (high - low)) * (HEIGHT - TOP - BOTTOM);
+  const level = (value, kind) => svg("line", { class: kind, x1: LEFT, x2: WIDTH, y1: y(value), y2: y(value) });
+  const label = (text, atX, atY, anchor) => svg("text", { x: atX, y: atY, "text-anchor": anchor }, text);
+  const steps = points.map((point, index) => {
+    const joined = index > 0 && points[index - 1].value !== null;
+    return point.value === null ? "" : `${joined ? "L" : "M"}${x(point.second)} ${y(point.value)}h0`;
+  });
+  const latest = points.at(-1)?.value ?? null;
+  return html(
+    "figure",
+    {},
+    html("figcaption", {}, `${title}: `, html("b", {}, latest === null ? "none" : number(latest))),
+    svg(
+      "svg",
+      { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": `${title} over time` },
+      ...[...new Set([low, high])].flatMap((value) => [level(value, "rule"), label(number(value), LEFT - 6, y(value) + 3, "end")]),
+      ...(limit === undefined ? [] : [level(limit, "limit")]),
+      label(time(from * 1000), LEFT, HEIGHT - 3, "start"),
+      label(time(until * 1000), WIDTH, HEIGHT - 3, "end"),
+      svg("path", { d: steps.join("") }),
+      ...known
+        .filter((point) => point.tone)
+        .map((point) => svg("circle", { class: point.tone, cx: x(point.second), cy: y(point.value), r: 2 })),
+    ),
+  );
+}

@@ -1,0 +1,54 @@
+// Nodes, value ranges and the controller's decisions.
+
+import { html, number, show, table, time, toned } from "./dom.js";
+
+const NODE_TONES = { up: "good", unreachable: "bad", draining: "warn" };
+
+function showNodes(status) {
+  const partitions = status.streams.flatMap((stream) => stream.partitions);
+  const rows = status.nodes.map((node) => [
+    [node.id, toned("faint", node.id === status.controller ? " controller" : "")],
+    toned(NODE_TONES[node.state] ?? "faint", node.state),
+    node.url,
+    partitions.filter((partition) => partition.replicas.includes(node.id)).length,
+    partitions.filter((partition) => partition.leader === node.id).length,
+  ]);
+  show("nodes", table(["node", "state", "address", "partitions", "leads"], rows, "This node has no cluster yet."));
+}
+
+/** The ends of 64 bits are too large for a number, and arrive as text. */
+function values({ low, high }) {
+  const end = (value, infinity) => (Math.abs(value) > 2 ** 62 ? infinity : number(value));
+  return `${end(low, "−∞")} to ${end(high, "∞")}`;
+}
+
+function showRanges(status) {
+  const ranges = status.streams.flatMap((stream) => stream.value_ranges.map((range) => ({ stream, ...range })));
+  const busiest = Math.max(1, ...ranges.map((range) => range.load?.pairs_per_slide ?? 0));
+  const load = ({ pairs_per_slide: pairs }) => [html("meter", { value: pairs, max: busiest }), number(pairs)];
+  const rows = ranges.map((range) => [
+    `${range.stream.name} #${range.measure}`,
+    values(range),
+    range.replicas.join(" "),
+    range.load ? load(range.load) : toned("faint", "even: every node holds it"),
+  ]);
+  show("ranges", table(["measure", "unscaled values", "owners", "pairs a slide"], rows, "No task counts values."));
+}
+
+export function showCluster(status) {
+  const free = `${(status.disk_free_bytes / 1e9).toFixed(1)} GB of disk free`;
+  show("summary", `cluster ${status.cluster ?? "not formed"}, seen from ${status.node.id} at ${time(Date.now())}; ${free}`);
+  showNodes(status);
+  showRanges(status);
+  const decisions = status.decisions.toReversed().map((decision) => [time(decision.at_ms), decision.action, decision.cause]);
+  show("decisions", table(["time", "decision", "cause"], decisions, "None yet."));
+}
+
+export function problems(status) {
+  const unreachable = status.nodes.filter((node) => node.state === "unreachable");
+  return [
+    ...status.reasons.map((reason) => `This node has not caught up: ${reason}`),
+    ...unreachable.map((node) => `${node.id} is unreachable`),
+    ...status.missing_replicas,
+  ];
+}

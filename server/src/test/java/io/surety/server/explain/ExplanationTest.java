@@ -1,0 +1,64 @@
+package io.surety.server.explain;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.query.manifest.Manifest;
+import io.surety.sql.ManifestCompiler;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ExplanationTest {
+    private static final Manifest NOTHING = new Manifest(List.of(), List.of());
+
+    private static String example(String name) throws IOException {
+        return Files.readString(Path.of("../examples", name + ".yaml"));
+    }
+
+    private static Explanation explain(String name, String text, Manifest current) {
+        Manifest declared = ManifestCompiler.compile(text, current);
+        return declared.tasks().stream()
+                .filter(task -> task.name().equals(name))
+                .map(task -> Explanation.of(task, declared, current))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    @Test
+    void namesWhatIsSharedWithinAManifestAndWithRunningTasks() throws IOException {
+        assertThat(explain("outliers_1h", example("voltline"), NOTHING).shares())
+                .containsExactly(
+                        "the stored readings, with outliers_24h",
+                        "the counts and 1h window of fleet_median, with fleet_now",
+                        "the counts of fleet_median, with outliers_24h, fleet_24h");
+        Manifest voltline = ManifestCompiler.compile(example("voltline"), NOTHING);
+        assertThat(explain("plug_medians", example("plug-medians"), voltline).shares())
+                .containsExactly(
+                        "the stored readings, with outliers_1h (running), outliers_24h (running), typical_plug");
+        assertThat(explain("median_while_on", example("plug-medians"), voltline).shares())
+                .containsExactly("nothing");
+    }
+
+    @Test
+    void saysWhichFallbacksCanBeUsed() throws IOException {
+        assertThat(explain("outliers_24h", example("voltline"), NOTHING).fallbacks())
+                .containsExactly("rank_error 0.001: usable", "min_coverage 0.75: usable");
+        String hopeful = example("voltline")
+                .replace("ceiling: 6s\n\n", "ceiling: 6s\n      fallback: {rank_error: 0.01, min_coverage: 0.5}\n\n");
+        assertThat(explain("fleet_24h", hopeful, NOTHING).fallbacks())
+                .hasSize(2)
+                .allMatch(line -> line.contains("CAN NEVER BE USED"));
+        String unlimited = example("response-times").replace("max_rate: 1000000", "");
+        assertThat(explain("fleet_latency", unlimited, NOTHING).fallbacks().getFirst())
+                .contains("not usable", "no max_rate");
+    }
+
+    @Test
+    void estimatesStateAtTheStreamsRate() throws IOException {
+        assertThat(explain("outliers_24h", example("voltline"), NOTHING).state())
+                .anyMatch(line -> line.contains("of counts: 11 GB of disk"))
+                .anyMatch(line -> line.contains("1h of readings: 3.5 GB of disk"));
+    }
+}
