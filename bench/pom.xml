@@ -29,6 +29,10 @@
       <artifactId>jackson-databind</artifactId>
     </dependency>
     <dependency>
+      <groupId>tools.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-yaml</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>
@@ -52,7 +56,7 @@
         <directory>../examples</directory>
         <targetPath>io/surety/bench</targetPath>
         <includes>
-          <include>voltline.yaml</include>
+          <include>*.yaml</include>
         </includes>
       </resource>
     </resources>

@@ -21,7 +21,9 @@ public enum Scenario {
     /** As FLAT_OUT, but timed from an empty stream until the day's window has been expiring for an hour. */
     REPLAY(90_000, 0),
     /** Live from an empty stream: the load rises past capacity and stays there for a while, and then nodes are added. */
-    RAMP(30, 0);
+    RAMP(30, 0),
+    /** As FLAT_OUT, but for each task of the examples alone, at several sizes, and unchecked. */
+    EXAMPLES(300, 0);
 
     private final int defaultSeconds;
     private final int defaultFaults;
@@ -44,7 +46,7 @@ public enum Scenario {
     }
 
     boolean live() {
-        return this != FLAT_OUT && this != REPLAY;
+        return this != FLAT_OUT && this != REPLAY && this != EXAMPLES;
     }
 
     @Override

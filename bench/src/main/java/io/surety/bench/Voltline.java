@@ -1,14 +1,8 @@
 package io.surety.bench;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.surety.bench.check.Task;
 import io.surety.bench.check.Task.Shape;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * Voltline's manifest, sized for a run.
@@ -29,12 +23,11 @@ public record Voltline(int plugs, int windowSeconds, int latenessSeconds, int ah
 
     /** The manifest with a clock that is "manual" or "wall". */
     public String manifest(String clock) {
-        String text = example();
+        String text = example(plugs);
         text = replace(text, "clock: wall", "clock: " + clock + "\n    ahead: " + aheadSeconds + "s");
         if (fixedRanges) {
             text = replace(text, "lateness: 5s", "lateness: 5s\n    value_ranges: fixed");
         }
-        text = replace(text, "max_rate: 600000", "max_rate: " + Math.ceilDiv(3L * plugs, 2));
         text = replace(text, "lateness: 5s", "lateness: " + latenessSeconds + "s");
         text = replace(text, "ceiling: 6s", "ceiling: " + (latenessSeconds + 1) + "s");
         if (windowSeconds != HOUR_SECONDS) {
@@ -44,13 +37,9 @@ public record Voltline(int plugs, int windowSeconds, int latenessSeconds, int ah
         return text;
     }
 
-    /** The text of examples/voltline.yaml. */
-    public static String example() {
-        try (InputStream text = Voltline.class.getResourceAsStream("voltline.yaml")) {
-            return new String(Objects.requireNonNull(text, "voltline.yaml").readAllBytes(), UTF_8);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    /** The text of examples/voltline.yaml, with a max_rate in proportion to the fleet. */
+    public static String example(int plugs) {
+        return replace(Examples.text("voltline.yaml"), "max_rate: 600000", "max_rate: " + Math.ceilDiv(3L * plugs, 2));
     }
 
     private static String replace(String text, String old, String replacement) {

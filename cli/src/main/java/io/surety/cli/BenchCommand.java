@@ -1,6 +1,8 @@
 package io.surety.cli;
 
 import io.surety.bench.Benchmark;
+import io.surety.bench.ExampleBenchmark;
+import io.surety.bench.Examples;
 import io.surety.bench.Report;
 import io.surety.bench.Scenario;
 import io.surety.bench.Settings;
@@ -43,7 +45,7 @@ final class BenchCommand implements Callable<Integer> {
             names = "--seconds",
             paramLabel = "N",
             description =
-                    "Seconds of event time to measure. Default: steady 300, flat-out 1800, burst 240, reconnect 60, skew 120, replay 90000.")
+                    "Seconds of event time to measure. Default: steady 300, flat-out 1800, burst 240, reconnect 60, skew 120, replay 90000, examples 300.")
     private @Nullable Integer seconds;
 
     @Option(
@@ -116,6 +118,17 @@ final class BenchCommand implements Callable<Integer> {
             description = "Where to make the nodes' directory. Default: ${DEFAULT-VALUE}.")
     private Path dir = Path.of(System.getProperty("java.io.tmpdir"));
 
+    @Option(names = "--tasks", paramLabel = "NAME", split = ",", description = "For examples. Default: every one.")
+    private @Nullable List<String> tasks;
+
+    @Option(
+            names = "--sizes",
+            paramLabel = "PLUGS",
+            split = ",",
+            defaultValue = "4000,100000",
+            description = "For examples, in place of --plugs. Default: ${DEFAULT-VALUE}.")
+    private List<Integer> sizes = List.of();
+
     @Option(names = "--keep", description = "Leave the nodes' files and logs.")
     private boolean keep;
 
@@ -127,6 +140,9 @@ final class BenchCommand implements Callable<Integer> {
         if (plot != null && scenario != Scenario.RAMP) {
             throw new IllegalArgumentException("only ramp draws a plot");
         }
+        if (scenario == Scenario.EXAMPLES) {
+            return runExamples();
+        }
         Report report = run(settings(scenario));
         if (scenario == Scenario.SKEW) {
             report.addControl(run(settings(Scenario.SKEW_FIXED)));
@@ -136,6 +152,24 @@ final class BenchCommand implements Callable<Integer> {
         }
         System.out.println(report);
         return report.right() ? 0 : 1;
+    }
+
+    private int runExamples() throws IOException, InterruptedException {
+        if (urls != null) {
+            throw new IllegalArgumentException("examples starts a cluster of its own, and takes no --nodes");
+        }
+        List<Examples.Example> examples = tasks == null
+                ? Examples.all()
+                : tasks.stream().map(Examples::named).toList();
+        try (Site site = Site.local(ProcessCluster.suretyCommand(), dir, nodeCount, port, nodeCores, keep, tls)) {
+            for (Examples.Example example : examples) {
+                for (int size : sizes) {
+                    fleet.plugs = size;
+                    System.out.println(ExampleBenchmark.run(example, settings(scenario), site));
+                }
+            }
+        }
+        return 0;
     }
 
     private Report run(Settings settings) throws IOException, InterruptedException {

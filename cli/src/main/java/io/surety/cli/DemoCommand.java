@@ -39,10 +39,11 @@ final class DemoCommand implements Callable<Integer> {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> discard(cluster, directory)));
         System.out.println("Starting " + layout.nodes() + " nodes in " + directory);
         cluster.start();
-        new ClusterApi(cluster.urls(), Credentials.NONE).apply(Voltline.example(), false);
+        new ClusterApi(cluster.urls(), Credentials.NONE).apply(Voltline.example(plugs), false);
 
         String urls = String.join(",", cluster.urls());
-        System.out.println("Applied examples/voltline.yaml at " + urls);
+        System.out.println("Applied examples/voltline.yaml, with a max_rate to suit the fleet. The dashboard is at "
+                + cluster.urls().getFirst());
         System.out.println("Sending " + plugs + " readings a second, and following " + TASK + ". Ctrl-C ends it all.");
         System.out.println("A second closes 5 s after its end, so the first few results are empty.\n");
         // Whichever ends first ends the demo. The generator does so only by failing.

@@ -9,6 +9,7 @@ import io.surety.bench.feed.Sink;
 import io.surety.bench.feed.Tally;
 import io.surety.client.ClusterApi;
 import io.surety.protocol.ReadingBatch;
+import io.surety.workload.ExampleStream;
 import io.surety.workload.Parcel;
 import io.surety.workload.PlugStream;
 import io.surety.workload.Schedule;
@@ -27,7 +28,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "generate",
         sortOptions = false,
-        description = "Write a seeded plug trace to standard output, or send it to the stream of Voltline's manifest.")
+        description = "Write a seeded plug trace to standard output, or send it to an example's stream.")
 final class GenerateCommand implements Callable<Integer> {
     private static final long PROGRESS_EVERY_MS = 10_000;
     /** Leaves room for the clock to close the last second before it reaches the wall. */
@@ -59,6 +60,13 @@ final class GenerateCommand implements Callable<Integer> {
     @Option(names = "--shards", paramLabel = "N", description = "How many parts there are, up to 1000.")
     private int shards = 1;
 
+    @Option(
+            names = "--stream",
+            paramLabel = "NAME",
+            description =
+                    "With --url, the example's stream to send to: ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
+    private ExampleStream stream = ExampleStream.READINGS;
+
     @Option(names = "--format", paramLabel = "NAME", description = "For standard output: csv (the default) or ndjson.")
     private TextFormat format = TextFormat.CSV;
 
@@ -75,6 +83,9 @@ final class GenerateCommand implements Callable<Integer> {
         }
         if (accelerated && urls != null && shards > 1) {
             throw new IllegalArgumentException("one shard cannot drive the clock: it would make the others late");
+        }
+        if (urls == null && stream != ExampleStream.READINGS) {
+            throw new IllegalArgumentException("--stream needs --url");
         }
         long now = System.currentTimeMillis() / 1000;
         long first = Objects.requireNonNullElse(
@@ -113,11 +124,11 @@ final class GenerateCommand implements Callable<Integer> {
 
     private void send(Trace trace, Schedule schedule, List<String> nodes) throws IOException, InterruptedException {
         ClusterApi api = credentials.api(nodes).withPatience(Site.PATIENCE);
-        try (Sink sink = new NativeSink(api)) {
+        try (Sink sink = new NativeSink(api, stream)) {
             Tally tally = new Tally(sink.schema().latenessMs());
             try (Feeder feeder = new Feeder(trace, schedule, sink, List.of(tally))) {
                 if (accelerated) {
-                    feeder.start(nowMs -> api.advanceClock(PlugStream.NAME, nowMs));
+                    feeder.start(nowMs -> api.advanceClock(stream.toString(), nowMs));
                 } else {
                     feeder.start();
                 }

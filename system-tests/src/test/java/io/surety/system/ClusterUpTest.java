@@ -10,8 +10,6 @@ import io.surety.cluster.api.ClusterStatus;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -44,7 +42,7 @@ class ClusterUpTest {
 
     @Test
     void formsRestartsStopsAndResumes() throws IOException, InterruptedException {
-        Process up = surety("cluster", "up", "--dir", clusterDirectory(), "--port", "" + freePorts());
+        Process up = surety("cluster", "up", "--dir", clusterDirectory(), "--port", "" + RealCluster.freePorts());
         List<Node> nodes = awaitDescription(up);
         ClusterStatus first = awaitServing(nodes.getFirst());
         assertThat(nodes).hasSize(3);
@@ -112,20 +110,6 @@ class ClusterUpTest {
                 assertThat(stillStarting.code().retryable()).isTrue();
             }
             Thread.sleep(50);
-        }
-    }
-
-    /** Below the range that the kernel hands out, so that no outgoing connection takes one meanwhile. */
-    private static int freePorts() {
-        for (int first = 8_130; ; first += 30) {
-            try {
-                for (int port = first; port < first + 30; port++) {
-                    new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
-                }
-                return first;
-            } catch (IOException taken) {
-                assertThat(first).as("no free ports: %s", taken).isLessThan(30_000);
-            }
         }
     }
 }

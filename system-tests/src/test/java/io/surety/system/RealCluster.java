@@ -1,5 +1,7 @@
 package io.surety.system;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.surety.bench.Scenario;
 import io.surety.bench.Settings;
 import io.surety.bench.Site;
@@ -7,18 +9,17 @@ import io.surety.cli.local.ProcessCluster;
 import io.surety.client.Results;
 import io.surety.workload.Profile;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Three node processes and a small fleet. */
+/** Three node processes and a small fleet. Set surety.test.seed to repeat a trace. */
 final class RealCluster {
-    /** Set surety.test.port to move the 30 ports, and surety.test.seed to repeat a trace. */
-    private static final int PORT = Integer.getInteger("surety.test.port", 7700);
-
     private RealCluster() {}
 
     static Site start(Path dir) throws IOException, InterruptedException {
-        return Site.local(ProcessCluster.suretyCommand(), dir, 3, PORT, 0, true, false);
+        return Site.local(ProcessCluster.suretyCommand(), dir, 3, freePorts(), 0, true, false);
     }
 
     static Settings settings(Scenario scenario, Profile profile, int plugs, int windowSeconds, int seconds) {
@@ -40,5 +41,19 @@ final class RealCluster {
                 1,
                 1,
                 homes);
+    }
+
+    /** Below the range that the kernel hands out, so that no outgoing connection takes one meanwhile. */
+    static int freePorts() {
+        for (int first = Integer.getInteger("surety.test.port", 8_130); ; first += 30) {
+            try {
+                for (int port = first; port < first + 30; port++) {
+                    new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+                }
+                return first;
+            } catch (IOException taken) {
+                assertThat(first).as("no free ports: %s", taken).isLessThan(30_000);
+            }
+        }
     }
 }

@@ -4,6 +4,7 @@ import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdicts;
 import io.surety.workload.Parcel;
+import io.surety.workload.PlugStream;
 import io.surety.workload.Schedule;
 import io.surety.workload.Trace;
 import java.io.IOException;
@@ -136,7 +137,9 @@ public final class Feeder implements AutoCloseable {
     }
 
     private void sendParcels() throws InterruptedException {
-        ReadingBatch batch = new ReadingBatch(schema, 1024);
+        // The plug stream takes the batch as it is. A sink for another stream recasts it.
+        boolean plugStream = schema.columns().equals(PlugStream.SCHEMA.columns());
+        ReadingBatch batch = new ReadingBatch(plugStream ? schema : PlugStream.SCHEMA, 1024);
         for (Parcel next = take(); next != null; next = take()) {
             Parcel parcel = next;
             long sinceMs = delayCountsFromMs(parcel);

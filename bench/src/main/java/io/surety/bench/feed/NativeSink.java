@@ -7,7 +7,7 @@ import io.surety.client.SuretyClient;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdicts;
-import io.surety.workload.PlugStream;
+import io.surety.workload.ExampleStream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.json.JsonMapper;
@@ -16,18 +16,24 @@ import tools.jackson.databind.json.JsonMapper;
 public final class NativeSink implements Sink {
     private final SuretyClient client;
     private final StreamWriter writer;
+    private final ExampleStream stream;
 
     public NativeSink(ClusterApi api) throws InterruptedException {
+        this(api, ExampleStream.READINGS);
+    }
+
+    public NativeSink(ClusterApi api, ExampleStream stream) throws InterruptedException {
+        this.stream = stream;
         String seed = JsonMapper.shared()
                 .readTree(api.view())
                 .requiredAt("/node/ingest")
                 .asString();
         client = SuretyClient.connect(List.of(seed), ClientOptions.DEFAULTS.withCredentials(api.credentials()));
         try {
-            writer = client.writer(PlugStream.NAME);
-            if (!writer.schema().columns().equals(PlugStream.SCHEMA.columns())) {
+            writer = client.writer(stream.toString());
+            if (!writer.schema().columns().equals(stream.columns())) {
                 throw new IllegalArgumentException(
-                        "the stream " + PlugStream.NAME + " must have the columns of examples/voltline.yaml");
+                        "the stream " + stream + " must have the columns that it has in examples/");
             }
         } catch (RuntimeException e) {
             client.close();
@@ -42,7 +48,7 @@ public final class NativeSink implements Sink {
 
     @Override
     public CompletableFuture<Verdicts> send(ReadingBatch batch) {
-        return writer.send(batch);
+        return writer.send(stream.recast(batch, writer.schema()));
     }
 
     @Override

@@ -5,11 +5,11 @@ import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdicts;
 import java.util.concurrent.CompletableFuture;
 
-/** A way into the plug stream that resends until it has verdicts. Thread-safe. */
+/** A way into a stream that resends until it has verdicts. Thread-safe. */
 public interface Sink extends AutoCloseable {
     StreamSchema schema();
 
-    /** The caller may reuse the batch once this returns. Blocks while too much is unanswered. */
+    /** Takes a batch of the plug trace, which the caller may reuse once this returns. Blocks while too much is unanswered. */
     CompletableFuture<Verdicts> send(ReadingBatch batch) throws InterruptedException;
 
     /** Abandons what is unanswered. */

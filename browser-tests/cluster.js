@@ -1,0 +1,52 @@
+// Three real nodes on free ports, for a test.
+
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { createServer } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { setTimeout } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+
+const SURETY = fileURLToPath(new URL("../surety", import.meta.url));
+const PORTS = 30;
+
+function isFree(port) {
+  return new Promise((resolve) => {
+    const server = createServer().on("error", () => resolve(false));
+    server.listen(port, "127.0.0.1", () => server.close(() => resolve(true)));
+  });
+}
+
+async function freePorts() {
+  for (let first = Number(process.env.SURETY_TEST_PORT ?? 9400); ; first += PORTS) {
+    const free = await Promise.all(Array.from({ length: PORTS }, (_, offset) => isFree(first + offset)));
+    if (free.every(Boolean)) return first;
+  }
+}
+
+export async function startCluster() {
+  const dir = mkdtempSync(join(tmpdir(), "surety-browser-"));
+  const port = String(await freePorts());
+  const up = spawn(SURETY, ["cluster", "up", "--dir", dir, "--port", port], { stdio: ["ignore", "ignore", "inherit"] });
+  const exited = once(up, "exit");
+  const stop = async () => {
+    up.kill();
+    await exited;
+    rmSync(dir, { recursive: true });
+  };
+  while (!existsSync(join(dir, "cluster.json"))) {
+    if (up.exitCode !== null) throw new Error(`the cluster did not start; its logs are in ${dir}`);
+    await setTimeout(100);
+  }
+  const { nodes } = JSON.parse(readFileSync(join(dir, "cluster.json"), "utf8"));
+  const url = nodes[0].url;
+  return {
+    nodes,
+    url,
+    stop,
+    log: (index) => readFileSync(`${nodes[index].dir}.log`, "utf8"),
+    surety: (input, ...words) => execFileSync(SURETY, [...words, "--url", url], { input, encoding: "utf8" }),
+  };
+}
