@@ -74,7 +74,7 @@ test("a task shows its contract, and the top few of 60,000 rows, with keys as th
   cluster.surety(JSON.stringify(MANIFEST), "apply", "-");
   await setClock(START);
   const rows = Array.from({ length: 59_999 }, (_, till) => `${START},shop ${till % 50},${till},${1 + (till % 9)}`);
-  await post("streams/sales/readings", "text/csv", ["ts,shop,till,price", ...rows, `${START},${MARKUP},${HUGE_KEY},99.5`].join("\n"));
+  await post("streams/sales/readings", "text/csv", ["ts,shop,till,price", ...rows, `${START},${MARKUP},${HUGE_KEY},99.5`, `${START},shop,x,1`].join("\n"));
   await setClock(START + 5);
 
   await see("#tasks tr", /takings\s*running\s*exact\s*coverage 0.5\s*exact\s*5s/);
@@ -97,7 +97,7 @@ test("the metrics count verdicts and labels", async () => {
   const metrics = await (await fetch(`${cluster.url}/metrics`)).text();
   const value = (series) => Number(metrics.split("\n").find((line) => line.startsWith(`${series} `))?.slice(series.length));
   assert.ok(value('surety_readings_total{verdict="saved"}') + value('surety_readings_total{verdict="duplicate"}') >= 60_000);
-  assert.equal(value('surety_readings_total{verdict="late"}'), 0);
+  assert.equal(value('surety_readings_total{verdict="invalid"}'), 1);
   assert.equal(value('surety_task_recent_results{label="all",task="takings"}'), 5);
   assert.ok(value("surety_disk_free_bytes") > 0);
 });

@@ -85,7 +85,7 @@ public final class Server implements AutoCloseable {
             long httpBytes,
             long binaryBytes) {
         PrometheusRegistry registry = new PrometheusRegistry();
-        Gateway gateway = new MeteredGateway(node, registry);
+        MeteredGateway gateway = new MeteredGateway(node, registry);
         InetSocketAddress httpAddress = new InetSocketAddress(bindHost, httpPort);
         Server server = new Server(access);
         Merger merger = new Merger(gateway, server.merging);

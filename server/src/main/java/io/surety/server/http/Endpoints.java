@@ -10,6 +10,7 @@ import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.server.access.Role;
 import io.surety.server.request.Merger;
+import io.surety.server.watch.MeteredGateway;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -29,7 +30,8 @@ public final class Endpoints {
     private final Gateway gateway;
     private final List<Endpoint> table;
 
-    public Endpoints(Gateway gateway, Merger merger, PrometheusRegistry registry, Executor parsers, Executor compiler) {
+    public Endpoints(
+            MeteredGateway gateway, Merger merger, PrometheusRegistry registry, Executor parsers, Executor compiler) {
         this.gateway = gateway;
         ReadingsCall readings = new ReadingsCall(gateway, merger, parsers);
         ManifestCalls manifests = new ManifestCalls(gateway, compiler);

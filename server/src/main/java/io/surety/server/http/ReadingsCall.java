@@ -1,7 +1,6 @@
 package io.surety.server.http;
 
 import io.netty.handler.codec.http.HttpUtil;
-import io.surety.cluster.api.Gateway;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
@@ -12,6 +11,7 @@ import io.surety.server.request.Summary;
 import io.surety.server.text.Chunk;
 import io.surety.server.text.TextOptions;
 import io.surety.server.text.TextReader;
+import io.surety.server.watch.MeteredGateway;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.Charset;
@@ -27,7 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** Takes readings as text, and answers with their verdicts. */
-record ReadingsCall(Gateway gateway, Merger merger, Executor parsers) {
+record ReadingsCall(MeteredGateway gateway, Merger merger, Executor parsers) {
     static final List<String> PARAMETERS = List.of(
             "columns",
             "separator",

@@ -11,6 +11,7 @@ import io.surety.server.request.Failures;
 import io.surety.server.request.MemoryBudget;
 import io.surety.server.text.Chunk;
 import io.surety.server.text.TextReader;
+import io.surety.server.watch.MeteredGateway;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,6 +32,7 @@ final class Upload {
     private final List<Batch> batches = new ArrayList<>();
     private final Verdicts.Builder verdicts = new Verdicts.Builder();
     private int rows;
+    private int invalidRows;
 
     Upload(Chunk first, TextReader reader, StreamRoute route, MemoryBudget.Lease lease) throws IOException {
         streamId = route.id();
@@ -41,6 +43,7 @@ final class Upload {
                         ErrorCode.TOO_LARGE, "a request may hold " + MAX_ROWS + " rows at most; send it in parts");
             }
             addInvalid(chunk.invalid(), lease);
+            invalidRows += chunk.invalid().size();
             for (ReadingBatch.Part part : route.split(chunk.readings())) {
                 int[] requestRows = part.sourceRows();
                 for (int i = 0; i < requestRows.length; i++) {
@@ -56,7 +59,7 @@ final class Upload {
     }
 
     /** Sends to all partitions at once, but each one's batches in turn, so that the earlier row wins an identity. */
-    CompletableFuture<Verdicts> save(Gateway gateway, Executor worker) {
+    CompletableFuture<Verdicts> save(MeteredGateway gateway, Executor worker) {
         Map<Integer, CompletableFuture<Verdicts>> lastOfPartition = new HashMap<>();
         List<CompletableFuture<Verdicts>> answers = new ArrayList<>();
         for (Batch batch : batches) {
@@ -75,6 +78,7 @@ final class Upload {
                                 verdicts.scatter(
                                         answers.get(i).join(), batches.get(i).requestRows());
                             }
+                            gateway.countInvalid(invalidRows);
                             return verdicts.build(rows);
                         },
                         worker);

@@ -1,6 +1,5 @@
 package io.surety.server.request;
 
-import io.surety.cluster.api.Gateway;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.ReadingBatch;
@@ -11,6 +10,7 @@ import io.surety.protocol.merge.MergedBatch;
 import io.surety.protocol.merge.Send;
 import io.surety.protocol.wire.Frame;
 import io.surety.server.text.Chunk;
+import io.surety.server.watch.MeteredGateway;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -45,12 +45,12 @@ public final class Merger {
         boolean prompt;
     }
 
-    private final Gateway gateway;
+    private final MeteredGateway gateway;
     private final ScheduledExecutorService loop;
     private final Map<Partition, Lane> lanes = new HashMap<>();
 
     /** The loop must be one thread. Futures complete on it. */
-    public Merger(Gateway gateway, ScheduledExecutorService loop) {
+    public Merger(MeteredGateway gateway, ScheduledExecutorService loop) {
         this.gateway = gateway;
         this.loop = loop;
     }
@@ -80,6 +80,7 @@ public final class Merger {
         enqueue(target, chunk.readings(), send, prompt);
         return send.future.thenApply(judged -> {
             Verdicts.Builder verdicts = new Verdicts.Builder().scatter(judged, chunk.rowOfReading());
+            gateway.countInvalid(chunk.invalid().size());
             chunk.invalid().forEach(run -> verdicts.add(run.first(), run.verdict(), run.detail()));
             return verdicts.build(chunk.rows());
         });

@@ -29,7 +29,7 @@ public final class MeteredGateway implements Gateway {
         this.node = node;
         readings = Counter.builder()
                 .name("surety_readings_total")
-                .help("Readings that were sent through this node and judged by a partition")
+                .help("Readings that were sent through this node")
                 .labelNames("verdict")
                 .withoutExemplars()
                 .register(registry);
@@ -49,6 +49,11 @@ public final class MeteredGateway implements Gateway {
                 .classicUpperBounds(0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5)
                 .withoutExemplars()
                 .register(registry);
+    }
+
+    /** Rows of text that could not be read, and so never reached a partition. */
+    public void countInvalid(int rows) {
+        readings.labelValues(Verdict.INVALID.wireName()).inc(rows);
     }
 
     @Override
