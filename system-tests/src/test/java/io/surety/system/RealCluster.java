@@ -33,6 +33,7 @@ final class RealCluster {
                 homes,
                 plugs,
                 windowSeconds,
+                scenario == Scenario.REPLAY ? 0 : windowSeconds,
                 seconds,
                 0,
                 Settings.Protocol.NATIVE,
