@@ -4,6 +4,7 @@ import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.FileSizes;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.catalog.ControlState;
+import io.surety.cluster.control.ControlCalls;
 import io.surety.cluster.control.ControlReplica;
 import io.surety.cluster.control.ControlView;
 import io.surety.cluster.dataflow.Dataflow;
@@ -48,6 +49,7 @@ final class Member {
         this.requests = new ClientRequests(services);
         links.rpc().serve(NodeLoad.ASK, _ -> dataflow.load(controlReplica));
         control.onChange(this::followController);
+        links.consensus().onWanted(this::answerFor);
         placeControlReplica();
         control.start(address);
         links.consensus().setWarm(false);
@@ -119,8 +121,18 @@ final class Member {
         }
     }
 
+    /** An old disk may not know that this node holds the control group, which cannot say so until it hears from it. */
+    private void answerFor(String group) {
+        if (group.equals(ControlCalls.GROUP) && !services.control().joined()) {
+            placeControlReplica(true);
+        }
+    }
+
     private void placeControlReplica() {
-        boolean wanted = services.control().controllers().contains(address.id());
+        placeControlReplica(services.control().controllers().contains(address.id()));
+    }
+
+    private void placeControlReplica(boolean wanted) {
         if (wanted && controlReplica == null) {
             controlReplica = new ControlReplica(
                     services.links(), formation.identity(), services.feeds(), replica -> new Roots(services, replica));

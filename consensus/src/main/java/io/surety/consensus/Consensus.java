@@ -1,5 +1,6 @@
 package io.surety.consensus;
 
+import io.surety.consensus.model.Message;
 import io.surety.consensus.replica.Host;
 import io.surety.consensus.replica.Mail;
 import io.surety.consensus.replica.Replica;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +37,7 @@ public final class Consensus {
     private final Map<String, Replica<?>> replicas = new TreeMap<>();
     private Set<String> lost = Set.of();
     private boolean mayLead = true;
+    private Consumer<String> onWanted = _ -> {};
     private boolean warm = true;
 
     /** Reads what the node stored, under the directory {@code raft}. */
@@ -71,6 +74,8 @@ public final class Consensus {
             Replica<?> replica = replicas.get(letter.group());
             if (replica != null && !replica.isDeleted()) {
                 replica.receive(from, letter.message());
+            } else if (letter.message() instanceof Message.Probe) {
+                onWanted.accept(letter.group());
             }
         }
     }
@@ -88,6 +93,11 @@ public final class Consensus {
         Replica<R> replica = new Replica<>(host, spec, unopened.remove(spec.name()), machine, machineLoop);
         replicas.put(spec.name(), replica);
         return replica;
+    }
+
+    /** The listener is told of each group that is not open here, whenever another node's replica asks for this node's word. */
+    public void onWanted(Consumer<String> listener) {
+        onWanted = listener;
     }
 
     /** Deletes what is stored for groups that are not open. */

@@ -16,6 +16,14 @@ class ScenarioTest {
         assertThat(summary.sightings()).containsExactlyInAnyOrder(Sighting.values());
     }
 
+    /** Each failed until a bug was fixed. journal/simulation.md says which. */
+    @Test
+    void seedsThatFoundBugsPass() {
+        assertThat(run(LongStream.of(28, 226, 303, 525, 981, 1131)).failed())
+                .map(Scenario.Outcome::describe)
+                .isEmpty();
+    }
+
     @Test
     void aSeedReplaysIdentically() {
         for (long seed = 1; seed <= 3; seed++) {

@@ -1,8 +1,8 @@
 package io.surety.simulation.faults;
 
-import io.surety.protocol.ErrorCode;
 import io.surety.platform.sim.NetworkConditions;
 import io.surety.platform.sim.SimulatedDisk;
+import io.surety.protocol.ErrorCode;
 import io.surety.simulation.clients.Calls;
 import io.surety.simulation.setup.Dice;
 import java.util.EnumMap;
@@ -20,7 +20,7 @@ public final class Faults {
     private final Dice dice;
     private final Machines machines;
     private final Destruction destruction;
-private final Dice drainDice;
+    private final Dice drainDice;
     private final List<Fault> kinds;
     private final int meanGapMs;
     private final int nodeWithBadClock;
@@ -36,7 +36,7 @@ private final Dice drainDice;
         this.machines = machines;
         this.destruction = new Destruction(calls, machines, new Dice(random.split()));
         this.drainDice = new Dice(random.split());
-// A few kinds in each scenario meet each other more often than all kinds would.
+        // A few kinds in each scenario meet each other more often than all kinds would.
         this.kinds = dice.shuffled(List.of(Fault.values())).subList(0, dice.between(2, 10));
         this.meanGapMs = dice.roughlyBetween(700, 5_000);
         this.nodeWithBadClock = dice.pick(machines.nodes());
@@ -48,10 +48,11 @@ private final Dice drainDice;
         int forMs = dice.chance(0.05) ? 60_000 : dice.between(8_000, 22_000);
         lastStrikeMs = calls.nowMs() + forMs;
         planNext();
-if (machines.nodes().size() > 3 && drainDice.chance(0.4)) {
-calls.after(drainDice.between(0, forMs / 2), this::drain);
-}
-return forMs; }
+        if (machines.nodes().size() > 3 && drainDice.chance(0.4)) {
+            calls.after(drainDice.between(0, forMs / 2), this::drain);
+        }
+        return forMs;
+    }
 
     /** Whether the last fault has struck and ended. Recovery may have a long way to go. */
     public boolean over() {
@@ -63,15 +64,17 @@ return forMs; }
     }
 
     /** No fault, but it has replicas move while faults strike. It is refused if the node or its successors are lost. */
-private void drain() {
-String id = calls.cluster().id(drainDice.pick(machines.nodes()));
-calls.tell("drain " + id);
-calls.insist(gateway -> gateway.drainNode(id, true), _ -> {}, refusal -> {
-if (refusal.code() != ErrorCode.CONFLICT && refusal.code() != ErrorCode.NOT_FOUND) { throw Calls.unexpected(refusal); }
-});
-}
+    private void drain() {
+        String id = calls.cluster().id(drainDice.pick(machines.nodes()));
+        calls.tell("drain " + id);
+        calls.insist(gateway -> gateway.drainNode(id, true), _ -> {}, refusal -> {
+            if (refusal.code() != ErrorCode.CONFLICT && refusal.code() != ErrorCode.NOT_FOUND) {
+                throw Calls.unexpected(refusal);
+            }
+        });
+    }
 
-private void planNext() {
+    private void planNext() {
         long atMs = calls.nowMs() + dice.between(0, 2 * meanGapMs);
         if (dice.chance(0.4)) {
             // Most of the dataflow's work is done in the moments after a second closes.
