@@ -56,6 +56,7 @@ class SplitTest {
     private final SimulatedCluster cluster = new SimulatedCluster(23, 3);
     private final Simulation simulation = cluster.simulation();
     private final StreamModel model = new StreamModel(2_000);
+    private int homes = HOMES;
 
     @Test
     void twoGenerationsOfSplitsOnAGrowingClusterLeaveEveryResultExactAndOnTime() {
@@ -147,6 +148,21 @@ class SplitTest {
         exact(0, "outliers", T + 229, T + 234);
     }
 
+    @Test
+    void loadAloneSplitsAStreamThatHasTooFewPartitionsAndThenLeavesItBe() {
+        apply(STREAM.formatted("wall", 1).replace("max_rate: 100", "") + TASK.formatted("outliers", "1h"));
+        StreamRoute route = simulation.await(cluster.gateway(0).route("readings"));
+        homes = 2_500;
+        sendLive(route, 75);
+        assertThat(partitions("current")).isEqualTo(2);
+        assertThat(cluster.status(0).decisions())
+                .filteredOn(decision -> decision.action().startsWith("began to split"))
+                .singleElement()
+                .matches(decision -> decision.cause().contains("5000 readings/s on 3 nodes"));
+        long last = simulation.nowMs() / 1000;
+        exact(1, "outliers", last - 1, last);
+    }
+
     private StreamRoute start(String clock, String retain) {
         apply(STREAM.formatted(clock, 2) + TASK.formatted("outliers", retain));
         return simulation.await(cluster.gateway(0).route("readings"));
@@ -184,9 +200,9 @@ class SplitTest {
 
     /** Sends two plugs of every home. A reading's load follows from its identity, plus an offset. */
     private Verdicts send(StreamRoute route, long second, long firstPlug, long offset) {
-        ReadingBatch batch = new ReadingBatch(route.schema(), 2 * HOMES);
+        ReadingBatch batch = new ReadingBatch(route.schema(), 2 * homes);
         List<Reading> readings = new ArrayList<>();
-        for (int row = 0; row < 2 * HOMES; row++) {
+        for (int row = 0; row < 2 * homes; row++) {
             long plug = firstPlug + row % 2;
             long load = Routing.hashOf(second * 1000 + row) % 1000 + offset;
             readings.add(Reading.of(row / 2, plug, second * 1000, load));
