@@ -56,7 +56,7 @@ def _delays(evidence: Evidence) -> dict[str, list[float]]:
     delays = defaultdict(list)
     for fault in evidence.all(Fault):
         end = min((each.end for each in evidence.all(Recovery) if each.end > fault.end), default=fault.end)
-        during = [received - close for close, received in waits if fault.start < received and close < end]
+        during = [received - close for close, received in waits if fault.start - 1 < close < end]
         delays[fault.kind].append(max(during, default=0))
     return delays
 
