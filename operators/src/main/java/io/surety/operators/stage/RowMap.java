@@ -16,6 +16,7 @@ public final class RowMap {
     private final Int2IntOpenHashMap firstWithHash = new Int2IntOpenHashMap();
     private final IntArrayList nextWithHash = new IntArrayList();
     private final IntArrayList free = new IntArrayList();
+    private int lastFound;
 
     public RowMap(int keyCount) {
         this.keyCount = keyCount;
@@ -33,10 +34,15 @@ public final class RowMap {
 
     /** The number of the row with the same key, or {@link #ABSENT}. */
     public int find(Row row) {
+        // A changed row leaves and enters in turn, and the rows of one group often come together.
+        if (rows.has(lastFound) && rows.startsLike(lastFound, row, keyCount)) {
+            return lastFound;
+        }
         int number = firstWithHash.get(row.hashOfPrefix(keyCount));
         while (number != ABSENT && !rows.startsLike(number, row, keyCount)) {
             number = nextWithHash.getInt(number);
         }
+        lastFound = Math.max(0, number);
         return number;
     }
 
