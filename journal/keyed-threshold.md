@@ -10,6 +10,9 @@ partition. A node has 12 such operators and 1.5 GB in all, and they share their 
 The starting design keeps the 2% of the window nearest to M in memory, and rebuilds that band by a full scan (3.5 s).
 It timed only a median that stays put.
 
+The figures here are those of this decision. [operator-cost.md](operator-cost.md) has later and lower ones: it brought
+back the sweep over all groups, stopped decoding most values, and added checkpoints.
+
 ## Method
 
 `KeyedBenchmark`, in the operators' tests, writes 4,200 seconds of one partition (66,667 plugs) to real block files,

@@ -136,7 +136,8 @@ The value at rank K - floor(m/2) has the smallest e, ties or not. The tests try 
 ## What to try next
 
 - `PackedLongs` examines each page to choose among four codings. A variant that always packs plain pages † took a slide from 8.0 ms to
-  5.9 ms and a checkpoint from 9.4 ms to 3.5 ms, for 5% more ring. This is the cheapest step towards the budget.
+  5.9 ms and a checkpoint from 9.4 ms to 3.5 ms, for 5% more ring. It has since been adopted, so the tables above overstate the time and
+  understate the bytes by about that much.
 - Keep fine counts only for the buckets near each rank. That would save most of the windows' time, but a median that jumps would wait for
   86,400 reads of the ring. Not built.
 - Update a sorted leaf by one merge when many of its pairs change at once.
