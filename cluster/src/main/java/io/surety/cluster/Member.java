@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The parts of a node that exist once it knows its cluster. Used on the main loop. */
 final class Member {
+    /** For about this long after its start, the just-in-time compiler takes one of a node's cores. */
+    private static final long COMPILING_MS = 25_000;
+
     private static final long WARM_UP_POLL_MS = 250;
 
     private final Formation formation;
@@ -53,7 +56,7 @@ final class Member {
         placeControlReplica();
         control.start(address);
         links.consensus().setWarm(false);
-        warmUp();
+        platform.mainLoop().schedule(COMPILING_MS, this::warmUp);
     }
 
     /** Refuses unless this node may save and serve. */

@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
 final class Intake {
     static final int MAX_BATCH_BYTES = 8 << 20;
     static final int MAX_WAITING_ROWS = 1 << 20;
-    static final int MAX_WAITING_BYTES = 32 << 20;
+    static final int MAX_WAITING_BYTES = 16 << 20;
     static final int MAX_WAITING_BATCHES = 1 << 15;
 
     private final Loop loop;
@@ -108,10 +108,11 @@ final class Intake {
                 case Ruling.Judged judged -> {
                     borrower.borrowAhead(judged.lastSlide());
                     if (judged.findings().contains(Finding.NO_ROOM)) {
-                        fail(new SuretyException(
-                                ErrorCode.OVERLOADED,
-                                name() + " holds its limit of " + Judge.MAX_OPEN_READINGS
-                                        + " readings in open seconds, until the clock closes some"));
+                        fail(
+                                new SuretyException(
+                                        ErrorCode.OVERLOADED,
+                                        name()
+                                                + " holds as many keys, or readings of open seconds, as its share of the heap allows; wait for seconds to close, or give the nodes more memory"));
                     } else {
                         lookUpClosed(new RulingReader(machine, details, judged, requestRow, verdicts));
                     }

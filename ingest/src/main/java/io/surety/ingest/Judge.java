@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Saves a batch's readings or finds why not. Runs on every replica, for every reading. */
 final class Judge {
-    /** The most readings in a partition's open slides, which are on the heap and in every snapshot. */
-    static final int MAX_OPEN_READINGS = 1 << 24;
 
     private static final int CURSORS = 64;
 
@@ -42,6 +40,7 @@ final class Judge {
     private final Cursor[] cursors = new Cursor[CURSORS];
     private long batchNumber;
     private long openReadings;
+    private Room room = Room.MOST;
     private long dueThrough;
 
     Judge(PartitionSpec spec, BlockStore store, Allowances allowances, Tenure tenure) {
@@ -93,6 +92,10 @@ final class Judge {
         return new Ruling.Judged(unsaved, findings, batch.select(unsaved), clockMs, lastSlide);
     }
 
+    void keepWithin(Room heapRoom) {
+        room = heapRoom;
+    }
+
     void slidesClosed(long readings) {
         openReadings -= readings;
         releaseSlides();
@@ -140,12 +143,12 @@ final class Judge {
         if (cursor.room <= 0) {
             return allowances.refuses(slide) ? Finding.OVER_RATE : Finding.DEFERRED;
         }
-        if (openReadings >= MAX_OPEN_READINGS) {
+        if (openReadings >= room.openReadings()) {
             return Finding.NO_ROOM;
         }
-        int id = knownId != HashKeyTable.ABSENT ? knownId : keys.add(batch, row, store.floor());
+        int id = knownId != HashKeyTable.ABSENT ? knownId : keys.add(batch, row, store.floor(), room.keys());
         if (id == HashKeyTable.ABSENT) {
-            return Finding.TOO_MANY_KEYS;
+            return keys.idLimit() == HashKeyTable.MAX_KEYS ? Finding.TOO_MANY_KEYS : Finding.NO_ROOM;
         }
         if (readings == null) {
             readings = store.openOrStart(slide);
@@ -169,7 +172,7 @@ final class Judge {
             return saved;
         }
         int from = saved + 1;
-        int most = (int) Math.min(end - from, Math.min(cursor.room, MAX_OPEN_READINGS - openReadings));
+        int most = (int) Math.min(end - from, Math.min(cursor.room, room.openReadings() - openReadings));
         int to = store.keys().noteWhileNewest(batch, from, from + most, slide, ids, firstRow);
         if (to > from) {
             cursor.readings.addAll(batch, from, to, ids, firstRow);

@@ -61,7 +61,13 @@ public final class Partition {
         this.context = context;
         machine = new PartitionMachine(spec, blocks, listener, platform.random().nextLong());
         group = openGroup.apply(machine);
-        proposer = new Proposer(loop, platform.clock(), group, context, machine.allowances());
+        proposer = new Proposer(
+                loop,
+                platform.clock(),
+                group,
+                context,
+                machine.allowances(),
+                () -> machine.store().keys().idLimit());
         borrower = new Borrower(loop, context, machine, proposer);
         intake = new Intake(loop, machine, proposer, borrower);
         closer = new Closer(loop, group, context, machine, proposer);

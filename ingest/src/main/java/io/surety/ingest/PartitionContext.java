@@ -17,6 +17,11 @@ public interface PartitionContext {
     /** Nothing needs the blocks up to this slide any more. */
     long floor();
 
+    /** What the heap allows a partition that has so many keys. */
+    default Room room(int keys) {
+        return Room.MOST;
+    }
+
     /** The numbers of the partitions that answer for some slide past this one. */
     List<Integer> partitionsAfter(long slide);
 

@@ -94,6 +94,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         Entry entry = Entry.decode(encoded);
         long closedBefore = store.closedThrough();
         allowances.learnLimits(entry.limits());
+        judge.keepWithin(entry.room());
         for (Command command : entry.commands()) {
             results.add(run(command));
         }

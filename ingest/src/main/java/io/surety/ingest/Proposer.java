@@ -7,6 +7,7 @@ import io.surety.protocol.ReadingBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ final class Proposer {
     private final Group<Object> group;
     private final PartitionContext context;
     private final Allowances allowances;
+    private final IntSupplier keyCount;
     private List<Pending> queue = new ArrayList<>();
     private int queuedRows;
     private int queuedBatches;
@@ -51,8 +53,15 @@ final class Proposer {
     private Loop.@Nullable Timer linger;
     private boolean stopped;
 
-    Proposer(Loop loop, Clock clock, Group<Object> group, PartitionContext context, Allowances allowances) {
+    Proposer(
+            Loop loop,
+            Clock clock,
+            Group<Object> group,
+            PartitionContext context,
+            Allowances allowances,
+            IntSupplier keyCount) {
         this.loop = loop;
+        this.keyCount = keyCount;
         this.clock = clock;
         this.group = group;
         this.context = context;
@@ -139,6 +148,7 @@ final class Proposer {
         List<RateLimit> limits = context.rateLimits();
         Entry entry = new Entry(
                 limits.size() > allowances.limitCount() ? limits : List.of(),
+                context.room(keyCount.getAsInt()),
                 merged.stream().map(Pending::command).toList(),
                 clockMs,
                 context.floor());

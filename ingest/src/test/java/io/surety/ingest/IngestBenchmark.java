@@ -60,7 +60,8 @@ final class IngestBenchmark implements Partition.Listener {
             trace.addReadings(START + second, 0, trace.plugCount(), fleet);
             readings += fleet.size();
             samples[0][second] = (double) applyAll(entries(fleet, second)) / fleet.size();
-            byte[] close = new Entry(List.of(), List.of(), (START + second + 1) * 1000, Long.MIN_VALUE).encode(0);
+            byte[] close =
+                    new Entry(List.of(), Room.MOST, List.of(), (START + second + 1) * 1000, Long.MIN_VALUE).encode(0);
             samples[1][second] =
                     (double) applyAll(List.of(machines.stream().map(_ -> close).toList())) / fleet.size();
             if (second > 20) {
@@ -99,7 +100,8 @@ final class IngestBenchmark implements Partition.Listener {
                 batchBytes += batch.length;
                 Command ingest = new Command.Ingest((START + second) * 1000, batch);
                 boolean twice = order.equals("resent") && round == ENTRIES_A_SECOND - 1;
-                entries.add(new Entry(List.of(), twice ? List.of(ingest, ingest) : List.of(ingest), 0, 0).encode(0));
+                entries.add(new Entry(List.of(), Room.MOST, twice ? List.of(ingest, ingest) : List.of(ingest), 0, 0)
+                        .encode(0));
             }
             rounds.add(entries);
         }

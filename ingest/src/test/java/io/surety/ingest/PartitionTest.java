@@ -126,7 +126,7 @@ class PartitionTest {
 
     @Test
     void fullOpenSlidesAreOverloadedUntilOneCloses() {
-        for (int ms = 0; ms < Judge.MAX_OPEN_READINGS / ReadingBatch.MAX_ROWS; ms++) {
+        for (int ms = 0; ms < Room.MOST.openReadings() / ReadingBatch.MAX_ROWS; ms++) {
             stream.host.await(partition.ingest(
                     fleet(now - 5000 + ms * 100L, ReadingBatch.MAX_ROWS).encode()));
         }
@@ -134,6 +134,18 @@ class PartitionTest {
         assertFails(partition.ingest(oneMore), ErrorCode.OVERLOADED);
         stream.advance(1000);
         assertThat(stream.host.await(partition.ingest(oneMore)).verdicts()).isEqualTo(Verdicts.allSaved(1));
+    }
+
+    @Test
+    void newKeysWaitForHeapWhileKnownOnesCarryOn() {
+        stream.room = new Room(10, 1000);
+        assertThat(stream.send(fleet(now, 10))).isEqualTo(Verdicts.allSaved(10));
+        assertFails(partition.ingest(fleet(now + 1, 11).encode()), ErrorCode.OVERLOADED);
+        assertThat(stream.send(fleet(now + 2, 10))).isEqualTo(Verdicts.allSaved(10));
+        stream.room = new Room(11, 1000);
+        Verdicts resent = stream.send(fleet(now + 1, 11));
+        assertThat(resent.count(Verdict.DUPLICATE)).isEqualTo(10);
+        assertThat(resent.of(10)).isEqualTo(Verdict.SAVED);
     }
 
     @Test

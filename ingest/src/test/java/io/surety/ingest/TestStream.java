@@ -42,6 +42,7 @@ final class TestStream implements PartitionContext, Partition.Listener {
     final List<Long> closeTimesMs = new ArrayList<>();
     long manualClockMs;
     boolean wall;
+    Room room = Room.MOST;
     long floor = Long.MIN_VALUE;
     /** The chance that a loan request is lost, that its reply is, and that it arrives twice. */
     double loanFaults;
@@ -117,6 +118,11 @@ final class TestStream implements PartitionContext, Partition.Listener {
     @Override
     public List<RateLimit> rateLimits() {
         return limits;
+    }
+
+    @Override
+    public Room room(int keys) {
+        return room;
     }
 
     @Override

@@ -20,6 +20,12 @@ public interface Platform {
     /** A loop of its own for the write-ahead log, so that operators never delay an acknowledgement. */
     Loop logLoop();
 
+    /** One of a fixed set of loops for writing results, so that a subscriber's first 60,000 rows delay no partition. */
+    Loop subscriberLoop(int number);
+
+    /** The most heap that the process may use. */
+    long heapBytes();
+
     Disk disk();
 
     Network network();

@@ -37,9 +37,10 @@ import java.util.function.Consumer;
 
 /** A node's client ports: HTTP, the binary protocol and MQTT. */
 public final class Server implements AutoCloseable {
-    private static final long HTTP_BUDGET_BYTES = 192 << 20;
-    private static final long BINARY_BUDGET_BYTES = 64 << 20;
-    private static final long MQTT_BUDGET_BYTES = 128 << 20;
+    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+    private static final long HTTP_BUDGET_BYTES = Math.clamp(HEAP_BYTES / 10, 64 << 20, 192 << 20);
+    private static final long BINARY_BUDGET_BYTES = Math.clamp(HEAP_BYTES / 32, 16 << 20, 64 << 20);
+    private static final long MQTT_BUDGET_BYTES = Math.clamp(HEAP_BYTES / 16, 16 << 20, 128 << 20);
     private static final int IDLE_SECONDS = 60;
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 

@@ -1,5 +1,6 @@
 package io.surety.cluster.dataflow;
 
+import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.StreamEntry;
@@ -10,6 +11,7 @@ import io.surety.cluster.net.Leaders;
 import io.surety.cluster.net.Links;
 import io.surety.ingest.PartitionContext;
 import io.surety.ingest.RateLimit;
+import io.surety.ingest.Room;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -17,9 +19,15 @@ import java.util.concurrent.CompletableFuture;
 final class ClusterContext implements PartitionContext {
     private static final long BORROW_PATIENCE_MS = 600;
 
+    /** About what a key takes in its partition, and again in each task's keyed operators. */
+    private static final int BYTES_PER_KEY = 120;
+
     private final Links links;
     private ControlState state;
     private StreamEntry stream;
+    private long sizedAtVersion = -1;
+    private long heapShareBytes;
+    private int bytesPerKey;
 
     ClusterContext(Links links, ControlState state, StreamEntry stream) {
         this.links = links;
@@ -59,6 +67,26 @@ final class ClusterContext implements PartitionContext {
     public long floor() {
         // A replica whose operators lag may hold blocks past the floor, and their key ids must still be good.
         return state.markOf(FeedId.blocks(stream.id(), 0)).floor() - Feed.MAX_HOLD_SLIDES;
+    }
+
+    /** Each partition here gets an equal share of half the heap. The rest is for logs, requests and subscribers. */
+    @Override
+    public Room room(int keys) {
+        ClusterMap map = state.map();
+        if (sizedAtVersion != map.version()) {
+            sizedAtVersion = map.version();
+            long partitionsHere = map.startedStreams().stream()
+                    .flatMap(other -> other.partitions().stream())
+                    .filter(partition -> partition.placement().members().contains(links.self()))
+                    .count();
+            heapShareBytes = links.platform().heapBytes() / 2 / Math.max(1, partitionsHere);
+            bytesPerKey = BYTES_PER_KEY
+                    * (1
+                            + (int) map.tasksOf(stream.id()).stream()
+                                    .filter(task -> task.plan().keyed() != null)
+                                    .count());
+        }
+        return Room.within(heapShareBytes, bytesPerKey, keys);
     }
 
     @Override

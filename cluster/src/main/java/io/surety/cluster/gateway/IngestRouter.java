@@ -85,13 +85,14 @@ final class IngestRouter {
                     .thenCompose(reply -> {
                         Receipt receipt = reply.value();
                         resent |= reply.resent();
-                        if (resent && receipt.verdicts().count(Verdict.FUTURE) > 0) {
-                            // Of all refusals only this one can lapse, and a stalled first attempt might yet save the
-                            // reading.
+                        Verdicts verdicts = receipt.verdicts();
+                        if (resent && verdicts.count(Verdict.FUTURE) + verdicts.count(Verdict.DUPLICATE) > 0) {
+                            // The sender knows of one attempt only. The first may have saved the duplicates, and might
+                            // yet save what is in the future.
                             throw SuretyException.unavailable("the partition changed leader");
                         }
                         return receipt.elsewhere().isEmpty()
-                                ? CompletableFuture.completedFuture(receipt.verdicts())
+                                ? CompletableFuture.completedFuture(verdicts)
                                 : sendOn(batch, receipt);
                     });
         }

@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Walks one subscriber through the slides that it asked for. Runs on a worker loop. */
+/** Walks one subscriber through the slides that it asked for. Runs on a subscriber loop. */
 final class ResultSubscription implements Subscription {
     private static final int MAX_BYTES_PER_WRITE = 256 << 10;
     private static final int MAX_SLIDES_PER_TURN = 2_048;

@@ -57,7 +57,7 @@ final class Subscriptions {
             throw new SuretyException(
                     ErrorCode.OVERLOADED, "this node has " + MAX_SUBSCRIBERS + " subscribers; use another");
         }
-        Loop worker = services.links().platform().workerLoop(started++ & Integer.MAX_VALUE);
+        Loop worker = services.links().platform().subscriberLoop(started++ & Integer.MAX_VALUE);
         ResultSubscription subscription = new ResultSubscription(
                 services, worker, task.id(), query, from, ended -> loop.execute(() -> open.remove(ended)));
         open.add(subscription);

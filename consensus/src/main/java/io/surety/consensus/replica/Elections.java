@@ -18,6 +18,9 @@ final class Elections {
     /** Followers stand in turn, this far apart, which is longer than an election takes. So votes seldom split. */
     private static final int TURN_MS = 40;
 
+    /** A node that has just started lets this many go first: it would take far longer over its first results. */
+    private static final int COLD_TURNS = 2;
+
     private static final int MAX_DOUBLINGS = 5;
     private static final int MAX_LAG_PENALTY_MS = 2000;
 
@@ -175,7 +178,8 @@ final class Elections {
             line.addLast(lastLeader);
         }
         long lagMs = seat.lagMs();
-        return (long) Math.max(0, line.indexOf(seat.self())) * TURN_MS
+        int coldTurns = seat.host().warm().getAsBoolean() ? 0 : COLD_TURNS;
+        return (long) (Math.max(0, line.indexOf(seat.self())) + coldTurns) * TURN_MS
                 + (lagMs < LEASE_MS ? 0 : Math.min(lagMs, MAX_LAG_PENALTY_MS));
     }
 

@@ -39,6 +39,7 @@ public final class HostPlatform implements Platform, AutoCloseable {
     private final HostLoop mainLoop;
     private final HostLoop logLoop;
     private final List<HostLoop> workers;
+    private final List<HostLoop> subscriberLoops;
     private final HostNetwork network;
 
     /** Locks the data directory, creating it if needed, and listens for peers. Throws if either is in use. */
@@ -58,11 +59,8 @@ public final class HostPlatform implements Platform, AutoCloseable {
         EventLoop eventLoop = Transport.newEventLoop(threads("main"));
         this.mainLoop = new HostLoop(eventLoop, halt);
         this.logLoop = new HostLoop(new DefaultEventExecutor(threads("log")), halt);
-        DefaultThreadFactory workerThreads = threads("worker");
-        this.workers = IntStream.range(
-                        0, Math.min(MAX_WORKERS, Runtime.getRuntime().availableProcessors()))
-                .mapToObj(unused -> new HostLoop(new DefaultEventExecutor(workerThreads), halt))
-                .toList();
+        this.workers = loopPerCore("worker");
+        this.subscriberLoops = loopPerCore("results");
         this.network = new HostNetwork(eventLoop, mainLoop, blockingCalls, tls, halt);
         try {
             network.bind(peerBindAddress);
@@ -70,6 +68,13 @@ public final class HostPlatform implements Platform, AutoCloseable {
             close();
             throw e;
         }
+    }
+
+    private List<HostLoop> loopPerCore(String name) {
+        DefaultThreadFactory factory = threads(name);
+        return IntStream.range(0, Math.min(MAX_WORKERS, Runtime.getRuntime().availableProcessors()))
+                .mapToObj(_ -> new HostLoop(new DefaultEventExecutor(factory), halt))
+                .toList();
     }
 
     private static DefaultThreadFactory threads(String name) {
@@ -110,6 +115,16 @@ public final class HostPlatform implements Platform, AutoCloseable {
     }
 
     @Override
+    public Loop subscriberLoop(int number) {
+        return subscriberLoops.get(Math.floorMod(number, subscriberLoops.size()));
+    }
+
+    @Override
+    public long heapBytes() {
+        return Runtime.getRuntime().maxMemory();
+    }
+
+    @Override
     public Loop logLoop() {
         return logLoop;
     }
@@ -135,6 +150,7 @@ public final class HostPlatform implements Platform, AutoCloseable {
         mainLoop.stop();
         logLoop.stop();
         workers.forEach(HostLoop::stop);
+        subscriberLoops.forEach(HostLoop::stop);
         blockingCalls.close();
         disk.close();
     }

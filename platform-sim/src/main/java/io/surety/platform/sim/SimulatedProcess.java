@@ -152,6 +152,16 @@ final class SimulatedProcess implements Platform, Clock, Cpu, Network {
     }
 
     @Override
+    public Loop subscriberLoop(int number) {
+        return workerLoop(number);
+    }
+
+    @Override
+    public long heapBytes() {
+        return 4L << 30;
+    }
+
+    @Override
     public Loop logLoop() {
         return loops.get(LOG_LOOP);
     }

@@ -124,9 +124,15 @@ public final class HashKeyTable implements KeyTable {
 
     /** Adds a key that is absent, perhaps under the id of one with no reading past {@code floor}. ABSENT if full. */
     public int add(ReadingBatch batch, int row, long floor) {
-        int id = reclaim(floor);
+        return add(batch, row, floor, MAX_KEYS);
+    }
+
+    /** Like {@link #add(ReadingBatch, int, long)}, in a table that is full at {@code maxKeys}. */
+    public int add(ReadingBatch batch, int row, long floor, int maxKeys) {
+        boolean full = idLimit >= maxKeys;
+        int id = reclaim(floor, full ? SWEEP_IDS_WHEN_FULL : SWEEP_IDS);
         if (id == ABSENT) {
-            if (idLimit == MAX_KEYS) {
+            if (full) {
                 return ABSENT;
             }
             if (idLimit * stride == records.length) {
@@ -234,8 +240,8 @@ public final class HashKeyTable implements KeyTable {
         }
     }
 
-    private int reclaim(long floor) {
-        for (int left = Math.min(idLimit, idLimit == MAX_KEYS ? SWEEP_IDS_WHEN_FULL : SWEEP_IDS); left > 0; left--) {
+    private int reclaim(long floor, int sweepIds) {
+        for (int left = Math.min(idLimit, sweepIds); left > 0; left--) {
             int id = sweepHand;
             sweepHand = (id + 1) % idLimit;
             if (StreamSchema.slideOf(records[id * stride + parts]) <= floor) {
