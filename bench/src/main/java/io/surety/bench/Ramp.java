@@ -28,17 +28,19 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Raises the load on three tasks until the controller moves one to its fallback, holds it there, adds nodes, and waits
- * until all are exact and on time again. The first nodes share two cores and the new ones share two more, so that one
- * machine can play both parts and still generate enough load.
+ * Raises the load on three tasks until one is on its fallback and one is behind, holds it there, adds nodes, and waits
+ * until all are exact and on time again. The first nodes share one core and the new ones share three more, so that a
+ * small machine can play both parts.
  */
 final class Ramp {
-    private static final int SHARED_CORES = 2;
+    private static final int FIRST_CORES = 1;
+    private static final int ADDED_CORES = 3;
+    private static final int BEHIND_SECONDS = 3;
     private static final int LATENESS_SECONDS = 5;
-    private static final int STEPS = 40;
-    private static final int FIRST_STEP = 4;
-    private static final int SECONDS_PER_STEP = 4;
-    private static final int WARM_UP_SECONDS = 30;
+    private static final int STEPS = 80;
+    private static final int FIRST_STEP = 2;
+    private static final int SECONDS_PER_STEP = 5;
+    private static final int WARM_UP_SECONDS = 40;
     private static final int RECOVERED_SECONDS = 20;
     private static final int PATIENCE_SECONDS = 300;
     private static final double FALLBACK_ERROR = 0.05;
@@ -55,11 +57,12 @@ final class Ramp {
               tolerant: {sql: SQL, contract: {quality: exact, ceiling: 6s, priority: 1, fallback: {rank_error: %s, min_coverage: %s}}}
               background: {sql: SQL, contract: {quality: exact, ceiling: 6s, priority: 0}}
             """.formatted(FALLBACK_ERROR, MIN_COVERAGE);
+    /** Voltline's outliers, written so that every plug's median is really kept: the tasks then cost more than ingest. */
     private static final String SQL = """
             WITH plugs AS (SELECT window_end, home, plug, MEDIAN(load) AS plug_median FROM HOP GROUP BY window_end, home, plug),
             fleet AS (SELECT window_end, MEDIAN(load) AS fleet_median FROM HOP GROUP BY window_end)
-            SELECT home, COUNT(*) FILTER (WHERE plug_median > fleet_median) AS above, COUNT(*) AS plugs,
-            CAST(COUNT(*) FILTER (WHERE plug_median > fleet_median) AS DOUBLE) / COUNT(*) AS share
+            SELECT home, COUNT(*) FILTER (WHERE plug_median - fleet_median > 0) AS above, COUNT(*) AS plugs,
+            CAST(COUNT(*) FILTER (WHERE plug_median - fleet_median > 0) AS DOUBLE) / COUNT(*) AS share
             FROM plugs JOIN fleet USING (window_end) GROUP BY window_end, home
             """;
 
@@ -84,7 +87,7 @@ final class Ramp {
         LocalCluster cluster = site.localCluster()
                 .orElseThrow(() ->
                         new IllegalArgumentException("ramp needs a cluster that the benchmark has started itself"));
-        cluster.confineTo(SHARED_CORES);
+        cluster.confineTo(FIRST_CORES);
         return new Ramp(settings, site.api(), progress).run(site, cluster);
     }
 
@@ -142,7 +145,9 @@ final class Ramp {
         // Cold code and a filling window can pass for overload, so the rise starts from a calm cluster.
         awaitCalm(1);
         long riseFrom = Session.nowSecond();
-        for (int step = FIRST_STEP + 1; !timeline.decidedSince(riseFrom, "moved tolerant"); step++) {
+        for (int step = FIRST_STEP + 1;
+                !timeline.decidedSince(riseFrom, "moved tolerant") || secondsBehind() < BEHIND_SECONDS;
+                step++) {
             if (step > STEPS) {
                 throw new IOException("the cluster carried all " + settings.plugs() + " plugs; raise --plugs");
             }
@@ -152,14 +157,14 @@ final class Ramp {
         pass(settings.seconds());
         int added = api.urls().size();
         timeline.note(System.currentTimeMillis(), "started " + added + " more nodes", "the benchmark", progress);
-        cluster.addNodes(added, SHARED_CORES);
+        cluster.addNodes(added, FIRST_CORES, ADDED_CORES);
         awaitCalm(RECOVERED_SECONDS);
     }
 
     private void awaitCalm(int seconds) throws IOException, InterruptedException {
         for (int second = 0, calm = 0; calm < seconds; second++) {
             waitASecond(second, "the end of the overload");
-            calm = timeline.overloaded() || newest() < Session.nowSecond() - LATENESS_SECONDS - 2 ? 0 : calm + 1;
+            calm = timeline.overloaded() || secondsBehind() > 0 ? 0 : calm + 1;
         }
     }
 
@@ -203,6 +208,11 @@ final class Ramp {
         report.put("wrong", findings.wrong());
         report.setPlot(new RampPlot(timeline, lastEnd).svg());
         return report;
+    }
+
+    /** How many results of the slowest task are more than a second past their ceiling, and still to come. */
+    private long secondsBehind() throws IOException {
+        return Session.nowSecond() - LATENESS_SECONDS - 2 - newest();
     }
 
     private long newest() throws IOException {

@@ -3,6 +3,7 @@ package io.surety.bench.cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,6 +16,15 @@ final class Cores {
 
     /** For each node, what to put before its command. */
     static List<List<String>> pinningCommands(int nodes, int coresEach) throws IOException {
+        List<List<String>> commands = new ArrayList<>();
+        for (int node = 0; node < nodes; node++) {
+            commands.add(pinningCommand(node * coresEach, coresEach));
+        }
+        return commands;
+    }
+
+    /** What to put before a command to confine it to some of the cores, which are numbered from 0. */
+    static List<String> pinningCommand(int first, int count) throws IOException {
         List<String> allowed = Files.readAllLines(Path.of("/proc/self/status")).stream()
                 .filter(line -> line.startsWith(FIELD))
                 .flatMap(line ->
@@ -24,13 +34,10 @@ final class Cores {
                                 Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
                         .mapToObj(Integer::toString))
                 .toList();
-        if (coresEach < 1 || (long) nodes * coresEach > allowed.size()) {
+        if (count < 1 || first + count > allowed.size()) {
             throw new IllegalArgumentException(
-                    "cannot give " + nodes + " nodes " + coresEach + " cores each out of " + allowed.size());
+                    "cannot give a node " + count + " cores after the first " + first + ", out of " + allowed.size());
         }
-        return IntStream.range(0, nodes)
-                .mapToObj(node -> List.of(
-                        "taskset", "-c", String.join(",", allowed.subList(node * coresEach, (node + 1) * coresEach))))
-                .toList();
+        return List.of("taskset", "-c", String.join(",", allowed.subList(first, first + count)));
     }
 }

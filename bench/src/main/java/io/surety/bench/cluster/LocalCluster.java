@@ -115,20 +115,19 @@ public final class LocalCluster implements AutoCloseable {
         api().withPatience(START_PATIENCE).awaitServing();
     }
 
-    /** Restarts every node on the first of two equal groups of cores, which they then share. */
+    /** Restarts every node on the first so many cores, which they then share. */
     public void confineTo(int cores) throws IOException, InterruptedException {
         killAll();
         pinning.clear();
-        pinning.addAll(Collections.nCopies(
-                nodes.size(), Cores.pinningCommands(2, cores).getFirst()));
+        pinning.addAll(Collections.nCopies(nodes.size(), Cores.pinningCommand(0, cores)));
         for (int node = 0; node < nodes.size(); node++) {
             restart(node);
         }
         awaitServing();
     }
 
-    /** Starts nodes that join the cluster, and that share the second of two equal groups of cores. */
-    public synchronized void addNodes(int count, int cores) throws IOException {
+    /** Starts nodes that join the cluster, and that share some cores. */
+    public synchronized void addNodes(int count, int firstCore, int cores) throws IOException {
         for (int added = 0; added < count; added++) {
             Node last = nodes.getLast();
             URI url = URI.create(last.url());
@@ -138,7 +137,7 @@ public final class LocalCluster implements AutoCloseable {
             command.set(command.indexOf("--id") + 1, id);
             command.set(command.indexOf("--dir") + 1, dir.resolve(id).toString());
             command.set(command.indexOf("--port") + 1, Integer.toString(port));
-            pinning.add(Cores.pinningCommands(2, cores).getLast());
+            pinning.add(Cores.pinningCommand(firstCore, cores));
             Process process = spawn(
                     Stream.concat(pinning.getLast().stream(), command.stream()).toList(), dir.resolve(id + ".log"));
             running.add(process.toHandle());

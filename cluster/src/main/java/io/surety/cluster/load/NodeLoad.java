@@ -12,7 +12,7 @@ import java.util.SortedMap;
  * @param version of the control state that it acts on
  * @param busy from 0 to 1: the share of its cores in use, or of its busiest worker's time if that is more
  * @param replicas by the name of their part
- * @param taskCores what each task's keyed operators use, by task id
+ * @param taskCores how many workers each task's keyed operators occupy, by task id
  */
 public record NodeLoad(
         long version, int cores, double busy, SortedMap<String, Replica> replicas, SortedMap<Long, Double> taskCores) {

@@ -49,11 +49,13 @@ public final class PartLoop implements Loop {
         return nanos.getAndSet(0);
     }
 
+    /** Returns how long the task held the worker, which is more than its CPU time where cores are contended. */
     private long charge(Runnable task, boolean heavy) {
         long startMs = platform.clock().monotonicMs();
         long taskNanos = platform.cpu().timeNanos(task, heavy);
         nanos.addAndGet(taskNanos);
-        worker.busyMs().addAndGet(platform.clock().monotonicMs() - startMs);
-        return taskNanos;
+        long heldMs = platform.clock().monotonicMs() - startMs;
+        worker.busyMs().addAndGet(heldMs);
+        return Math.max(taskNanos, heldMs * 1_000_000);
     }
 }

@@ -139,6 +139,8 @@ final class LabelsKeepTheContract {
                         label.degraded(),
                         Sighting.WITHHELD,
                         !label.complete(),
+                        Sighting.OVERLOAD,
+                        label.cause().startsWith("overload"),
                         Sighting.DELAYED,
                         label.delayed())
                 .forEach((sighting, seen) -> {

@@ -21,6 +21,7 @@ public final class Faults {
     private final Machines machines;
     private final Destruction destruction;
     private final Dice drainDice;
+    private final Reshaping reshaping;
     private final List<Fault> kinds;
     private final int meanGapMs;
     private final int nodeWithBadClock;
@@ -36,6 +37,7 @@ public final class Faults {
         this.machines = machines;
         this.destruction = new Destruction(calls, machines, new Dice(random.split()));
         this.drainDice = new Dice(random.split());
+        this.reshaping = new Reshaping(calls, machines, new Dice(random.split()));
         // A few kinds in each scenario meet each other more often than all kinds would.
         this.kinds = dice.shuffled(List.of(Fault.values())).subList(0, dice.between(2, 10));
         this.meanGapMs = dice.roughlyBetween(700, 5_000);
@@ -51,12 +53,13 @@ public final class Faults {
         if (machines.nodes().size() > 3 && drainDice.chance(0.4)) {
             calls.after(drainDice.between(0, forMs / 2), this::drain);
         }
+        reshaping.start(forMs);
         return forMs;
     }
 
     /** Whether the last fault has struck and ended. Recovery may have a long way to go. */
     public boolean over() {
-        return calls.nowMs() > Math.max(lastStrikeMs, overAtMs) && destruction.over();
+        return calls.nowMs() > Math.max(lastStrikeMs, overAtMs) && destruction.over() && reshaping.over();
     }
 
     public Map<Fault, Long> struck() {

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 /** Lets faults overlap and end on time, restarts nodes as a supervisor would, and records who is cut off. */
 public final class Machines {
     private static final long WATCH_MS = 50;
-    private static final int MAX_NODES = 9;
+    private static final int MAX_NODES = 9 + Reshaping.MAX_JOINS;
 
     private final Calls calls;
     private final SimulatedCluster cluster;

@@ -18,6 +18,7 @@ public enum Sighting {
     DEGRADED,
     WITHHELD,
     DELAYED,
+    OVERLOAD,
     GONE,
     SPLIT,
     BOUNDARIES_MOVED,
