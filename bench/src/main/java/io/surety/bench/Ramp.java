@@ -28,14 +28,14 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Raises the load on three tasks until one is on its fallback and one is behind, holds it there, adds nodes, and waits
+ * Raises the load on three tasks until the controller moves one to its fallback, holds it there, adds nodes, and waits
  * until all are exact and on time again. The first nodes share one core and the new ones share three more, so that a
  * small machine can play both parts.
  */
 final class Ramp {
     private static final int FIRST_CORES = 1;
     private static final int ADDED_CORES = 3;
-    private static final int BEHIND_SECONDS = 3;
+    
     private static final int LATENESS_SECONDS = 5;
     private static final int STEPS = 80;
     private static final int FIRST_STEP = 2;
@@ -146,7 +146,7 @@ final class Ramp {
         awaitCalm(1);
         long riseFrom = Session.nowSecond();
         for (int step = FIRST_STEP + 1;
-                !timeline.decidedSince(riseFrom, "moved tolerant") || secondsBehind() < BEHIND_SECONDS;
+                !timeline.decidedSince(riseFrom, "moved tolerant");
                 step++) {
             if (step > STEPS) {
                 throw new IOException("the cluster carried all " + settings.plugs() + " plugs; raise --plugs");
