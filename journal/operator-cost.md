@@ -87,6 +87,10 @@ gone is ignored, and the window is loaded as before.
 | `realistic`, where the band's tie is half of all readings, and loads after serving | 2.5 s | 0.65 to 0.75 s |
 | SUM | 1.6 s | 0.09 s |
 
+On real nodes, `surety bench faults --window 1800 --faults 5` killed two, and every checked result was exact. They served
+about 7.5 and 9 s after starting, reckoned from the times of its progress lines, which are good to a second or two.
+The three nodes shared six cores. That is half the true window: replay and band both grow with it, and an hour was not timed.
+
 Only thresholds, COUNT and SUM by the whole key are saved. Other groupings number their groups in the order that they meet
 them, and MIN, MAX and selected quantiles hold much more than a few numbers for each group.
 
