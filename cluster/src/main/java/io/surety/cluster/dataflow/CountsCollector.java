@@ -20,8 +20,8 @@ import java.util.TreeMap;
 
 /**
  * Fills a ring from the partitions. A slide goes in only once every partition's counts for it are here, and each
- * partition is asked only for what follows its last answer, so no contribution can count twice. It goes no further than the
- * boundaries are settled, and uses an answer only for the slides whose range it asked for.
+ * partition is asked only for what follows its last answer, so no contribution can count twice. It goes no further
+ * than the boundaries are settled, and uses an answer only for the slides whose range it asked for.
  */
 final class CountsCollector {
     private final NodeServices services;
