@@ -110,9 +110,11 @@ The first row's skew came from the root, which had its own node build the overla
 **At this size fixed boundaries meet the target too, and cost less.** Data is about a twentieth of an owner's work, and the rest is requests, which cost every
 owner the same. Moving added 13% to range work and, on these crowded cores, 110 ms to the median result. The gain grows with the data.
 
+A replay of 100 plugs on five nodes did not slow down with overlapping owners. Its first 30 s, in a cold JVM, gave 8,100 slides with moves and 6,800 without. Neither was run to its end.
+
 ## What to try next
 
-- Measure 12 nodes at 400,000 plugs and more, on enough cores, and the time of a long replay while owners overlap.
+- Measure 12 nodes at 400,000 plugs and more, on enough cores, and a replay of large slides, where each further round moves a tree back and forth.
 - Count the fixed cost of a range in the test for a move, so that a small stream stays on the two-round path.
 - Measure open slides. Load is now seen only after the close, so a move takes effect about 6 slides after the load changed, which is 11 s or so with a lateness of 5 s.
 - Remove ranges when a cluster shrinks.
