@@ -5,7 +5,7 @@ import { html, number, show, table, time, toned } from "./dom.js";
 const NODE_TONES = { up: "good", unreachable: "bad", draining: "warn" };
 
 function showNodes(status) {
-  const partitions = status.streams.flatMap((stream) => stream.partitions);
+  const partitions = status.streams.flatMap((stream) => stream.partitions).filter((partition) => partition.state !== "retired");
   const rows = status.nodes.map((node) => [
     [node.id, toned("faint", node.id === status.controller ? " controller" : "")],
     toned(NODE_TONES[node.state] ?? "faint", node.state),

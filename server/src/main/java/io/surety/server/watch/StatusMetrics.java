@@ -43,9 +43,11 @@ public final class StatusMetrics {
                 .set((double) stream.partitions().stream()
                         .filter(partition -> self.equals(partition.leader()))
                         .count());
-        gauge("partitions", "A stream's partitions", "stream")
+        gauge("partitions", "A stream's current partitions", "stream")
                 .labelValues(stream.name())
-                .set(stream.partitions().size());
+                .set((double) stream.partitions().stream()
+                        .filter(partition -> partition.state().equals("current"))
+                        .count());
     }
 
     private void addTask(ClusterStatus.TaskStatus task) {
