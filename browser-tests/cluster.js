@@ -1,4 +1,4 @@
-// Three real nodes on free ports, for a test.
+// Four real nodes on free ports: with fewer, value ranges report no load.
 
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
@@ -10,7 +10,7 @@ import { setTimeout } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
 const SURETY = fileURLToPath(new URL("../surety", import.meta.url));
-const PORTS = 30;
+const PORTS = 40;
 
 function isFree(port) {
   return new Promise((resolve) => {
@@ -29,7 +29,7 @@ async function freePorts() {
 export async function startCluster() {
   const dir = mkdtempSync(join(tmpdir(), "surety-browser-"));
   const port = String(await freePorts());
-  const up = spawn(SURETY, ["cluster", "up", "--dir", dir, "--port", port], { stdio: ["ignore", "ignore", "inherit"] });
+  const up = spawn(SURETY, ["cluster", "up", "--nodes", "4", "--dir", dir, "--port", port], { stdio: ["ignore", "ignore", "inherit"] });
   const exited = once(up, "exit");
   const stop = async () => {
     up.kill();

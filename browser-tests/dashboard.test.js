@@ -67,7 +67,7 @@ test("an empty cluster shows its nodes, under a strict policy", async () => {
   const reply = await page.goto(cluster.url);
   assert.match(reply.headers()["content-security-policy"], /^default-src 'none'; script-src 'self';/);
   await see("#tasks", "No tasks yet");
-  await see("#nodes tbody tr:nth-child(3)", "up");
+  await see("#nodes tbody tr:nth-child(4)", "up");
 });
 
 test("a task shows its contract, and the top few of 60,000 rows, with keys as they were sent", async () => {
@@ -81,7 +81,7 @@ test("a task shows its contract, and the top few of 60,000 rows, with keys as th
   await see("#top", "12 of 60,000 rows");
   assert.deepEqual(await page.locator("#top tbody tr:first-child td").allTextContents(), [MARKUP, HUGE_KEY, "99.5"]);
   await see("#decisions", "added task takings");
-  await see("#ranges", "sales");
+  await see("#ranges tr", /sales.*\d µs/);
   assert.ok(Math.max(...sizes) < 100_000, "no reply holds all the rows");
 });
 
@@ -91,6 +91,7 @@ test("a heading sorts the rows, and a task's name shows its globals", async () =
   await page.getByRole("link", { name: "typical" }).click();
   await see("#history figcaption", "<b>middle</b>: 5");
   assert.equal(await page.locator("main img").count(), 0);
+  assert.doesNotMatch(await page.locator("body").innerText(), /NaN|undefined/);
 });
 
 test("the metrics count verdicts and labels", async () => {

@@ -9,7 +9,7 @@ function showNodes(status) {
   const rows = status.nodes.map((node) => [
     [node.id, toned("faint", node.id === status.controller ? " controller" : "")],
     toned(NODE_TONES[node.state] ?? "faint", node.state),
-    node.url,
+    [node.url, toned("faint", node.zone ? ` in ${node.zone}` : "")],
     partitions.filter((partition) => partition.replicas.includes(node.id)).length,
     partitions.filter((partition) => partition.leader === node.id).length,
   ]);
@@ -24,15 +24,15 @@ function values({ low, high }) {
 
 function showRanges(status) {
   const ranges = status.streams.flatMap((stream) => stream.value_ranges.map((range) => ({ stream, ...range })));
-  const busiest = Math.max(1, ...ranges.map((range) => range.load?.pairs_per_slide ?? 0));
-  const load = ({ pairs_per_slide: pairs }) => [html("meter", { value: pairs, max: busiest }), number(pairs)];
+  const busiest = Math.max(1, ...ranges.map((range) => range.load?.estimated_ns_per_slide ?? 0));
+  const load = ({ estimated_ns_per_slide: ns }) => [html("meter", { value: ns, max: busiest }), `${number(Math.round(ns / 1000))} µs`];
   const rows = ranges.map((range) => [
     `${range.stream.name} #${range.measure}`,
     values(range),
     range.replicas.join(" "),
     range.load ? load(range.load) : toned("faint", "even: every node holds it"),
   ]);
-  show("ranges", table(["measure", "unscaled values", "owners", "pairs a slide"], rows, "No task counts values."));
+  show("ranges", table(["measure", "unscaled values", "owners", "work a slide"], rows, "No task counts values."));
 }
 
 export function showCluster(status) {

@@ -23,7 +23,11 @@ function charts(task, results) {
   const globals = Object.keys(results.at(-1).globals).map((name) => draw(name, (result) => result.globals[name]));
   const readings = draw("readings in the newest slide", (result) => result.slide_readings);
   const ceiling = task.recent?.ceiling_ms / 1000;
-  const delay = (result) => result.decided_at - result.window_end;
+  const delay = (result) => {
+    const taken = result.decided_at - result.window_end;
+    // Past the ceiling but not delayed, so it was made under a manual clock.
+    return taken > ceiling && !result.quality.delayed ? null : taken;
+  };
   return [...globals, readings, ...(ceiling > 0 ? [draw("seconds from window_end to decision", delay, ceiling)] : [])];
 }
 

@@ -18,12 +18,12 @@ function achievedQuality(recent) {
   if (recent.max_rank_error > 0) terms.push(`rank error ≤ ${bound(recent.max_rank_error)}`);
   if (recent.min_coverage < 1) terms.push(`coverage ≥ ${Math.floor(recent.min_coverage * 100) / 100}`);
   if (recent.degraded > 0) terms.push(`${recent.degraded} of ${recent.results} degraded`);
-  return toned(recent.degraded > 0 ? "warn" : "good", terms.join(", ") || "exact");
+  return toned(recent.degraded > 0 ? "warn" : "good", terms.join("\n") || "exact");
 }
 
 function achievedDelay(recent) {
   if (recent.ceiling_ms === 0) return toned("faint", "manual clock");
-  const late = recent.delayed > 0 ? `, ${recent.delayed} of ${recent.results} delayed` : "";
+  const late = recent.delayed > 0 ? `\n${recent.delayed} of ${recent.results} delayed` : "";
   return toned(late ? "bad" : "good", `${seconds(recent.delay_ms)}, worst ${seconds(recent.max_delay_ms)}${late}`);
 }
 

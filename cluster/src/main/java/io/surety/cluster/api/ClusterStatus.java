@@ -28,7 +28,7 @@ public record ClusterStatus(
         long diskFreeBytes) {
 
     /** A node, whose state is up, unreachable, draining, drained or removed. */
-    public record NodeStatus(String id, String url, String state) {}
+    public record NodeStatus(String id, String url, String zone, String state) {}
 
     /** A stream's placement. The clock is in epoch seconds, and null until a manual one starts. */
     public record StreamStatus(

@@ -104,8 +104,8 @@ public final class StatusReport {
         return Stream.concat(
                         identity.nodes().stream()
                                 .map(node -> new ClusterStatus.NodeStatus(
-                                        node.id(), node.url(), stateOf(links, map, node.id()))),
-                        identity.removed().stream().map(id -> new ClusterStatus.NodeStatus(id, "", "removed")))
+                                        node.id(), node.url(), node.zone(), stateOf(links, map, node.id()))),
+                        identity.removed().stream().map(id -> new ClusterStatus.NodeStatus(id, "", "", "removed")))
                 .toList();
     }
 
