@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * only while they come from several senders at once: a lone sender that waits for each reply would gain nothing.
  */
 final class Proposer {
-    static final int LINGER_MS = 20;
+    static final int LINGER_MS = 30;
 
     /** A steady stream may never overlap by chance, so every so often a lone batch lingers to find out. */
     private static final int PROBE_EVERY = 32;

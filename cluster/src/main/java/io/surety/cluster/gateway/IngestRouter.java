@@ -83,6 +83,8 @@ final class IngestRouter {
                             PartitionCalls.INGEST,
                             batch)
                     .thenCompose(reply -> {
+                        // A slow disk can hold a batch for longer than a node that is cut off may go on answering.
+                        links.peers().requireMajority();
                         Receipt receipt = reply.value();
                         resent |= reply.resent();
                         Verdicts verdicts = receipt.verdicts();
