@@ -140,8 +140,19 @@ final class Handover {
             return Async.then(
                     loop,
                     partition.takeIn(extract),
-                    _ -> rest(extract.more() ? REST_FACTOR * (nowMs() - startedMs) : 0));
+                    _ -> rest(extract.more() ? REST_FACTOR * importsHere() * (nowMs() - startedMs) : 0));
         });
+    }
+
+    /** The children that are being prepared on this node, which share one allowance of its time. */
+    private long importsHere() {
+        return services.control().map().streams().stream()
+                .flatMap(stream -> stream.partitions().stream())
+                .filter(child -> child.pending()
+                        && child.placement()
+                                .replicas()
+                                .contains(services.links().self()))
+                .count();
     }
 
     private CompletableFuture<Boolean> rest(long ms) {
