@@ -1,0 +1,68 @@
+# Splitting a partition while it runs
+
+## The problem
+
+A stream got two partitions a node when it was created, and kept them. On a cluster that grows from 3 nodes to 100, six
+partitions can use 18 nodes at most. A partition cannot simply hand over half of its keys, because a key's state is a
+day of blocks, and blocks name keys by ids that are private to the partition.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning, and have no numbers.
+
+| option | why not |
+| --- | --- |
+| Start with 500 partitions. | Every partition costs a group, a log entry each second and a request from every value range, on three nodes too. |
+| Clone the parent's state and blocks, and filter on reading. | Children must start on the parent's nodes, and each reads all of its siblings' readings for a whole window. |
+| Start children empty, and merge rows from both sides of the fence. | A per-key median does not merge, so the operators would have to read two partitions. |
+| Children import the parent's closed slides through their own logs. | Chosen. A child is an ordinary partition, with its own key ids, and repair, moves and operators need no special case. |
+
+## Why it is safe
+
+- A slide of a key has one owner for good: the parent up to its fence, and a child after it. Identity includes the time,
+  so duplicates and conflicts never have to be checked across the fence.
+- The fence is an entry in the parent's log, no earlier than its newest reading or loan. Shares of `max_rate` are
+  differences of one rounded function of the hash, so the children's sum to exactly the parent's.
+- The parent never closes past its fence. A reader with an old map waits there, and cannot take silence for empty slides.
+- The parent's leader, not the controller, reports the fence, and repeats that until the map shows it. A controller that
+  dies after asking for the fence would otherwise leave slides with no owner until its successor's first survey.
+- A partition hands back the rows that are not its own, and the gateway sends those on. The gateway's map is then only a
+  hint, and a client may use a route of any age.
+- A child's first result is a base of its own. A subscriber replays from there, or from a later base, and drops the
+  parent's rows in the same step, so `changes` shows no difference.
+
+## What went wrong
+
+- The first design pinned the block floor for the whole split. With splits that overlap it would never have moved, so the
+  floor now trails what each child has on two disks.
+- A child that knew its fence, but still lacked imports, could not close its own slides, and would have saved readings
+  that were late by the clock. This came up on paper, so it refuses by the clock as well.
+- The simulated test found a result 1.3 s late, just after a fence. The split looked guilty, and was not: a child had been
+  moved, and a request for the next slide's counts sat at the replica that had left the group until its patience ran out.
+  Such a replica now sends waiting readers away.
+- On real processes the balancer moved children that were still importing, on loads that counted readings twice. It now
+  waits for the fence.
+
+## Pacing the import
+
+Three nodes and `surety bench steady --plugs 100000 --window 60` shared 3 cores of a busy machine (load average 85 to 126).
+The manifest asked for 12 partitions in place of 6. Delays are those of `outliers_24h` past the close, and its ceiling
+allows 1,000 ms. There was one run of each, so the difference is a hint.
+
+| rest after each step, up to 250 ms | until the last fence | median delay before | worst delay meanwhile |
+| --- | --- | --- | --- |
+| twice the step's time (a1b79bc) | 12.0 s | about 40 ms | 779 ms |
+| that, times the children on the node | 11.2 s | about 50 ms | 457 ms |
+
+The second is kept. Neither run had a wrong result, a refusal or a late outlier result. The history was only about two
+minutes long; the import of a full day has not been timed.
+
+## Growing
+
+- Simulated, 3 nodes to 100, with `partitions: 200` on a stream of 2: two rounds put replicas on all 100 nodes, and all 58
+  results were exact and on time. The simulation charges nothing for computing.
+- Real processes, 3 nodes to 6 under 60,000 readings/s, all on the same 3 busy cores: load alone split 6 partitions into
+  12, in 11 s. Of 824 results none was wrong, and no reading was refused. Three outlier results missed their ceiling, by
+  566 ms at most; for `outliers_24h` that was in the import's first two seconds. Before the two fixes to moves and the new
+  pacing, 23 had.
+- 550 seeded scenarios with faults split 1,238 partitions, and broke no check.
