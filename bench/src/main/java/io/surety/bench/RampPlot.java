@@ -95,7 +95,7 @@ final class RampPlot {
                 .toList();
         for (int index = 0; index < shown.size(); index++) {
             double second = shown.get(index).atMs() / 1000.0 - timeline.startSecond();
-            int top = TOP - 20 + 11 * (index % 2);
+            int top = TOP - 30 + 11 * (index % 2);
             add("<path d='M%.1f %dV%d' stroke='#888' stroke-dasharray='3 3'/>", x(second), top + 2, bottom);
             text(x(second), top, "middle", String.valueOf(index + 1));
             text(

@@ -1,0 +1,51 @@
+# What a task can give up that really saves CPU
+
+## The problem
+
+A fallback is useful under overload only if it is cheaper. But the global median costs little, and approximating it frees
+nothing by itself. A task's own cost is its keyed operators, and all three replicas of a partition run them.
+
+## Options
+
+**A. Order the work.** A worker used to queue one slice for every task and partition, so ingest waited for all of them.
+Now it queues one, and picks it by priority. This saves nothing, but it decides who waits, with no controller involved.
+
+**B. Hold the quantile** while its proven error is within the fallback. The proof needs only exact counts, not `max_rate`.
+`KeyedBenchmark` on `moving` slides an hour's window 600 times, on a busy 32-core EPYC. Warm runs, in ns a reading:
+
+| plan | exact | held within 0.001 | held within 0.01 |
+| --- | --- | --- | --- |
+| Voltline's, 20,000 plugs | 23.7, 22.7 | 22.5, 22.0 | 22.2, 25.6 |
+| every plug's median kept, 500 plugs | 1,682, 1,456 | 1,250, 2,035 | 1,484, 1,050 |
+
+**The saving is lost in the noise.** I had expected about a third. A held median must still cross the same readings when
+it catches up, so only back-and-forth movement is spared. The one clear gain is from globals to rows, 0.08 ms against 0.04
+at the median. It should matter where the median flaps across a tie, which [costs 227 ns](keyed-threshold.md), but that was
+not measured. It is kept for that case, and is the first thing to remove if that measurement disappoints.
+
+**C. Compute on one replica, and copy the rows to the others.** Rows stay exact and on three disks, so retention and the
+return to three replicas need nothing new. What is given up is the instant failover. This is where the saving is: three
+tasks, two of them in this mode, run five sets of operators in place of nine. In two ramps on one core, the lowest task
+first missed its ceiling at 36,000 to 46,000 readings a second. With two tasks in this mode, all three were at about their ceiling at 60,000.
+
+**D. Leave some partitions uncomputed**, within `min_coverage`. Not built. At a coverage of 0.75 it saves a quarter of the
+third that C leaves, and it needs gaps in feeds whose items are changes. Rows are still withheld when they are late.
+
+## When to act
+
+Busy nodes alone are no overload, since a backfill or a restart makes them. Late results alone may be a fault. One busy
+replica delays nothing. So it takes late results and two busy replicas of one part.
+
+## Wrong guesses
+
+- **"CPU time predicts whether a task fits again."** With three nodes sharing two cores, a task was restored after 8 s and
+  made the lowest one late at once. Each node believed that it had both cores. A task is now charged for the time that it
+  holds a worker. A relapse still happened once, while partitions were splitting, so the doubling wait is needed.
+- **"Voltline's query will overload two cores."** Three copies of it, on a 60 s window, first missed a ceiling at
+  1,850,000 readings a second. The ramp uses a form of the query that keeps every plug's median.
+- **"A survey will show the overload."** In a simulation that made every task on a worker slow, nodes were too busy to force
+  their feeds in time, so they counted as silent, and the overload was declared after about 25 s. How busy a node is
+  now counts even if the rest of its answer is late. In that run the results had not recovered a minute after the overload
+  ended. That kind of slowness, where even bookkeeping cannot keep up, has not been tried again.
+- **"Priority protects the strict task."** Only while it fits alone. In a ramp to 80,000 readings a second, twice the
+  capacity, it was late for 40 of 241 results, by up to 5.3 s. The others waited 43 s and 71 s, and all recovered.
