@@ -1,0 +1,82 @@
+package io.surety.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.bench.Voltline;
+import io.surety.cli.local.ProcessCluster;
+import io.surety.client.ClusterApi;
+import io.surety.client.Credentials;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The steps of docs/security.md, on real processes. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SecuredClusterTest {
+    private static final int PORT = Integer.getInteger("surety.test.port", 7700);
+
+    private final List<Process> processes = new ArrayList<>();
+
+    @AfterEach
+    void stop() {
+        processes.forEach(process -> process.destroyForcibly().onExit().join());
+    }
+
+    private ProcessBuilder surety(Path dir, String arguments) throws IOException {
+        List<String> command = new ArrayList<>(ProcessCluster.suretyCommand());
+        command.addAll(List.of(arguments.split(" ", -1)));
+        return new ProcessBuilder(command).directory(dir.toFile()).redirectErrorStream(true);
+    }
+
+    private Process start(ProcessBuilder builder) throws IOException {
+        processes.add(builder.start());
+        return processes.getLast();
+    }
+
+    private String run(Path dir, String token, String arguments) throws IOException {
+        ProcessBuilder builder = surety(dir, arguments + " --url " + url(1));
+        builder.environment().putAll(Map.of("SURETY_CA", "s/ca.pem", "SURETY_TOKEN_FILE", "s/" + token + ".token"));
+        return new String(start(builder).getInputStream().readAllBytes(), UTF_8);
+    }
+
+    private static String url(int node) {
+        return "https://127.0.0.1:" + (PORT + 10 * node);
+    }
+
+    @Test
+    void initMakesWhatNodesAndClientsNeed(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
+        Process init = start(surety(dir, "init --single-machine --secrets s " + url(0) + " " + url(1) + " " + url(2)));
+        BufferedReader said = init.inputReader(UTF_8);
+        assertThat(said.readLine()).startsWith("Copy s/nodes/127.0.0.1 to 127.0.0.1");
+        for (int node = 0; node < 3; node++) {
+            String arguments = "node --id n" + node + " --dir n" + node + " --port " + (PORT + 10 * node);
+            start(surety(dir, arguments + " --secrets s/nodes/127.0.0.1")
+                    .redirectOutput(dir.resolve(node + ".log").toFile()));
+        }
+        assertThat(said.lines()).last().isEqualTo("Formed a cluster of n0, n1, n2.");
+        Credentials reader = Credentials.read(dir.resolve("s/ca.pem"), dir.resolve("s/read.token"));
+        new ClusterApi(List.of(url(0), url(1), url(2)), reader)
+                .withPatience(Duration.ofMinutes(1))
+                .awaitServing();
+
+        Files.writeString(dir.resolve("m.yaml"), Voltline.example(1000).replace("clock: wall", "clock: manual"));
+        Files.writeString(dir.resolve("r.csv"), "ts,home,plug,load\n1700000000,17,1,41.5\n");
+        assertThat(run(dir, "ingest", "apply m.yaml")).contains("this needs the admin token");
+        assertThat(run(dir, "admin", "apply m.yaml")).contains("created");
+        assertThat(run(dir, "admin", "ingest --replay readings r.csv")).contains("saved");
+        assertThat(run(dir, "read", "results outliers_1h --from 1700000001 --limit 1 --format json"))
+                .contains("41.5");
+        assertThat(dir.resolve("1.log")).content().doesNotContain(reader.token());
+    }
+}
