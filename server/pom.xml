@@ -53,5 +53,11 @@
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-mqtt</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-tcnative-boringssl-static</artifactId>
+      <!-- Netty uses it where it loads. Handshakes are what a reconnecting fleet costs. -->
+      <scope>runtime</scope>
+    </dependency>
   </dependencies>
 </project>
