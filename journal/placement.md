@@ -38,7 +38,9 @@ each other, and nothing moves in the 90 s that follow. Draining and removing all
 them, misses no ceiling. Drains also survive pauses and power cuts followed by a lost disk.
 
 On real processes, in `surety bench ramp` at 120,000 readings a second with a 60 s window, three new nodes took nine
-partition replicas in 25 s. The strict task was never late.
+partition replicas in 25 s. The strict task was never late. With Voltline's manifest at 20,000 readings a second and
+only seconds of history, `surety drain` emptied one node of four in 12 s. None of the 22 results of `outliers_1h` that
+spanned the drain, the stop and the removal was late; the slowest took 523 ms.
 
 ## What went wrong
 
