@@ -35,7 +35,7 @@ import tools.jackson.databind.json.JsonMapper;
 final class Ramp {
     private static final int FIRST_CORES = 1;
     private static final int ADDED_CORES = 3;
-    
+
     private static final int LATENESS_SECONDS = 5;
     private static final int STEPS = 80;
     private static final int FIRST_STEP = 2;
@@ -145,9 +145,7 @@ final class Ramp {
         // Cold code and a filling window can pass for overload, so the rise starts from a calm cluster.
         awaitCalm(1);
         long riseFrom = Session.nowSecond();
-        for (int step = FIRST_STEP + 1;
-                !timeline.decidedSince(riseFrom, "moved tolerant");
-                step++) {
+        for (int step = FIRST_STEP + 1; !timeline.decidedSince(riseFrom, "moved tolerant"); step++) {
             if (step > STEPS) {
                 throw new IOException("the cluster carried all " + settings.plugs() + " plugs; raise --plugs");
             }
