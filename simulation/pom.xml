@@ -34,6 +34,11 @@
       <scope>runtime</scope>
       <optional>true</optional>
     </dependency>
+    <dependency>
+      <groupId>io.surety</groupId>
+      <artifactId>surety-workload</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

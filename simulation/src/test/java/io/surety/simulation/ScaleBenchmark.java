@@ -1,0 +1,125 @@
+package io.surety.simulation;
+
+import io.surety.cluster.Node;
+import io.surety.cluster.api.FileSizes;
+import io.surety.cluster.api.Gateway;
+import io.surety.cluster.api.NodeAddress;
+import io.surety.cluster.api.NodeSettings;
+import io.surety.cluster.api.ResultQuery;
+import io.surety.cluster.api.Subscription;
+import io.surety.platform.sim.Simulation;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamRoute;
+import io.surety.query.manifest.Manifest;
+import io.surety.sql.ManifestCompiler;
+import io.surety.workload.PlugStream;
+import io.surety.workload.Profile;
+import io.surety.workload.Trace;
+import io.surety.workload.TraceSpec;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Runs real nodes in the simulation under a light load, and prints their messages and bytes for each slide, by cause.
+ * Each partition's leader gets one batch a second, and the last node has a subscriber to outliers_1h. Arguments: the
+ * path of Voltline's manifest, then one or more cluster sizes.
+ */
+public final class ScaleBenchmark {
+    private static final int PLUGS = 20_000;
+    private static final int WARM_UP_SLIDES = 9;
+    private static final int SLIDES = 6;
+
+    private final Simulation simulation = new Simulation(1);
+    private final Trace trace =
+            Trace.of(new TraceSpec(77, Profile.MOVING, PLUGS / 20 * 3, PLUGS, Simulation.START_MS / 1000));
+    private final List<NodeAddress> addresses;
+    private final List<Gateway> gateways = new ArrayList<>();
+    private final TrafficMeter meter;
+    private long saved;
+    private long results;
+
+    private ScaleBenchmark(int nodes) {
+        addresses = IntStream.rangeClosed(1, nodes)
+                .mapToObj(number -> "n" + number)
+                .map(id -> new NodeAddress(id, "http://" + id + ":7400", id + ":7401", id + ":7402", ""))
+                .toList();
+        List<String> peers = addresses.stream().map(NodeAddress::peer).toList();
+        meter = new TrafficMeter(peers);
+        for (NodeAddress address : addresses) {
+            gateways.add(Node.start(
+                    meter.watch(
+                            gateways.size(), simulation.machine(address.peer()).boot()),
+                    new NodeSettings(address, peers, FileSizes.DEFAULT)));
+        }
+    }
+
+    public static void main(String[] args) throws IOException {
+        Manifest manifest =
+                ManifestCompiler.compile(Files.readString(Path.of(args[0])), new Manifest(List.of(), List.of()));
+        for (int arg = 1; arg < args.length; arg++) {
+            new ScaleBenchmark(Integer.parseInt(args[arg])).run(manifest);
+        }
+    }
+
+    private void run(Manifest manifest) {
+        Gateway contact = gateways.getLast();
+        simulation.await(contact.form(addresses, false));
+        simulation.runFor(2_000);
+        meter.reset();
+        simulation.await(contact.apply(manifest, false));
+        System.out.printf("%n%d nodes, applying the manifest (totals)%n", addresses.size());
+        meter.print(1);
+        simulation.runFor(1_300 - simulation.nowMs() % 1000);
+        follow(simulation.await(contact.subscribe(
+                "outliers_1h",
+                new ResultQuery(
+                        simulation.nowMs() / 1000,
+                        Long.MAX_VALUE,
+                        ResultQuery.Rows.CHANGES,
+                        Long.MAX_VALUE,
+                        1,
+                        List.of(),
+                        false))));
+        sendFor(WARM_UP_SLIDES, simulation.await(contact.route(PlugStream.NAME)));
+        StreamRoute route = simulation.await(contact.route(PlugStream.NAME));
+        meter.reset();
+        saved = 0;
+        results = 0;
+        sendFor(SLIDES, route);
+        System.out.printf(
+                "%n%d nodes, %d partitions: %d of %d readings saved and %d results delivered in %d slides%n",
+                addresses.size(), route.partitionCount(), saved, SLIDES * PLUGS, results, SLIDES);
+        meter.print(SLIDES);
+    }
+
+    private void sendFor(int seconds, StreamRoute route) {
+        for (int second = 0; second < seconds; second++) {
+            ReadingBatch batch = new ReadingBatch(route.schema(), PLUGS);
+            trace.addReadings(simulation.nowMs() / 1000, 0, PLUGS, batch);
+            for (ReadingBatch.Part part : route.split(batch)) {
+                var _ = leaderOf(route, part.partition())
+                        .ingest(route.id(), part.partition(), part.readings().encode())
+                        .thenAccept(verdicts -> saved += part.readings().size() - verdicts.refused());
+            }
+            simulation.runFor(1_000);
+            simulation.requireNoHalt();
+        }
+    }
+
+    private Gateway leaderOf(StreamRoute route, int partition) {
+        String host = route.partitions().get(partition).leader().split(":", -1)[0];
+        return gateways.get(addresses.stream().map(NodeAddress::id).toList().indexOf(host));
+    }
+
+    private void follow(Subscription subscription) {
+        var _ = subscription.next().thenAccept(lines -> {
+            results += new String(lines, StandardCharsets.UTF_8).lines().count();
+            simulation.schedule(0, () -> follow(subscription));
+        });
+    }
+}
