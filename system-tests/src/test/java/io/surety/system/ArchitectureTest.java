@@ -3,6 +3,7 @@ package io.surety.system;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noMethods;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -111,6 +112,11 @@ class ArchitectureTest {
                         .flatMap(type -> type.getDirectDependenciesFromSelf().stream())
                         .filter(use -> !mayUse(moduleOf(use.getOriginClass()), moduleOf(use.getTargetClass()))))
                 .isEmpty();
+    }
+
+    @Test
+    void aNodesPackagesFormNoCycle() {
+        slices().matching("io.surety.cluster.(*)..").should().beFreeOfCycles().check(CLASSES);
     }
 
     @Test

@@ -6,7 +6,6 @@ import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.Partitioning;
 import io.surety.cluster.catalog.SplitPlan;
 import io.surety.cluster.catalog.StreamEntry;
-import io.surety.cluster.dataflow.PartitionCalls;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.net.Answer;
 import io.surety.cluster.net.Async;
@@ -97,7 +96,7 @@ final class Splitter {
                             .askAny(
                                     partition.placement().replicas(),
                                     PATIENCE_MS,
-                                    PartitionCalls.TRAFFIC,
+                                    PartitionOrders.TRAFFIC,
                                     FeedId.blocks(stream.id(), partition.number()))
                             .thenApply(Answer::value))
                     .toList();
@@ -136,10 +135,10 @@ final class Splitter {
                         Objects.requireNonNull(children.getFirst().parent()).rowsAfter()));
         // There is no way back from the fence, so each child first proves that it can commit.
         List<CompletableFuture<Leaders.Reply<Boolean>>> synced = children.stream()
-                .map(child -> call(stream, child, PartitionCalls.SYNC, child.version()))
+                .map(child -> call(stream, child, PartitionOrders.SYNC, child.version()))
                 .toList();
         loop.when(
-                Async.then(loop, Async.all(loop, synced), _ -> call(stream, parent, PartitionCalls.FENCE, atLeast)),
+                Async.then(loop, Async.all(loop, synced), _ -> call(stream, parent, PartitionOrders.FENCE, atLeast)),
                 _ -> {},
                 Async::expected);
     }

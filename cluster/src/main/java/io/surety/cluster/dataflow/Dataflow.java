@@ -8,6 +8,7 @@ import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.Placement;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.control.ControlReplica;
+import io.surety.cluster.control.PartitionOrders;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.load.LoadMeter;
 import io.surety.cluster.load.NodeLoad;
@@ -48,7 +49,7 @@ public final class Dataflow {
         rpc.serve(
                 PartitionCalls.EXTRACT,
                 request -> on(request.blocks(), PartitionHost.class, host -> host.extract(request)));
-        rpc.serve(PartitionCalls.TRAFFIC, blocks -> on(blocks, PartitionHost.class, PartitionHost::traffic));
+        rpc.serve(PartitionOrders.TRAFFIC, blocks -> on(blocks, PartitionHost.class, PartitionHost::traffic));
         rpc.serve(
                 PartitionCalls.OPEN_COUNTS,
                 request -> on(request.counts().blocks(), PartitionHost.class, host -> host.openCounts(request)));

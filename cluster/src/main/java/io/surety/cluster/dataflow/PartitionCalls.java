@@ -5,7 +5,6 @@ import io.surety.cluster.net.Codec;
 import io.surety.cluster.net.Method;
 import io.surety.ingest.Extract;
 import io.surety.ingest.Receipt;
-import io.surety.ingest.Traffic;
 import io.surety.operators.counts.ValueRange;
 import io.surety.platform.Network;
 import io.surety.protocol.HashRange;
@@ -41,15 +40,6 @@ public final class PartitionCalls {
     public static final Method<byte[], Receipt> INGEST = new Method<>(
             "ingest", Network.Lane.BULK, Codec.BYTES, new Codec<>((out, receipt) -> receipt.write(out), Receipt::read));
 
-    /** Has a partition give up the slides past the given one, or a later one. It tells the controller which. */
-    public static final Method<Long, Long> FENCE = new Method<>("fence", Network.Lane.URGENT, Codec.LONG, Codec.LONG);
-
-    public static final Method<FeedId, Traffic> TRAFFIC = new Method<>(
-            "partition.traffic",
-            Network.Lane.URGENT,
-            new Codec<>((out, blocks) -> blocks.write(out), FeedId::read),
-            Codec.json(Traffic.class));
-
     static final Method<ExtractRequest, Extract> EXTRACT = new Method<>(
             "partition.extract",
             Network.Lane.BULK,
@@ -62,10 +52,6 @@ public final class PartitionCalls {
                     in -> new ExtractRequest(
                             FeedId.read(in), new HashRange(in.getVarint(), in.getVarint()), in.getSigned())),
             new Codec<>((out, extract) -> extract.write(out), Extract::read));
-
-    /** Replies once the partition judges by the given version of the control state. */
-    public static final Method<Long, Boolean> SYNC =
-            new Method<>("sync", Network.Lane.URGENT, Codec.LONG, Codec.BOOLEAN);
 
     static final Method<byte[], byte[]> LEND = new Method<>("lend", Network.Lane.URGENT, Codec.BYTES, Codec.BYTES);
 

@@ -5,6 +5,7 @@ import io.surety.cluster.catalog.CountsEntry;
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
+import io.surety.cluster.control.PartitionOrders;
 import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.load.PartLoop;
@@ -76,10 +77,10 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
             DiskSpace.requireRoom(links.platform());
             return partition.ingest(batch);
         });
-        office.serve(PartitionCalls.FENCE, handover::fence);
+        office.serve(PartitionOrders.FENCE, handover::fence);
         office.serve(PartitionCalls.LEND, partition::lend);
         office.serve(
-                PartitionCalls.SYNC,
+                PartitionOrders.SYNC,
                 version -> Async.then(loop, services.control().reached(version), state -> {
                     context.update(state);
                     return deleted

@@ -10,8 +10,8 @@ import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.control.ControlCalls;
 import io.surety.cluster.control.ControlView;
+import io.surety.cluster.control.PartitionOrders;
 import io.surety.cluster.dataflow.NodeServices;
-import io.surety.cluster.dataflow.PartitionCalls;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Leaders;
@@ -187,7 +187,7 @@ public final class ClientRequests {
                                     stream.groupOf(partition.number()),
                                     partition.placement().replicas(),
                                     ControlView.PATIENCE_MS,
-                                    PartitionCalls.SYNC,
+                                    PartitionOrders.SYNC,
                                     state.version()));
                 }
             }

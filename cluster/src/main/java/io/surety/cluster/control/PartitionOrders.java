@@ -1,0 +1,25 @@
+package io.surety.cluster.control;
+
+import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.net.Codec;
+import io.surety.cluster.net.Method;
+import io.surety.ingest.Traffic;
+import io.surety.platform.Network;
+
+/** What the controller, and whoever has just changed its state, asks of a partition. */
+public final class PartitionOrders {
+    /** Replies once the partition judges by the given version of the control state. */
+    public static final Method<Long, Boolean> SYNC =
+            new Method<>("sync", Network.Lane.URGENT, Codec.LONG, Codec.BOOLEAN);
+
+    /** Has a partition give up the slides past the given one, or a later one. It tells the controller which. */
+    public static final Method<Long, Long> FENCE = new Method<>("fence", Network.Lane.URGENT, Codec.LONG, Codec.LONG);
+
+    public static final Method<FeedId, Traffic> TRAFFIC = new Method<>(
+            "partition.traffic",
+            Network.Lane.URGENT,
+            new Codec<>((out, blocks) -> blocks.write(out), FeedId::read),
+            Codec.json(Traffic.class));
+
+    private PartitionOrders() {}
+}
