@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
 /** A node's replicas of all its groups, with their shared write-ahead log. Called on the main loop. */
 public final class Consensus {
     private static final Logger LOG = LoggerFactory.getLogger(Consensus.class);
-    private static final long SEGMENT_BYTES = 16 << 20;
-    private static final long SNAPSHOT_AFTER_BYTES = 8 << 20;
+    public static final long SEGMENT_BYTES = 16 << 20;
+    public static final long SNAPSHOT_AFTER_BYTES = 8 << 20;
 
     /** Carries messages to another node's {@link #receive}, with the guarantees of {@link Network}. */
     public interface Transport {

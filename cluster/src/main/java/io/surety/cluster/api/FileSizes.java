@@ -1,5 +1,6 @@
 package io.surety.cluster.api;
 
+import io.surety.consensus.Consensus;
 import io.surety.storage.SegmentLimits;
 
 /**
@@ -8,5 +9,5 @@ import io.surety.storage.SegmentLimits;
  * @param snapshotAfterBytes the least log of a group that is worth a snapshot
  */
 public record FileSizes(long logSegmentBytes, long snapshotAfterBytes, SegmentLimits feeds) {
-    public static final FileSizes DEFAULT = new FileSizes(16 << 20, 8 << 20, SegmentLimits.DEFAULT);
+    public static final FileSizes DEFAULT = new FileSizes(Consensus.SEGMENT_BYTES, Consensus.SNAPSHOT_AFTER_BYTES, SegmentLimits.DEFAULT);
 }
