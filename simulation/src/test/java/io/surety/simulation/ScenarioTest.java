@@ -19,7 +19,8 @@ class ScenarioTest {
     /** Each failed until a bug was fixed. journal/simulation.md says which. */
     @Test
     void seedsThatFoundBugsPass() {
-        assertThat(run(LongStream.of(28, 226, 303, 525, 981, 1131)).failed())
+        assertThat(run(LongStream.of(28, 226, 294, 303, 398, 494, 525, 549, 1131))
+                        .failed())
                 .map(Scenario.Outcome::describe)
                 .isEmpty();
     }

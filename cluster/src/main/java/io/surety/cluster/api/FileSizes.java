@@ -9,5 +9,6 @@ import io.surety.storage.SegmentLimits;
  * @param snapshotAfterBytes the least log of a group that is worth a snapshot
  */
 public record FileSizes(long logSegmentBytes, long snapshotAfterBytes, SegmentLimits feeds) {
-    public static final FileSizes DEFAULT = new FileSizes(Consensus.SEGMENT_BYTES, Consensus.SNAPSHOT_AFTER_BYTES, SegmentLimits.DEFAULT);
+    public static final FileSizes DEFAULT =
+            new FileSizes(Consensus.SEGMENT_BYTES, Consensus.SNAPSHOT_AFTER_BYTES, SegmentLimits.DEFAULT);
 }

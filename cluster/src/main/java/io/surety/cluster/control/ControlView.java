@@ -105,6 +105,11 @@ public final class ControlView implements FeedDirectory {
     }
 
     @Override
+    public List<String> hosts(FeedId feed) {
+        return map().hostsOf(feed);
+    }
+
+    @Override
     public @Nullable Mark mark(FeedId feed) {
         return joined() ? state.markOfPart(feed) : null;
     }

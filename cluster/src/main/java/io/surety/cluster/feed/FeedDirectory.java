@@ -8,6 +8,9 @@ public interface FeedDirectory {
     /** Empty for a feed that does not exist. */
     List<String> replicas(FeedId feed);
 
+    /** The replicas, and any node that the feed is moving to or from. */
+    List<String> hosts(FeedId feed);
+
     /** Null for a feed that does not exist. */
     @Nullable
     Mark mark(FeedId feed);

@@ -58,9 +58,9 @@ public final class FeedReader {
         return links.rpc().call(node, READ, new Request(feed, after, Long.MAX_VALUE));
     }
 
-    /** History from another node, for filling a hole here. */
+    /** History from another node, for filling a hole here. During a move, the extra host may have the only copy. */
     CompletableFuture<Span> copy(FeedId feed, long after, long through) {
-        List<String> others = directory.replicas(feed).stream()
+        List<String> others = directory.hosts(feed).stream()
                 .filter(node -> !node.equals(links.self()))
                 .toList();
         Loop loop = links.platform().mainLoop();
