@@ -68,7 +68,8 @@ final class RowProgress {
                     long from = Math.max(Math.max(decided, entry.after()), entry.rowsStart(task));
                     Followed followed =
                             new Followed(entry, from, services.links().clock().nowMs());
-                    followed.rowCount = decided == task.start() ? 0 : UNKNOWN;
+                    // A partition that takes over later starts with rows of its parent.
+                    followed.rowCount = from == task.start() ? 0 : UNKNOWN;
                     partitions.put(entry.number(), followed);
                     follow(followed);
                 }
