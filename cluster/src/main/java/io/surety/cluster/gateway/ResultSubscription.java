@@ -37,6 +37,8 @@ final class ResultSubscription implements Subscription {
     private @Nullable ResultAssembler assembler;
     private @Nullable CompletableFuture<byte[]> pending;
     private @Nullable SuretyException failure;
+    private volatile @Nullable CompletableFuture<byte[]> latestReply;
+    private volatile @Nullable SuretyException endCause;
     private boolean polling;
     private long earliest;
     private long written;
@@ -72,6 +74,8 @@ final class ResultSubscription implements Subscription {
     @Override
     public CompletableFuture<byte[]> next() {
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        latestReply = reply;
+        tellIfEnded();
         loop.execute(() -> {
             pending = reply;
             serve();
@@ -86,11 +90,22 @@ final class ResultSubscription implements Subscription {
 
     /** Any loop may call. */
     void end(SuretyException cause) {
+        endCause = cause;
+        tellIfEnded();
         onClose.accept(this);
         loop.execute(() -> {
             failure = Objects.requireNonNullElse(failure, cause);
             serve();
         });
+    }
+
+    /** Bypasses the worker, which under overload may be seconds behind. */
+    private void tellIfEnded() {
+        CompletableFuture<byte[]> reply = latestReply;
+        SuretyException cause = endCause;
+        if (reply != null && cause != null) {
+            reply.completeExceptionally(cause);
+        }
     }
 
     private void serve() {
