@@ -8,8 +8,10 @@ import io.surety.simulation.setup.Dice;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,9 @@ final class Destruction {
     private final SimulatedCluster cluster;
     private final Machines machines;
     private final Map<Integer, SimulatedDisk.Copy> backups = new HashMap<>();
+    /** Only a node that has joined can be removed. */
+    private final Set<Integer> joined = new HashSet<>();
+
     private int damaged = NONE;
     private int blows;
     private boolean underWay;
@@ -36,6 +41,7 @@ final class Destruction {
         this.dice = dice;
         this.cluster = calls.cluster();
         this.machines = machines;
+        joined.addAll(machines.nodes());
         machines.nodes().forEach(node -> calls.after(dice.between(0, 10_000), () -> backUp(node)));
     }
 
@@ -67,7 +73,13 @@ final class Destruction {
             case OLD_DISK -> replaceDisk(node, backups.get(node), ms);
             case OLD_DISK_WHILE_ANOTHER_IS_DOWN -> forgetWhileAWitnessIsDown(order, ms);
             case CORRUPTION -> corrupt(node, ms);
-            case LOST_FOR_GOOD -> lose(node, ms);
+            case LOST_FOR_GOOD -> {
+                if (joined.contains(node)) {
+                    lose(node, ms);
+                } else {
+                    replaceDisk(node, null, ms);
+                }
+            }
             default -> throw new IllegalArgumentException(fault + " destroys nothing");
         }
     }
@@ -153,6 +165,7 @@ final class Destruction {
     private void awaitRepair() {
         underWay = false;
         int blow = blows;
+        List<Integer> polled = machines.nodes();
         Health.poll(calls, machines, POLL_MS, new Consumer<>() {
             private int healthyPolls;
 
@@ -163,6 +176,7 @@ final class Destruction {
                     Health.poll(calls, machines, POLL_MS, this);
                 } else if (blow == blows) {
                     damaged = NONE;
+                    joined.addAll(polled);
                 }
             }
         });
