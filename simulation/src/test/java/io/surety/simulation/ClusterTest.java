@@ -8,6 +8,7 @@ import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.api.ResultsGoneException;
+import io.surety.cluster.api.Subscription;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
@@ -15,15 +16,18 @@ import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
+import io.surety.query.Json;
 import io.surety.query.manifest.Manifest;
 import io.surety.reference.Reading;
 import io.surety.reference.StreamModel;
 import io.surety.reference.Window;
 import io.surety.sql.ManifestCompiler;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -53,6 +57,40 @@ class ClusterTest {
         replay(T, 40);
         for (int node = 0; node < 3; node++) {
             assertExact(results(node, "outliers", 0, T + 38), T - 1, T + 38, 10);
+        }
+    }
+
+    @Test
+    void subscribersWhoShareLinesGetWhatTheyWouldAlone() {
+        start();
+        replay(T, 80);
+        for (ResultQuery.Rows rows : List.of(ResultQuery.Rows.CHANGES, ResultQuery.Rows.ALL)) {
+            List<ResultQuery> queries = IntStream.range(0, 12)
+                    .mapToObj(index ->
+                            new ResultQuery(T + index / 2 * 20L, T + 120, rows, Long.MAX_VALUE, 1, List.of(), false))
+                    .toList();
+            List<Subscription> together = queries.stream()
+                    .map(query -> simulation.await(cluster.gateway(1).subscribe("outliers", query)))
+                    .toList();
+            List<StringBuilder> received =
+                    together.stream().map(_ -> new StringBuilder()).toList();
+            for (int index = 0; index < together.size(); index++) {
+                // Every third is slow, and falls behind the lines that are kept.
+                follow(together.get(index), received.get(index), index % 3 == 0 ? 3_000 : 0);
+            }
+            if (rows == ResultQuery.Rows.CHANGES) {
+                replay(T + 80, 45);
+            }
+            simulation.runFor(30_000);
+            for (int index = 0; index < queries.size(); index++) {
+                List<JsonNode> alone = Results.read(cluster, 2, "outliers", queries.get(index));
+                assertThat(received.get(index)
+                                .toString()
+                                .lines()
+                                .map(line -> unordered(Json.MAPPER.readTree(line)))
+                                .toList())
+                        .isEqualTo(alone.stream().map(ClusterTest::unordered).toList());
+            }
         }
     }
 
@@ -186,6 +224,23 @@ class ClusterTest {
                 ErrorCode.CONFLICT, () -> simulation.await(cluster.gateway(0).form(nodes, false)));
         cluster.awaitServing();
         assertThat(cluster.status(0).cluster()).isEqualTo(cluster.status(1).cluster());
+    }
+
+    private void follow(Subscription subscription, StringBuilder received, long pauseMs) {
+        var _ = subscription.next().thenAccept(lines -> {
+            received.append(new String(lines, StandardCharsets.UTF_8));
+            if (lines.length > 0) {
+                simulation.schedule(pauseMs, () -> follow(subscription, received, pauseMs));
+            }
+        });
+    }
+
+    private static List<Object> unordered(JsonNode result) {
+        return List.of(
+                result.get("window_end"),
+                result.get("globals"),
+                Set.copyOf(result.get("rows").values()),
+                Set.copyOf(result.path("removed").values()));
     }
 
     private static String task(String name, int seconds, String retain) {

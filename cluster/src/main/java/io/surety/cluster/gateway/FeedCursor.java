@@ -59,15 +59,15 @@ final class FeedCursor {
         return items.isEmpty() ? through + 1 : items.peek().slide();
     }
 
-    /** Says whether a slide has been read. If not, reads on, as far as the limit. */
-    boolean reaches(long slide, long limit, long patienceMs) {
+    /** Says whether a slide has been read. If not, reads on. */
+    boolean reaches(long slide, long patienceMs) {
         if (through < slide && reading.add(patienceMs)) {
             Runnable done = () -> {
                 reading.remove(patienceMs);
                 source.onRead.run();
             };
             source.loop.when(
-                    source.reader.read(feed, through, limit, patienceMs),
+                    source.reader.read(feed, through, Long.MAX_VALUE, patienceMs),
                     span -> {
                         if (span.through() > through) {
                             items.addAll(span.slice(through, span.through()).items());

@@ -19,8 +19,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Puts one subscriber's results together from a task's feeds: the header, the globals and each partition's rows. */
+/** Puts results together from a task's feeds: the header, the globals and each partition's rows. */
 final class ResultAssembler {
     private final FeedCursor.Source source;
     private final TaskEntry task;
@@ -32,6 +33,9 @@ final class ResultAssembler {
     private final Map<Integer, FeedCursor> rows = new TreeMap<>();
     private final boolean needsRows;
     private final RowView view;
+    private @Nullable Settled settled;
+
+    private record Settled(long windowEnd, ResultHeader header, Globals globals) {}
 
     ResultAssembler(FeedCursor.Source source, TaskEntry task, ResultQuery query) {
         this.source = source;
@@ -52,13 +56,13 @@ final class ResultAssembler {
     boolean gather(long windowEnd, List<PartitionEntry> owners) {
         headers.skipThrough(windowEnd - 1);
         globals.skipThrough(windowEnd - 1);
-        long limit = query.until() == null ? Long.MAX_VALUE : query.until();
-        // A header stands at the end of its run, which may lie past the limit.
-        if (!headers.reaches(windowEnd, Long.MAX_VALUE, 0)) {
-            readAhead(windowEnd, limit);
+
+        if (!headers.reaches(windowEnd, 0)) {
+            readAhead(windowEnd);
             return false;
         }
-        boolean ready = globals.reaches(windowEnd, limit, FeedReader.PATIENCE_FOR_KNOWN_MS);
+        settled = null;
+        boolean ready = globals.reaches(windowEnd, FeedReader.PATIENCE_FOR_KNOWN_MS);
         if (!needsRows) {
             return ready;
         }
@@ -74,32 +78,43 @@ final class ResultAssembler {
             FeedCursor known = rows.get(partition);
             FeedCursor cursor = known == null || known.through() < base - 1 ? forget(partition, base - 1) : known;
             cursor.takeThrough(windowEnd, changes -> view.apply(partition, changes));
-            ready &= cursor.reaches(windowEnd, limit, FeedReader.PATIENCE_FOR_KNOWN_MS);
+            ready &= cursor.reaches(windowEnd, FeedReader.PATIENCE_FOR_KNOWN_MS);
         }
         return ready;
     }
 
     /** The next result's globals and rows exist before its header does, so it can be written as soon as that comes. */
-    private void readAhead(long windowEnd, long limit) {
-        globals.reaches(windowEnd, limit, FeedReader.PATIENCE_FOR_NEW_MS);
+    private void readAhead(long windowEnd) {
+        globals.reaches(windowEnd, FeedReader.PATIENCE_FOR_NEW_MS);
         for (FeedCursor cursor : rows.values()) {
             if (cursor.through() >= windowEnd - task.plan().slideSeconds()) {
-                cursor.reaches(windowEnd, limit, FeedReader.PATIENCE_FOR_NEW_MS);
+                cursor.reaches(windowEnd, FeedReader.PATIENCE_FOR_NEW_MS);
             }
         }
     }
 
-    /** Writes a result that needs no more reads, unless it is empty and the subscriber skips those. */
-    boolean write(ByteWriter out, long windowEnd) {
+    /** Fixes a result that needs no more reads. Returns false if it is empty and the subscriber skips those. */
+    boolean settle(long windowEnd) {
         Span.Item item = globals.peek();
         Globals values = item != null && item.slide() == windowEnd
                 ? Globals.decode(item.value())
                 : Globals.ofEmptyWindows(task.plan());
-        if (view.settle(windowEnd, values) == 0 && query.skipEmpty()) {
-            return false;
-        }
-        lines.write(out, windowEnd, header(), values, view);
-        return true;
+        int rowCount = view.settle(windowEnd, values);
+        settled = new Settled(windowEnd, header(), values);
+        return rowCount > 0 || !query.skipEmpty();
+    }
+
+    /** Whether a result is the settled one, and no later one's rows have come in since. */
+    boolean stillShows(long windowEnd) {
+        return settled != null && settled.windowEnd == windowEnd;
+    }
+
+    /** The settled result's line, with every row or with the changes since the last line. */
+    byte[] write(boolean whole) {
+        Settled result = Objects.requireNonNull(settled);
+        ByteWriter out = new ByteWriter();
+        lines.write(out, result.windowEnd, result.header, result.globals, view, whole);
+        return out.toBytes();
     }
 
     /** After an empty result, the first slide whose result may have rows. This is what makes idle years cheap to skip. */

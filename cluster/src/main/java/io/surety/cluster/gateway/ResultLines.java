@@ -13,7 +13,6 @@ import java.nio.charset.StandardCharsets;
 final class ResultLines {
     private final byte[] opening;
     private final ResultQuery.Rows rows;
-    private boolean first = true;
 
     ResultLines(String task, ResultQuery.Rows rows) {
         this.opening = ("{\"task\":" + Json.MAPPER.writeValueAsString(task) + ",\"window_end\":")
@@ -21,7 +20,7 @@ final class ResultLines {
         this.rows = rows;
     }
 
-    void write(ByteWriter out, long windowEnd, ResultHeader header, Globals globals, RowView view) {
+    void write(ByteWriter out, long windowEnd, ResultHeader header, Globals globals, RowView view, boolean whole) {
         boolean delayed = header.delayed(windowEnd);
         boolean degraded = header.degraded(globals);
         ResultHeader.Coverage coverage = header.coverage();
@@ -41,13 +40,12 @@ final class ResultLines {
                         + BigDecimal.valueOf(header.decidedAtMs(), 3).toPlainString() + ",\"slide_readings\":"
                         + globals.slideReadings() + ",");
         view.writeHeading(out);
-        if (rows == ResultQuery.Rows.CHANGES && !first) {
+        if (!whole) {
             view.writeChanges(out.putByte(','));
         } else if (rows != ResultQuery.Rows.NONE) {
             view.writeAll(out.putByte(','));
         }
         text(out, "}\n");
-        first = false;
     }
 
     private static String number(double value) {

@@ -34,7 +34,9 @@ final class ResultSubscription implements Subscription {
     private final ResultQuery query;
     private final Consumer<ResultSubscription> onClose;
     private final long anchor;
-    private @Nullable ResultAssembler assembler;
+    private final LineMakers makers;
+    private final Runnable onInput = this::serve;
+    private long lastSent = LineMaker.NOTHING;
     private @Nullable CompletableFuture<byte[]> pending;
     private @Nullable SuretyException failure;
     private volatile @Nullable CompletableFuture<byte[]> latestReply;
@@ -46,13 +48,14 @@ final class ResultSubscription implements Subscription {
     /** {@code from} is the first slide wanted, and the one that steps count from; Long.MIN_VALUE for the task's first. */
     ResultSubscription(
             NodeServices services,
-            Loop loop,
+            LineMakers makers,
             long taskId,
             ResultQuery query,
             long from,
             Consumer<ResultSubscription> onClose) {
         this.services = services;
-        this.loop = loop;
+        this.makers = makers;
+        this.loop = makers.loop();
         this.taskId = taskId;
         this.query = query;
         this.onClose = onClose;
@@ -95,6 +98,7 @@ final class ResultSubscription implements Subscription {
         onClose.accept(this);
         loop.execute(() -> {
             failure = Objects.requireNonNullElse(failure, cause);
+            makers.leave(onInput);
             serve();
         });
     }
@@ -119,6 +123,9 @@ final class ResultSubscription implements Subscription {
             finished = failure == null && writeResults(out);
         } catch (SuretyException cause) {
             failure = cause;
+        }
+        if (finished || failure != null) {
+            makers.leave(onInput);
             onClose.accept(this);
         }
         if (out.size() > 0 || finished) {
@@ -140,10 +147,7 @@ final class ResultSubscription implements Subscription {
             pollSoon();
             return false;
         }
-        if (assembler == null) {
-            assembler = new ResultAssembler(
-                    new FeedCursor.Source(services.feeds().reader(), loop, this::serve), task, query);
-        }
+
         StreamEntry stream = state.map().stream(task.streamId()).orElseThrow();
         for (int turn = 0; turn < MAX_SLIDES_PER_TURN && out.size() < MAX_BYTES_PER_WRITE; turn++) {
             long windowEnd = nextWanted(task);
@@ -152,23 +156,35 @@ final class ResultSubscription implements Subscription {
                     || (query.until() != null && windowEnd > query.until())) {
                 return true;
             }
-            List<PartitionEntry> owners = stream.ownersOf(windowEnd);
-            if (owners.isEmpty() && task.plan().keyed() != null) {
-                throw new ResultsGoneException(
-                        task.resultAfter(state.markOf(FeedId.results(taskId)).floor()));
-            }
-            if (!assembler.gather(windowEnd, owners)) {
-                requireRetained(state, task, windowEnd);
+            LineMaker maker = makers.join(onInput, task, query, lastSent, windowEnd);
+            byte[] line = maker.line(lastSent, windowEnd, slide -> ownersOf(state, stream, task, slide));
+            if (line == null) {
+                // A subscriber with a maker of its own again must first be able to read what it was last sent.
+                requireRetained(state, task, maker.isResuming(lastSent) ? lastSent : windowEnd);
                 return false;
             }
-            boolean wrote = assembler.write(out, windowEnd);
-            written += wrote ? 1 : 0;
-            earliest = wrote ? windowEnd + 1 : Math.max(windowEnd + 1, assembler.nextPossiblyFull());
+            out.putRaw(line, 0, line.length);
+            earliest = windowEnd + 1;
+            if (line.length == 0) {
+                earliest = Math.max(earliest, maker.nextPossiblyFull());
+            } else {
+                written++;
+                lastSent = windowEnd;
+            }
         }
         if (out.size() == 0) {
             loop.execute(this::serve);
         }
         return false;
+    }
+
+    private static List<PartitionEntry> ownersOf(ControlState state, StreamEntry stream, TaskEntry task, long slide) {
+        List<PartitionEntry> owners = stream.ownersOf(slide);
+        if (owners.isEmpty() && task.plan().keyed() != null) {
+            throw new ResultsGoneException(
+                    task.resultAfter(state.markOf(FeedId.results(task.id())).floor()));
+        }
+        return owners;
     }
 
     private void pollSoon() {

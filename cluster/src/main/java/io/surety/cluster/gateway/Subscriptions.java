@@ -12,10 +12,13 @@ import io.surety.operators.rows.RowView;
 import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** This node's subscribers. They all end when it is cut off. Used on the main loop. */
 final class Subscriptions {
@@ -24,7 +27,10 @@ final class Subscriptions {
     private final NodeServices services;
     private final Loop loop;
     private final Set<ResultSubscription> open = new LinkedHashSet<>();
+    private final Map<Kind, LineMakers> shared = new HashMap<>();
     private int started;
+
+    private record Kind(long taskId, ResultQuery.Rows rows) {}
 
     Subscriptions(NodeServices services) {
         this.services = services;
@@ -57,10 +63,24 @@ final class Subscriptions {
             throw new SuretyException(
                     ErrorCode.OVERLOADED, "this node has " + MAX_SUBSCRIBERS + " subscribers; use another");
         }
-        Loop worker = services.links().platform().subscriberLoop(started++ & Integer.MAX_VALUE);
         ResultSubscription subscription = new ResultSubscription(
-                services, worker, task.id(), query, from, ended -> loop.execute(() -> open.remove(ended)));
+                services,
+                makersFor(task, query),
+                task.id(),
+                query,
+                from,
+                ended -> loop.execute(() -> open.remove(ended)));
         open.add(subscription);
         return subscription;
+    }
+
+    /** Subscribers who want every result and every row share their lines. Any other has lines of its own. */
+    private LineMakers makersFor(TaskEntry task, ResultQuery query) {
+        shared.keySet()
+                .removeIf(kind -> services.control().map().task(kind.taskId).isEmpty());
+        Supplier<LineMakers> fresh = () -> new LineMakers(
+                services.feeds().reader(), services.links().platform().subscriberLoop(started++ & Integer.MAX_VALUE));
+        boolean plain = query.step() == 1 && query.key().isEmpty() && !query.skipEmpty();
+        return plain ? shared.computeIfAbsent(new Kind(task.id(), query.rows()), _ -> fresh.get()) : fresh.get();
     }
 }
