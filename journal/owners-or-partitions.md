@@ -70,7 +70,7 @@ then the rank, whatever the median does, and both follow the shuffle.
 
 ## What owners cost elsewhere
 
-- The shuffle is the second largest source of messages in a large cluster: see [scale-limits.md](scale-limits.md).
+- After pings, the shuffle is a median node's largest source of messages in a large cluster: see [scale-limits.md](scale-limits.md).
 - Skew, and all of [moving-ranges.md](moving-ranges.md), exist only because of owners.
 - A usual slide takes one more round trip and one more hop.
 

@@ -1,0 +1,120 @@
+# What grows with the cluster
+
+## The problem
+
+At 1,000 nodes, no node's messages a slide may grow faster than log N. The starting design sends everything through a
+combining tree. We built direct calls first, because on three nodes they are the same thing. This measures what that
+costs, before any of it is changed.
+
+**The target is not met.** Every node's messages grow linearly, and the controller's faster still.
+
+## Method
+
+`ScaleBenchmark`, in the `simulation` tests, runs real nodes with Voltline's four tasks and 20,000 plugs of the `moving`
+profile. Each partition gets one batch a second, and one subscriber follows `outliers_1h`. After 9 slides it counts 6, with no faults.
+The nodes' code was that of `f5ae454`. At every size all readings were saved and all 6 results arrived; their content was not checked.
+
+```sh
+mvn -q test-compile dependency:build-classpath -Dmdep.outputFile=target/test-classpath -pl simulation -am
+java -Xmx8g -cp "simulation/target/test-classes:simulation/target/classes:$(cat simulation/target/test-classpath)" \
+  io.surety.simulation.ScaleBenchmark examples/voltline.yaml 3 10 30 100
+```
+
+Those four sizes take under two minutes. 300 nodes took 7 minutes, so 1,000 were not tried. Messages cost no time in the
+simulation, so it shows what grows, and not where a real node gives out. Calls within a node are not counted.
+
+## Messages a slide
+
+Sent plus received, at the busiest node, with the median node in brackets. Each line has its own busiest node.
+
+| nodes | 3 | 10 | 30 | 100 | 300 | KB at 300 |
+| --- | --- | --- | --- | --- | --- | --- |
+| partitions | 6 | 20 | 60 | 200 | 500 | |
+| pings | 107 (107) | 480 (480) | 1,547 (1,547) | 5,278 (5,278) | 15,935 (15,935) | 645 (645) |
+| counts of open slides | 0 | 512 (448) | 1,344 (1,312) | 2,693 (384) | 6,620 (337) | 344 (17) |
+| counts of closed slides | 0 | 192 (168) | 392 (384) | 576 (192) | 1,146 (160) | 68 (9) |
+| row progress | 48 (24) | 216 (24) | 696 (24) | 2,376 (24) | 5,980 (20) | 302 (1) |
+| feed reads: globals and rows | 4 (2) | 80 (28) | 224 (28) | 800 (28) | 2,174 (28) | 107 (1) |
+| survey | 4 (2) | 18 (2) | 58 (2) | 198 (2) | 598 (2) | 315 (1) |
+| control state | 2 (2) | 9 (3) | 27 (3) | 99 (3) | 297 (3) | 111 (1) |
+| totals, ranks, overlays, range loads | 37 | 495 | 836 | 748 | 793 | 50 |
+| Raft | 248 (240) | 261 (234) | 256 (235) | 257 (234) | 356 (289) | 24 (19) |
+| **all messages** | 448 (397) | 2,268 (1,447) | 5,355 (3,584) | 13,056 (6,152) | 26,445 (16,780) | |
+| **all KB** | 221 (217) | 224 (169) | 336 (205) | 746 (264) | 1,534 (692) | |
+
+The busiest node overall is always the controller. Raft stays flat, since a node shares groups with few others, and so do
+the root's questions, since ranges stop at 16. Messages average about 50 bytes at 300 nodes: their number is the cost.
+
+## The limits, in the order that they bite
+
+The designs are proposals. None has been built.
+
+### 1. Everyone pings everyone
+
+`Peers` costs each node 53 messages a second for every other. That is the largest cause from 30 nodes, 95% of a median node's
+messages at 300, and would be 53,000 a second at 1,000. Each tick also sorts all peers.
+
+Pings do three jobs, which can be parted:
+
+- **Is this peer alive?** Ping only those with which the node shares a group or has a call waiting. Any message from a peer that
+  answers one of ours can stand in for a ping.
+- **Do I reach a majority?** Each control node sends a numbered beat down its own tree, and gets back a bitmap of who answered.
+  A later beat says that a majority answered beat n. A node's lease runs from when it answered beat n, by its own clock. Three
+  trees with different inner nodes ride out a pause, and a node whose parent is silent turns to its grandparent.
+- **What time is it?** The same beats carry the three control nodes' clocks.
+
+Do this first: it is also what makes 1,000 nodes too slow to simulate.
+
+### 2. Every range owner pulls from every partition
+
+`CountsCollector` takes 2 messages for each partition at each of 48 range replicas. `OpenCounts` repeats that for every early answer,
+and came to three to six times as many. It waits only 80 ms, so an owner that falls behind widens `fleet_now`'s bound.
+Small contributions are also dear to merge: 24 ms a slide at 500 partitions, against 2 ms at 6
+([owners-or-partitions.md](owners-or-partitions.md)).
+
+Put combiners between them: a feed, on three nodes, that merges the counts of a fixed run of about 22 partitions. Owners then pull from
+23 combiners. `SlideCounts.merge` gives equal bytes by any route, so a combiner needs no disk and no agreement. Open slides
+take the same path, with a version for each combiner. The cheaper first step is to ask each node once for all its partitions and
+all the asker's ranges.
+
+### 3. The root asks every partition for its row progress
+
+`RowProgress` asks all three replicas of each partition for each keyed task: 12 messages a partition, all at the controller, and all
+in the moment between globals and header. It adds directly to the result delay.
+
+The combiners of item 2 should answer for their partitions, with the least slide reached, the sum of the rows, and the laggards by name.
+
+### 4. Every keyed operator reads the globals for itself
+
+Each of the 6 operators of a partition polls a control node, so each control node handles 4 messages a partition, also on the
+result's path. One reader a node for each task would divide that by up to six. Then let nodes read from their parent in the tree, which
+is only a feed with another source.
+
+### 5. The map travels whole
+
+`ControlState.since` sends the entire `ClusterMap` to every node at every change. Applying the manifest cost the busiest control node:
+
+| nodes | 3 | 10 | 30 | 100 | 300 |
+| --- | --- | --- | --- | --- | --- |
+| MB | 0.04 | 0.16 | 0.70 | 4.9 | 16.2 |
+
+A median node got 163 KB at 300. Each step of a replica's move changes the map too, so this bites during
+faults and growth, which this run does not have. Send the changed entries, and serve `control.watch` from the parent in the tree.
+
+### 6. The survey
+
+Every 2 s the controller makes two calls to each node, and hears of every feed. It is off the result's path, but at 300 nodes
+it is a fifth of the controller's bytes. It also waits up to 3 s for the slowest, and in a large cluster some node is always paused.
+Have each combiner report its partitions' safe marks, and send loads up the tree only when they change.
+
+### 7. A subscriber's node gathers every partition's rows
+
+That is 2 messages a partition for each subscription, and every changed row on one node. It is within the feed reads above. At 40 million
+plugs the rows matter more than the messages. Gather through the combiners, and let a subscriber ask for a range of keys.
+
+### 8. Fixed ceilings
+
+- A stream has at most 500 partitions, so from 1,500 nodes some hold none, and from 250 they lead fewer than two each.
+- A measure has at most 16 ranges, so 48 replicas hold all its history, whatever the cluster's size.
+- Past `max_rate`, every partition asks every other for allowance: see [rate-limit.md](rate-limit.md). This run stayed far below it.
+- Each sender splits every batch 500 ways, and Raft costs by the entry. This run sent one batch a second to each partition.
