@@ -1,5 +1,7 @@
 package io.surety.simulation;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
 import io.surety.cluster.Node;
 import io.surety.cluster.api.FileSizes;
 import io.surety.cluster.api.Gateway;
@@ -23,6 +25,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs real nodes in the simulation under a light load, and prints their messages and bytes for each slide, by cause.
@@ -59,6 +62,7 @@ public final class ScaleBenchmark {
     }
 
     public static void main(String[] args) throws IOException {
+        ((Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME)).setLevel(Level.ERROR);
         Manifest manifest =
                 ManifestCompiler.compile(Files.readString(Path.of(args[0])), new Manifest(List.of(), List.of()));
         for (int arg = 1; arg < args.length; arg++) {
