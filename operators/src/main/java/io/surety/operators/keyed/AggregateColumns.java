@@ -136,8 +136,7 @@ final class AggregateColumns {
             case QUANTILE -> {
                 OrderedCounts counts =
                         orderedCounts.computeIfAbsent(measure, _ -> register(measure, new OrderedCounts()));
-                Quantile quantile = Quantile.of(aggregate.quantile());
-                yield new Column(counts::isEmpty, group -> counts.valueAt(group, quantile));
+                yield new Column(counts::isEmpty, counts.select(Quantile.of(aggregate.quantile())));
             }
             case QUANTILE_EXCEEDS -> comparisonOf(aggregate);
         };

@@ -14,7 +14,7 @@ import java.util.List;
 
 /**
  * Roughly what one of a task's three replicas holds. The sizes were measured on the plug trace, and are in the journal's
- * block-format, value-range-counts and keyed-threshold.
+ * block-format, value-range-counts, keyed-threshold and per-key-quantiles.
  */
 final class StateEstimate {
     private static final long ASSUMED_RATE = 100_000;
@@ -23,6 +23,7 @@ final class StateEstimate {
     private static final double COUNTS_BYTES_PER_SLIDE = 45;
     private static final double TREE_BYTES = 8e6;
     private static final double SELECTED_BYTES_PER_READING = 0.5;
+    private static final double SELECTED_BYTES_PER_GROUP = 450;
     private static final double GROUP_BYTES = 150;
     private static final double COMPARED_BYTES_PER_GROUP = 300;
     private static final double EXTREME_BYTES_PER_CANDIDATE = 20;
@@ -60,7 +61,8 @@ final class StateEstimate {
         double groupBytes = GROUP_BYTES;
         for (WindowAggregate aggregate : window.aggregates()) {
             groupBytes += switch (aggregate.kind()) {
-                case COUNT, SUM, QUANTILE -> Long.BYTES;
+                case COUNT, SUM -> Long.BYTES;
+                case QUANTILE -> SELECTED_BYTES_PER_GROUP;
                 case QUANTILE_EXCEEDS -> COMPARED_BYTES_PER_GROUP;
                 case MIN, MAX ->
                     2 * Math.sqrt((double) window.windowSeconds() / slideSeconds) * EXTREME_BYTES_PER_CANDIDATE;

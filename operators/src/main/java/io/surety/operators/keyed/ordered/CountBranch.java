@@ -28,13 +28,25 @@ final class CountBranch implements CountNode {
     }
 
     @Override
-    public void add(long value, long delta, ByteWriter scratch) {
-        int found = Arrays.binarySearch(lowests, 1, size, value);
-        int index = found >= 0 ? found : -found - 2;
+    public void merge(Entries changes, int from, int to, ByteWriter scratch) {
+        for (int start = from; start < to; ) {
+            int found = Arrays.binarySearch(lowests, 1, size, changes.values[start]);
+            int index = found >= 0 ? found : -found - 2;
+            int end = start + 1;
+            while (end < to && (index + 1 == size || changes.values[end] < lowests[index + 1])) {
+                end++;
+            }
+            children[index].merge(changes, start, end, scratch);
+            totals[index] += changes.total(start, end);
+            tidy(index, scratch);
+            start = end;
+        }
+    }
+
+    /** The last child stays even when empty, for the changes that are still to come. */
+    private void tidy(int index, ByteWriter scratch) {
         CountNode child = children[index];
-        child.add(value, delta, scratch);
-        totals[index] += delta;
-        if (totals[index] == 0) {
+        if (totals[index] == 0 && size > 1) {
             shift(index + 1, -1);
             // Lets go of the emptied child, or of a stale copy of a live one.
             children[size] = children[0];
@@ -49,13 +61,13 @@ final class CountBranch implements CountNode {
     }
 
     @Override
-    public long valueAtRank(long rank) {
+    public long readLeafAt(long rank, Entries out) {
         long left = rank;
         int index = 0;
         while (left > totals[index]) {
             left -= totals[index++];
         }
-        return children[index].valueAtRank(left);
+        return rank - left + children[index].readLeafAt(left, out);
     }
 
     @Override

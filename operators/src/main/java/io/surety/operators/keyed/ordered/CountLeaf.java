@@ -16,47 +16,43 @@ final class CountLeaf implements CountNode {
     private int length;
 
     @Override
-    public void add(long value, long delta, ByteWriter scratch) {
+    public void merge(Entries changes, int from, int to, ByteWriter scratch) {
         ByteReader in = new ByteReader(bytes, 0, length);
-        long previous = 0;
-        long found = 0;
-        long count = 0;
-        int start = 0;
-        while (start < length) {
-            found = previous + in.getVarint();
-            count = readCount(in);
-            if (found >= value) {
+        scratch.resize(0);
+        int next = from;
+        long value = 0;
+        long written = 0;
+        while (in.remaining() > 0) {
+            value += in.getVarint();
+            long count = readCount(in);
+            for (; next < to && changes.values[next] < value; next++) {
+                written = append(scratch, written, changes.values[next], changes.counts[next]);
+            }
+            if (next < to && changes.values[next] == value) {
+                count += changes.counts[next++];
+            }
+            written = append(scratch, written, value, count);
+            if (next == to && count > 0) {
+                // The distances from here on are unchanged.
+                scratch.putRaw(bytes, positionOf(in), in.remaining());
                 break;
             }
-            previous = found;
-            start = positionOf(in);
         }
-        boolean present = start < length && found == value;
-        if ((present ? count : 0) + delta < 0) {
-            throw new IllegalStateException("the value " + value + " expired more often than it entered");
+        for (; next < to; next++) {
+            written = append(scratch, written, changes.values[next], changes.counts[next]);
         }
-        scratch.resize(0);
-        if (!present) {
-            write(scratch, value - previous, delta);
-            if (start < length) {
-                write(scratch, found - value, count);
-            }
-        } else if (count + delta > 0) {
-            write(scratch, value - previous, count + delta);
-        } else if (in.remaining() > 0) {
-            write(scratch, found + in.getVarint() - previous, readCount(in));
-        }
-        replace(start, positionOf(in), scratch);
+        replace(0, length, scratch);
     }
 
     @Override
-    public long valueAtRank(long rank) {
+    public long readLeafAt(long rank, Entries out) {
         ByteReader in = new ByteReader(bytes, 0, length);
         long value = 0;
-        for (long left = rank; left > 0; left -= readCount(in)) {
+        while (in.remaining() > 0) {
             value += in.getVarint();
+            out.add(value, readCount(in));
         }
-        return value;
+        return 0;
     }
 
     @Override
@@ -99,6 +95,18 @@ final class CountLeaf implements CountNode {
         }
         in.skip(1);
         return in.getVarint();
+    }
+
+    /** Writes a value unless none of it is left, and returns the last value written. */
+    private static long append(ByteWriter out, long previous, long value, long count) {
+        if (count < 0) {
+            throw new IllegalStateException("the value " + value + " expired more often than it entered");
+        }
+        if (count == 0) {
+            return previous;
+        }
+        write(out, value - previous, count);
+        return value;
     }
 
     private static void write(ByteWriter out, long distance, long count) {

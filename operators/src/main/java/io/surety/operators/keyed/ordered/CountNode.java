@@ -7,10 +7,11 @@ sealed interface CountNode permits CountBranch, CountLeaf {
     /** A node's upper half, whose values are all at least {@code lowest}. */
     record Half(CountNode node, long lowest, long total) {}
 
-    void add(long value, long delta, ByteWriter scratch);
+    /** Applies the changes in [from, to), whose values ascend. */
+    void merge(Entries changes, int from, int to, ByteWriter scratch);
 
-    /** The value at a rank, from 1. */
-    long valueAtRank(long rank);
+    /** Appends the whole leaf that holds a rank, from 1, and returns the number of readings before that leaf. */
+    long readLeafAt(long rank, Entries out);
 
     boolean isOverfull();
 

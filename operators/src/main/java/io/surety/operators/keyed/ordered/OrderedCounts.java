@@ -4,77 +4,95 @@ import io.surety.operators.keyed.aggregate.Accumulator;
 import io.surety.operators.keyed.aggregate.GroupSet;
 import io.surety.operators.keyed.aggregate.GroupedValues;
 import io.surety.operators.keyed.aggregate.Slice;
-import io.surety.protocol.bytes.ByteWriter;
 import io.surety.query.plan.Quantile;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 
-/** How often each value occurs in each group, which answers any quantile. Memory follows the distinct values. */
+/** How often each value occurs in each group, and the selected quantiles of that. Memory follows the distinct values. */
 public final class OrderedCounts implements Accumulator {
-    private static final int WORK_PER_SEARCH = 100;
+    private static final int WORK_PER_CHANGE = 10;
 
-    private final ByteWriter scratch = new ByteWriter();
+    // A group's cells in `waiting`: a value and its count, for each direction.
+    private static final int ENTERING = 0;
+    private static final int EXPIRING = 2;
+    private static final int STRIDE = 4;
+
+    private final CountTrees trees = new CountTrees();
     private final GroupSet deferred = new GroupSet();
     private final GroupSet modified = new GroupSet();
-    private CountNode[] roots = new CountNode[0];
-    private long[] totals = new long[0];
-    // Each group's latest change waits here, where a repeated value, or one that enters as it expires, costs no search.
-    private long[] deferredValues = new long[0];
-    private long[] deferredDeltas = new long[0];
-    private int nextToFlush;
+    private QuantileBands[] quantiles = new QuantileBands[0];
+    // Each group's latest changes wait here. Repeats and cancelling pairs go no further, and the rest go in group
+    // order.
+    private long[] waiting = new long[0];
+    private boolean[] stale = new boolean[0];
+    private boolean[] hasAnswers = new boolean[0];
+    private int nextToUpdate;
     private int[] pendingGroups = new int[0];
     private long[] pendingValues = new long[0];
     private int pendingFrom;
     private int pendingSize;
-    private int pendingDelta;
+    private int pendingDirection;
+
+    /** Before any readings, asks for a quantile. The function gives it for a group that is not empty. */
+    public IntToLongFunction select(Quantile quantile) {
+        QuantileBands bands = new QuantileBands(quantile, trees);
+        quantiles = Arrays.copyOf(quantiles, quantiles.length + 1);
+        quantiles[quantiles.length - 1] = bands;
+        return bands::answer;
+    }
 
     @Override
     public void grow(int groupLimit) {
-        int before = roots.length;
-        roots = Arrays.copyOf(roots, groupLimit);
-        totals = Arrays.copyOf(totals, groupLimit);
-        deferredValues = Arrays.copyOf(deferredValues, groupLimit);
-        deferredDeltas = Arrays.copyOf(deferredDeltas, groupLimit);
+        waiting = Arrays.copyOf(waiting, Math.multiplyExact(groupLimit, STRIDE));
+        stale = Arrays.copyOf(stale, groupLimit);
+        hasAnswers = Arrays.copyOf(hasAnswers, groupLimit);
         deferred.grow(groupLimit);
         modified.grow(groupLimit);
-        for (int group = before; group < groupLimit; group++) {
-            roots[group] = new CountLeaf();
+        trees.grow(groupLimit);
+        for (QuantileBands bands : quantiles) {
+            bands.grow(groupLimit);
         }
     }
 
     @Override
     public void add(long slide, GroupedValues readings) {
-        enqueue(readings, 1);
+        enqueue(readings, ENTERING);
     }
 
     @Override
     public void remove(long slide, GroupedValues readings) {
-        enqueue(readings, -1);
+        enqueue(readings, EXPIRING);
     }
 
     @Override
     public boolean digest(Slice slice) {
         for (; pendingFrom < pendingSize && !slice.isOver(); pendingFrom++) {
             int group = pendingGroups[pendingFrom];
-            if (deferredValues[group] != pendingValues[pendingFrom]) {
+            int at = group * STRIDE + pendingDirection;
+            if (waiting[at + 1] != 0 && waiting[at] != pendingValues[pendingFrom]) {
                 flush(group, slice);
-                deferredValues[group] = pendingValues[pendingFrom];
             }
-            deferredDeltas[group] += pendingDelta;
+            waiting[at] = pendingValues[pendingFrom];
+            waiting[at + 1]++;
         }
         return pendingFrom == pendingSize;
     }
 
     @Override
     public boolean catchUp(Slice slice) {
-        for (; nextToFlush < deferred.size(); nextToFlush++) {
+        for (; nextToUpdate < deferred.size(); nextToUpdate++) {
             if (slice.isOver()) {
                 return false;
             }
-            flush(deferred.get(nextToFlush), slice);
+            int group = deferred.get(nextToUpdate);
+            flush(group, slice);
+            if (stale[group]) {
+                update(group, slice);
+            }
         }
-        nextToFlush = 0;
+        nextToUpdate = 0;
         deferred.clear();
         return true;
     }
@@ -87,20 +105,16 @@ public final class OrderedCounts implements Accumulator {
 
     @Override
     public boolean isEmpty(int group) {
-        return totals[group] == 0;
+        return !hasAnswers[group];
     }
 
-    public long valueAt(int group, Quantile quantile) {
-        return roots[group].valueAtRank(quantile.rank(totals[group]));
-    }
-
-    private void enqueue(GroupedValues readings, int delta) {
+    private void enqueue(GroupedValues readings, int direction) {
         if (pendingFrom < pendingSize) {
             throw new IllegalStateException("a slide came before the last one was digested");
         }
         pendingSize = readings.size();
         pendingFrom = 0;
-        pendingDelta = delta;
+        pendingDirection = direction;
         deferred.addAll(readings.groups(), pendingSize);
         pendingGroups = IntArrays.grow(pendingGroups, pendingSize, 0);
         pendingValues = LongArrays.grow(pendingValues, pendingSize, 0);
@@ -108,23 +122,42 @@ public final class OrderedCounts implements Accumulator {
         System.arraycopy(readings.values(), 0, pendingValues, 0, pendingSize);
     }
 
+    /** What enters goes first, so that no count is ever negative. */
     private void flush(int group, Slice slice) {
-        long delta = deferredDeltas[group];
+        int in = group * STRIDE + ENTERING;
+        int out = group * STRIDE + EXPIRING;
+        if (waiting[in] == waiting[out]) {
+            change(group, waiting[in], waiting[in + 1] - waiting[out + 1], slice);
+        } else {
+            change(group, waiting[in], waiting[in + 1], slice);
+            change(group, waiting[out], -waiting[out + 1], slice);
+        }
+        waiting[in + 1] = 0;
+        waiting[out + 1] = 0;
+    }
+
+    private void change(int group, long value, long delta, Slice slice) {
         if (delta == 0) {
             return;
         }
-        deferredDeltas[group] = 0;
-        modified.add(group);
-        slice.spend(WORK_PER_SEARCH);
-        CountNode root = roots[group];
-        root.add(deferredValues[group], delta, scratch);
-        totals[group] += delta;
-        if (root.isOverfull()) {
-            CountNode.Half upper = root.split(scratch);
-            roots[group] = new CountBranch(root, totals[group] - upper.total(), upper);
+        stale[group] = true;
+        slice.spend((long) WORK_PER_CHANGE * quantiles.length);
+        trees.add(group, value, delta, slice);
+        for (QuantileBands bands : quantiles) {
+            bands.add(group, value, delta);
         }
-        while (roots[group] instanceof CountBranch branch && branch.childCount() == 1) {
-            roots[group] = branch.firstChild();
+    }
+
+    private void update(int group, Slice slice) {
+        boolean present = trees.total(group) > 0;
+        boolean changed = present != hasAnswers[group];
+        for (int i = 0; present && i < quantiles.length; i++) {
+            changed |= quantiles[i].update(group, slice);
         }
+        if (changed) {
+            modified.add(group);
+        }
+        hasAnswers[group] = present;
+        stale[group] = false;
     }
 }

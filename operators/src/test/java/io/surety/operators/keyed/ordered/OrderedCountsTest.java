@@ -8,7 +8,10 @@ import io.surety.query.plan.Quantile;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntToLongFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -19,6 +22,10 @@ class OrderedCountsTest {
     void aDeepTreeMatchesASortedWindow(long spread) {
         SplittableRandom random = new SplittableRandom(spread);
         OrderedCounts counts = new OrderedCounts();
+        List<Quantile> quantiles = LongStream.rangeClosed(0, 40)
+                .mapToObj(step -> new Quantile(step * 25_000_000))
+                .toList();
+        List<IntToLongFunction> answers = quantiles.stream().map(counts::select).toList();
         counts.grow(1);
         Deque<GroupedValues> window = new ArrayDeque<>();
         for (int slide = 0; slide < 30; slide++) {
@@ -36,9 +43,50 @@ class OrderedCountsTest {
                     .flatMapToLong(readings -> Arrays.stream(readings.values()))
                     .sorted()
                     .toArray();
-            for (long billionths = 0; billionths <= 1_000_000_000; billionths += 5_000_000) {
-                Quantile quantile = new Quantile(billionths);
-                assertThat(counts.valueAt(0, quantile)).isEqualTo(sorted[(int) quantile.rank(sorted.length) - 1]);
+            for (int i = 0; i < quantiles.size(); i++) {
+                assertThat(answers.get(i).applyAsLong(0))
+                        .isEqualTo(sorted[(int) quantiles.get(i).rank(sorted.length) - 1]);
+            }
+        }
+    }
+
+    /** A reading or two a slide, whose level wanders, jumps and falls silent. The spread is also the seed. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 3, 40, 1000, 1L << 40})
+    void slowQuantilesAreFollowedThroughTheirBands(long spread) {
+        SplittableRandom random = new SplittableRandom(spread);
+        OrderedCounts counts = new OrderedCounts();
+        List<Quantile> quantiles = LongStream.of(0, 500_000_000, 990_000_000, 1_000_000_000)
+                .mapToObj(Quantile::new)
+                .toList();
+        List<IntToLongFunction> answers = quantiles.stream().map(counts::select).toList();
+        counts.grow(1);
+        Slice endless = new Slice(Long.MAX_VALUE);
+        Deque<GroupedValues> window = new ArrayDeque<>();
+        long level = 0;
+        for (int slide = 0; slide < 6000; slide++) {
+            if (window.size() == 200) {
+                counts.remove(slide - 200, window.removeFirst());
+                assertThat(counts.digest(endless)).isTrue();
+            }
+            level += random.nextInt(150) == 0 ? random.nextLong(-9, 10) * spread : random.nextLong(-2, 3);
+            int size = slide % 1500 > 1250 ? 0 : random.nextInt(4);
+            long[] values = random.longs(size, level, level + spread).toArray();
+            window.add(new GroupedValues(size, new int[size], values, false));
+            counts.add(slide, window.getLast());
+            assertThat(counts.digest(endless)).isTrue();
+            if (random.nextInt(5) == 0) {
+                continue;
+            }
+            assertThat(counts.catchUp(endless)).isTrue();
+            long[] sorted = window.stream()
+                    .flatMapToLong(readings -> Arrays.stream(readings.values()))
+                    .sorted()
+                    .toArray();
+            assertThat(counts.isEmpty(0)).isEqualTo(sorted.length == 0);
+            for (int i = 0; i < quantiles.size() && sorted.length > 0; i++) {
+                assertThat(answers.get(i).applyAsLong(0))
+                        .isEqualTo(sorted[(int) quantiles.get(i).rank(sorted.length) - 1]);
             }
         }
     }

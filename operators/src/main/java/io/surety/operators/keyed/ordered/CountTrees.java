@@ -1,0 +1,111 @@
+package io.surety.operators.keyed.ordered;
+
+import io.surety.operators.keyed.aggregate.Slice;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import java.util.Arrays;
+
+/**
+ * All of each group's values. Changes are appended to the group's log, and reach its tree in sorted batches, so that
+ * many share the cost of fetching and rewriting a leaf.
+ */
+final class CountTrees {
+    private static final int WORK_PER_MERGED_CHANGE = 40;
+    private static final int WORK_PER_SEARCH = 200;
+    /** A leaf splits only once for a batch, so this bounds its size. */
+    private static final int MAX_BATCH = 64;
+
+    private static final int FIRST_LOG_BYTES = 16;
+    private static final int MIN_LOG_BYTES = 128;
+    private static final int MAX_LOG_BYTES = 4096;
+    private static final int READINGS_PER_LOG_BYTE = 4;
+    private static final int MAX_CHANGE_BYTES = 20;
+
+    private final ByteWriter scratch = new ByteWriter();
+    private final Entries entries = new Entries();
+    private CountNode[] roots = new CountNode[0];
+    private ByteWriter[] logs = new ByteWriter[0];
+    private long[] totals = new long[0];
+    private long[] treeTotals = new long[0];
+
+    void grow(int groupLimit) {
+        int before = roots.length;
+        roots = Arrays.copyOf(roots, groupLimit);
+        logs = Arrays.copyOf(logs, groupLimit);
+        totals = Arrays.copyOf(totals, groupLimit);
+        treeTotals = Arrays.copyOf(treeTotals, groupLimit);
+        for (int group = before; group < groupLimit; group++) {
+            reset(group);
+        }
+    }
+
+    long total(int group) {
+        return totals[group];
+    }
+
+    void add(int group, long value, long delta, Slice slice) {
+        totals[group] += delta;
+        ByteWriter log = logs[group].putSigned(value).putSigned(delta);
+        long room = Math.clamp(Long.highestOneBit(totals[group]) / READINGS_PER_LOG_BYTE, MIN_LOG_BYTES, MAX_LOG_BYTES);
+        if (totals[group] == 0) {
+            merge(group, slice);
+            reset(group);
+        } else if (log.size() > room - MAX_CHANGE_BYTES) {
+            merge(group, slice);
+        }
+    }
+
+    /**
+     * Reads the value at a rank and its neighbours, up to {@code margin} or more on each side, and returns the number
+     * of readings below them all.
+     */
+    long readAround(int group, long rank, int margin, Entries out, Slice slice) {
+        merge(group, slice);
+        slice.spend(WORK_PER_SEARCH);
+        CountNode root = roots[group];
+        out.size = 0;
+        long below = root.readLeafAt(rank, out);
+        int index = out.indexOfRank(rank - below);
+        long through = below + out.total(0, out.size);
+        boolean needsNext = out.size - index <= margin && through < totals[group];
+        if (index < margin && below > 0) {
+            out.size = 0;
+            below = root.readLeafAt(below, out);
+            root.readLeafAt(rank, out);
+        }
+        if (needsNext) {
+            root.readLeafAt(through + 1, out);
+        }
+        return below;
+    }
+
+    private void reset(int group) {
+        roots[group] = new CountLeaf();
+        logs[group] = new ByteWriter(FIRST_LOG_BYTES);
+    }
+
+    private void merge(int group, Slice slice) {
+        ByteWriter log = logs[group];
+        entries.size = 0;
+        for (ByteReader in = new ByteReader(log.reserve(0), 0, log.size()); in.remaining() > 0; ) {
+            entries.add(in.getSigned(), in.getSigned());
+        }
+        log.resize(0);
+        slice.spend((long) WORK_PER_MERGED_CHANGE * entries.size);
+        entries.sortAndNet();
+        CountNode root = roots[group];
+        for (int from = 0; from < entries.size; from += MAX_BATCH) {
+            int to = Math.min(entries.size, from + MAX_BATCH);
+            root.merge(entries, from, to, scratch);
+            treeTotals[group] += entries.total(from, to);
+            if (root.isOverfull()) {
+                CountNode.Half upper = root.split(scratch);
+                root = new CountBranch(root, treeTotals[group] - upper.total(), upper);
+            }
+        }
+        while (root instanceof CountBranch branch && branch.childCount() == 1) {
+            root = branch.firstChild();
+        }
+        roots[group] = root;
+    }
+}

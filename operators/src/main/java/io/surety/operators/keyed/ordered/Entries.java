@@ -1,0 +1,54 @@
+package io.surety.operators.keyed.ordered;
+
+import it.unimi.dsi.fastutil.longs.LongArrays;
+
+/** A reusable list of values, each with a count or a change of its count. */
+final class Entries {
+    long[] values = new long[0];
+    long[] counts = new long[0];
+    int size;
+
+    void add(long value, long count) {
+        if (size == values.length) {
+            values = LongArrays.grow(values, size + 1);
+            counts = LongArrays.grow(counts, size + 1);
+        }
+        values[size] = value;
+        counts[size++] = count;
+    }
+
+    /** Leaves each value once, in order, unless its changes cancel. */
+    void sortAndNet() {
+        LongArrays.quickSort(values, counts, 0, size);
+        int kept = 0;
+        for (int i = 0; i < size; ) {
+            long value = values[i];
+            long net = 0;
+            while (i < size && values[i] == value) {
+                net += counts[i++];
+            }
+            values[kept] = value;
+            counts[kept] = net;
+            kept += net == 0 ? 0 : 1;
+        }
+        size = kept;
+    }
+
+    /** The sum of the counts in [from, to). */
+    long total(int from, int to) {
+        long total = 0;
+        for (int i = from; i < to; i++) {
+            total += counts[i];
+        }
+        return total;
+    }
+
+    /** The position of the value at a rank, from 1. */
+    int indexOfRank(long rank) {
+        int index = 0;
+        for (long left = rank; left > counts[index]; index++) {
+            left -= counts[index];
+        }
+        return index;
+    }
+}
