@@ -2,6 +2,8 @@ package io.surety.cluster.net;
 
 import io.surety.cluster.api.NodeAddress;
 import io.surety.platform.Network;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import java.util.HashMap;
@@ -89,6 +91,10 @@ public final class Messenger {
                 .putString(self.id())
                 .putString(node);
         body.accept(out);
+        if (out.size() > Network.MAX_MESSAGE_BYTES) {
+            throw new SuretyException(
+                    ErrorCode.TOO_LARGE, "a message of " + out.size() + " bytes is too large to send to " + node);
+        }
         network.send(address, lane, out.finish());
     }
 

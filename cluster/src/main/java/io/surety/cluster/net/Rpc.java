@@ -105,13 +105,13 @@ public final class Rpc {
         }
         long id = nextCallId++;
         CompletableFuture<A> result = new CompletableFuture<>();
-        calls.put(id, new Call<>(node, method.reply(), result));
-        loop.when(result, _ -> {}, _ -> calls.remove(id));
         messenger.send(
                 node,
                 method.lane(),
                 Messenger.Kind.REQUEST,
                 out -> method.request().write(out.putLong(id).putString(method.name()), request));
+        calls.put(id, new Call<>(node, method.reply(), result));
+        loop.when(result, _ -> {}, _ -> calls.remove(id));
         return result;
     }
 
@@ -137,14 +137,23 @@ public final class Rpc {
         try {
             loop.when(
                     service.handler.apply(method.request().read(message)),
-                    reply -> messenger.send(
-                            from,
-                            method.lane(),
-                            Messenger.Kind.REPLY,
-                            out -> method.reply().write(out.putLong(id).putBoolean(true), reply)),
+                    reply -> reply(from, id, method, reply),
                     failure -> refuse(from, id, Async.expected(failure)));
         } catch (SuretyException refusal) {
             refuse(from, id, refusal);
+        }
+    }
+
+    /** A reply that is too large must not halt this node, or the caller would halt each replica in turn. */
+    private <A> void reply(String node, long id, Method<?, A> method, A reply) {
+        try {
+            messenger.send(
+                    node,
+                    method.lane(),
+                    Messenger.Kind.REPLY,
+                    out -> method.reply().write(out.putLong(id).putBoolean(true), reply));
+        } catch (SuretyException tooLarge) {
+            refuse(node, id, tooLarge);
         }
     }
 
