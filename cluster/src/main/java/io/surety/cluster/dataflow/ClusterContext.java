@@ -86,7 +86,7 @@ final class ClusterContext implements PartitionContext {
                                     .filter(task -> task.plan().keyed() != null)
                                     .count());
         }
-        return Room.within(heapShareBytes, bytesPerKey, keys);
+        return Room.within(stream.schema(), heapShareBytes, bytesPerKey, keys);
     }
 
     @Override
