@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Hands work from the main loop to the machine's loop, in order, and measures how far behind that is. */
 final class Applier<R> {
+    private static final int PROBE_AFTER_MS = 300;
+
     private record Posted(long number, long atMs) {}
 
     private final Host host;
@@ -22,6 +24,7 @@ final class Applier<R> {
     private final Loop machineLoop;
     private final Deque<Posted> posted = new ArrayDeque<>();
     private long postedCount;
+    private long postedAtMs;
 
     /** Whoever opens the group may still be constructing the machine's owner, so the machine waits for that task to end. */
     private @Nullable List<Runnable> heldWhileOpening = new ArrayList<>();
@@ -105,6 +108,13 @@ final class Applier<R> {
         return posted.isEmpty() ? 0 : host.nowMs() - posted.getFirst().atMs();
     }
 
+    /** A leader's proposals start on the machine's loop, so if that is stuck, nothing else is posted that could show it. */
+    void probeIfQuiet() {
+        if (hasDone(postedCount) && host.nowMs() - postedAtMs >= PROBE_AFTER_MS) {
+            post(() -> {});
+        }
+    }
+
     void close() {
         leadingTerm = 0;
         closed = true;
@@ -112,7 +122,8 @@ final class Applier<R> {
 
     private void post(Runnable task) {
         long number = ++postedCount;
-        posted.add(new Posted(number, host.nowMs()));
+        postedAtMs = host.nowMs();
+        posted.add(new Posted(number, postedAtMs));
         Executor queue = heldWhileOpening == null ? machineLoop : heldWhileOpening::add;
         queue.execute(() -> {
             if (!closed) {

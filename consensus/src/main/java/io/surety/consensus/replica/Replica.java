@@ -183,6 +183,7 @@ public final class Replica<R> implements Group<R> {
         elections.tick();
         followRole();
         if (leadership != null) {
+            applier.probeIfQuiet();
             leadership.tick(beat);
             followRole();
         }
