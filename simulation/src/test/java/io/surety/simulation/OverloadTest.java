@@ -80,6 +80,21 @@ class OverloadTest {
         }
     }
 
+    @Test
+    void theOthersTakeOverFromAReplicaThatAnswersPingsButIsStuck() {
+        IntStream.range(0, 2).forEach(worker -> live.cluster.machine(1).stallWorker(worker, 600_000));
+        live.run(5);
+        long strictAt = newestOf("strict");
+        long backgroundAt = newestOf("background");
+        live.run(40);
+
+        assertThat(live.actions("restored")).isEmpty();
+        assertThat(newestOf("strict"))
+                .as("slides close without the stuck leader")
+                .isGreaterThan(strictAt + 30);
+        assertThat(newestOf("background")).as("rows are made without it").isGreaterThan(backgroundAt);
+    }
+
     private long newestOf(String name) {
         return live.status().tasks().stream()
                 .filter(task -> task.name().equals(name))

@@ -1,6 +1,7 @@
 package io.surety.cluster.dataflow;
 
 import io.surety.cluster.catalog.Placement;
+import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.net.Async;
 import io.surety.platform.Loop;
@@ -71,6 +72,13 @@ final class RowCopier {
         copying = false;
     }
 
+    private void takeOver() {
+        if (copying) {
+            copying = false;
+            producer.wake();
+        }
+    }
+
     private void pull() {
         String node = source;
         if (node == null || pulling) {
@@ -80,9 +88,8 @@ final class RowCopier {
         long nowMs = services.links().platform().clock().monotonicMs();
         if (services.links().peers().reachable(node)) {
             reachableAtMs = nowMs;
-        } else if (copying && nowMs - reachableAtMs > TAKE_OVER_AFTER_MS) {
-            copying = false;
-            producer.wake();
+        } else if (nowMs - reachableAtMs > TAKE_OVER_AFTER_MS) {
+            takeOver();
         }
         loop.when(
                 services.feeds().reader().readFrom(node, rows, producer.position()),
@@ -96,6 +103,10 @@ final class RowCopier {
                 },
                 failure -> {
                     var _ = Async.expected(failure);
+                    // Even a source with nothing new says so sooner. This one answers pings, but its worker is stuck.
+                    if (services.links().platform().clock().monotonicMs() - nowMs > Feed.WAIT_MS + TAKE_OVER_AFTER_MS) {
+                        takeOver();
+                    }
                     loop.schedule(RETRY_MS, () -> {
                         pulling = false;
                         pull();
