@@ -57,7 +57,9 @@ final class ResultAssembler {
         headers.skipThrough(windowEnd - 1);
         globals.skipThrough(windowEnd - 1);
 
-        if (!headers.reaches(windowEnd, 0)) {
+        // A header stands at the last slide of its run, and a read that meets a hole can stop short of it.
+        if (headers.peek() == null) {
+            headers.reaches(headers.through() + 1, 0);
             readAhead(windowEnd);
             return false;
         }
