@@ -1,0 +1,81 @@
+# The simulation, and what it found
+
+## The problem
+
+Five promises must hold under overlapping faults. The parts' own tests inject a fault or two at chosen moments, and all
+passed. Whole clusters under random faults then found ten bugs within about 16,000 seed runs. None gave a wrong value or
+lost a reading: they stopped recovery for good, halted a node, broke the 2 s rule, or put a false coverage on a label.
+
+## Decisions
+
+**The checks see only the clients' record.** That leaves one gap: when `remember` has passed, a sender whose reply was
+lost never learns whether its reading counts, so the record alone gives no true answer. A long `remember` would close the
+gap, but then blocks are never trimmed. Instead each scenario runs a ledger task, with each plug's count, sum, least and
+greatest load for each second. A plug has at most three readings a second, so a row identifies their loads. The first
+check looks for a set of readings that both the verdicts and the ledger allow; the others take it as the truth. In 2,000
+seeds, 1,648 readings were saved without their sender knowing.
+
+**File sizes are a node's setting** (`FileSizes`). With the real ones, half a minute of a small fleet never rolls a log.
+Keys are recycled only 3,600 slides past the floor, so manual clocks jump by that much at times. Counted with print
+statements in a scratch copy, 1,200 seeds installed 3,385 snapshots, recycled 15,218 keys and trimmed 33,584 feed files.
+
+**Each seed draws only 2 to 10 of the kinds of fault,** so that those meet each other often.
+
+**The fault schedule has randomness of its own.** At first it shared the clients', so any change in the system's timing
+gave a seed other faults. A seed now keeps its faults, but a bug that needs a window of milliseconds can still slip
+out of it, as bug 9 did. Changing the scenario itself renumbers everything.
+
+**Cost.** 2,500 seeds took 1,213 CPU-seconds on a shared AMD EPYC, 0.49 s each. With splits, moves and overload added,
+and the machine busier, 2,000 took 1,645. Plans are cached by their SQL. The profile is flat, but for 15% in the event
+queue, so nothing was tuned.
+
+## Bugs
+
+"Found" is the seed as the scenario then was. "Kept" seeds are in `ScenarioTest`; each was seen to fail without its fix
+after the schedule had its own randomness.
+
+| | found | kept | symptom | cause | fix |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 8 | 226, 294 | A verdict came 2.7 s after the node was cut off. | The majority was checked only when a batch arrived, and a slow disk held it. | Check again before replying. A later rewrite of the routing dropped this, and seed 294 caught that. |
+| 2 | 77 | 28 | A new node never joined. | A removed controller was in no list of silent peers, so it seemed reachable, and was always asked first. | Keep the peers that answer, not those that do not. |
+| 3 | 271 | 398, 494 | With one node lost and one clock wrong, no node could be removed or added. | Every change needed cluster time, which needed a third node. | Joins and removals do without it. |
+| 4 | 303 | 303 | A subscription stayed open on a cut-off node. | A majority came and went between two pings. It admitted a subscriber, but no new cut-off followed. | A renewed lease ends the cut-off at once. |
+| 5 | 525 | 525 | After a second node was lost, groups had no leader for good. | Every node said that it served while the first lost node still voted, so two of four voters were left. | Such a node does not count as caught up. |
+| 6 | 981 | 1131 | The control group never started again. | It waited for word from a node whose old disk did not know that it was a member, and which could learn that only from the group. | A node that has not joined opens its control replica when the group probes it. |
+| 7 | 549 | 549 | All three replicas lacked one block, and the task stopped. | It was on the newcomer of a move, which repairs never asked. | Repair from every host. |
+| 8 | 1686 | 1686 | Under overload, a subscription outlived the 2 s. | Its error queued on a busy worker. | Fail the waiting reply directly. |
+| 9 | 31 | | `coverage` was 1 with a row withheld. | A partition born of a split was taken to have no rows. | Its count is unknown until it says. The fix for bug 8 shifted this seed off the bug. |
+| 10 | 500 | 500 | A node halted while serving a subscriber. | A read of result headers ended inside a run, before the run's header. | Read on until the header is there. |
+
+Bugs 4 and 5 appeared only once the schedule struck a node again during its repair, and lost a second node: 2,500
+seeds of the gentler one had shown neither.
+
+## Checks that were wrong
+
+- `slide_readings` was compared with one second, but a task with a 2 s slide counts two.
+- "Cut off" first meant having no majority at any one instant. A node that hears from some peers and then from others
+  does hold a lease, and cannot tell the difference. It now means that the nodes in touch at any time in the last 2 s
+  are no majority.
+- A 410 was judged against a task's first result even where the reply that named it had been lost.
+
+## A wrong guess
+
+Bug 7 looked like a lost block. A replica installs a snapshot before it has copied the blocks that the snapshot stands
+on, and can then pass it on, replacing the log that those blocks could be made from. I made installation wait for the
+blocks, and the seed still failed, which showed the real cause. The wait was dropped: it keeps an emptied node from
+voting until it has copied its whole history, and no seed needed it.
+
+By reasoning, the hazard remains. It needs both followers to have installed snapshots and not yet filled the same hole,
+at the moment that the leader's disk is destroyed. Neither follower's status would say that it serves.
+
+## Removing the safeguards
+
+Failed seeds of 200, by `simulation/remove-safeguards`:
+
+| removed | by the expected check | by others |
+| --- | --- | --- |
+| the write-ahead log's fsync | 30 | 67 |
+| the duplicate check | 200 | 0 |
+| the majority check | 71 | 0 |
+| the old-disk guard | 15 | 10 |
+| the once-only rule | 69 | 0 |
