@@ -3,8 +3,6 @@ package io.surety.operators.rows;
 import io.surety.operators.stage.Changes;
 import io.surety.operators.stage.Row;
 import io.surety.operators.stage.RowMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -14,13 +12,17 @@ import java.util.stream.IntStream;
 
 /** Rows by their key, which can tell their net change since it was last taken. */
 final class RowTable {
+    /** A row as the last take saw it. */
+    private record Taken(int number, Row row) {}
+
     private final int keyCount;
     // Also holds the rows that have left since the last take.
     private final RowMap rows;
     private final BitSet present = new BitSet();
     private final BitSet added = new BitSet();
-    // What the last take saw, of the rows that have changed or left since.
-    private Int2ObjectMap<Row> taken = new Int2ObjectOpenHashMap<>();
+    private final BitSet altered = new BitSet();
+    // The rows that have changed or left since, in that order, which tends to be that of their numbers and their keys.
+    private List<Taken> taken = new ArrayList<>();
     private int size;
 
     RowTable(int keyCount) {
@@ -69,8 +71,9 @@ final class RowTable {
         if (added.get(number)) {
             added.clear(number);
             rows.remove(number);
-        } else {
-            taken.putIfAbsent(number, row);
+        } else if (!altered.get(number)) {
+            altered.set(number);
+            taken.add(new Taken(number, row));
         }
     }
 
@@ -78,17 +81,18 @@ final class RowTable {
         List<Row> upserted = new ArrayList<>();
         List<Row> removedKeys = new ArrayList<>();
         added.stream().forEach(number -> upserted.add(rows.get(number)));
-        for (Int2ObjectMap.Entry<Row> entry : taken.int2ObjectEntrySet()) {
-            Row row = rows.get(entry.getIntKey());
-            if (!present.get(entry.getIntKey())) {
-                rows.remove(entry.getIntKey());
+        for (Taken entry : taken) {
+            Row row = rows.get(entry.number());
+            if (!present.get(entry.number())) {
+                rows.remove(entry.number());
                 removedKeys.add(row.key(keyCount));
-            } else if (!row.equals(entry.getValue())) {
+            } else if (!row.equals(entry.row())) {
                 upserted.add(row);
             }
         }
         added.clear();
-        taken = new Int2ObjectOpenHashMap<>();
+        altered.clear();
+        taken = new ArrayList<>();
         Collections.sort(upserted);
         Collections.sort(removedKeys);
         return new RowChanges.Delta(upserted, removedKeys);
