@@ -132,5 +132,5 @@ The worst costs 1.6 times `realistic`. A threshold's cost depends on the window,
 - The cost target is far off, and no single item would reach it. The operators together are about 20% of a node's CPU.
 - Per-plug COUNT went from 190 ns a reading to 100 to 125, and SUM from 275 to between 240 and 290, which is no clear gain. Nearly every
   row changes each second, and passes through the stages as an object. Stages that work on columns would avoid that.
-- Selected quantiles were not changed. With 10,000 plugs a slide costs 1,300 ns a reading, mostly on first touching each
-  tree node, which suggests cache misses. Nor were the merging of counts and the rows of a base slide.
+- Selected quantiles were changed only [later](per-key-quantiles.md). With 10,000 plugs a slide costs 1,300 ns a reading, mostly on first touching each
+  tree node, which suggests cache misses. The merging of counts and the rows of a base slide were not changed.

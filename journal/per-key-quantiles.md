@@ -1,0 +1,66 @@
+# Finding each key's own quantile
+
+## The problem
+
+`surety bench examples` showed `plug_medians` and `typical_plug` at a quarter of the outliers' throughput or less, the worst
+of all examples. Each key had a counted B-tree with varint leaves. A reading searched it three times: to enter, to expire,
+and to find the new median. Successive readings belong to different keys, so each search began cold.
+
+## Method
+
+- **One operator:** `KeyedBenchmark DIR PORT PROFILE 10000 QUANTILE`: thread CPU time for 10,000 plugs and a true hour,
+  with the medians summed by home.
+- **Nodes:** the command in [examples.md](../docs/examples.md), before and after.
+
+The machine was a shared 32-core EPYC with a load average of 20 to 40. Ranges are two runs, and the rest are single runs.
+
+## The design
+
+1. **A band for each key and quantile:** 16 neighbouring values with their counts, and the readings below and above them.
+   A reading moves the rank by at most one, so the band usually answers. All bands lie in one array.
+2. **A log for each key.** Changes are appended, and reach the tree sorted and netted, when the log is full or the rank
+   leaves its band. A leaf is rewritten once for a batch. The log holds 128 to 4,096 bytes, by the key's readings.
+3. **Key order.** A key's entering and expiring values wait in an array, and one sweep applies them. For keys that report
+   once a slide, that walks memory in order with no sort.
+4. **Only a changed answer touches a row.** Before, any change to a tree had its row built and compared.
+
+If the rank leaves its band at every slide, the cost is about the old one: a small merge and a search. Nothing depends on
+the window over the slide. The four went in together (9149c82), so their separate shares are unknown.
+
+| | `realistic` before | after | `moving` before | after |
+| --- | --- | --- | --- | --- |
+| slide, ns a reading | 1,190 | 350 to 365 | 2,070 | 640 to 815 |
+| load, ns a reading | 464 | 120 to 160 | 640 | 165 to 185 |
+| globals to rows at p50, ms | 7.4 | 2.7 to 2.9 | 12.7 | 5.9 to 7.9 |
+| heap for 36 million readings, MB | 15 | 23 | 47 | 55 to 63 |
+
+The price is 0.8 to 1.6 kB more for each key, in bands and logs.
+
+A profile of the nodes then put the quantiles at 12% of their CPU, and the rows that follow at the partitions at 13%. The
+largest part of that was taking a slide's changed rows from a hash map and sorting them. They are now kept in the order
+that they changed. That was measured only together with the rest:
+
+| readings a CPU-second, three replicas, 50,000 plugs | before | after |
+| --- | --- | --- |
+| `plug_medians` | 226,000 | 382,000 |
+| `typical_plug` | 186,000 | 308,000 |
+| `service_latency`, with up to 18,500 readings a second for a key | 442,000 | 542,000 |
+| `service_latency`, 5,000 a second, with its true 5-minute window | 257,000 | 249,000 |
+| `outliers_1h`, as a measure of the noise | 783,000 | 665,000 |
+
+**A misleading first figure.** Run alone on fresh nodes, the old `plug_medians` gave 159,000, against 226,000 after other
+tasks had warmed them. The JIT compiler took 23% of the CPU in a profile of a fresh run. So both columns come from the same sequence of tasks.
+
+## Considered, and not built
+
+- **No tree: reload a band from the blocks,** as thresholds do. Among thousands of keys some band runs out at every
+  slide, and each reload reads the whole window.
+- **An unsorted queue for each key,** with a selection to reload the band. It stores every repeat, and a reload costs the
+  key's whole window, which is a million readings for a busy service.
+
+## What is left
+
+- These two tasks are still the slowest, at about half of the outliers. Their rows change often, and each passes through
+  the stages as an object. With a 120 s window, `plug_medians` sends 81 MB of results where the outliers send 0.5.
+- A restart loads the window from blocks, with no checkpoint.
+- The dry run reckons 0.5 bytes a reading, which is `realistic`; `moving` takes about three times that.
