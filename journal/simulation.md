@@ -46,6 +46,7 @@ after the schedule had its own randomness.
 | 8 | 1686 | 1686 | Under overload, a subscription outlived the 2 s. | Its error queued on a busy worker. | Fail the waiting reply directly. |
 | 9 | 31 | | `coverage` was 1 with a row withheld. | A partition born of a split was taken to have no rows. | Its count is unknown until it says. The fix for bug 8 shifted this seed off the bug. |
 | 10 | 500 | 500 | A node halted while serving a subscriber. | A read of result headers ended inside a run, before the run's header. | Read on until the header is there. |
+| 11 | 17456, 29645 | | A node waited for ever to copy rows that nobody had. | A task began after the last slide of a partition whose fence the node had not yet heard of. | A partition owes no rows past its fence. |
 
 Bugs 4 and 5 appeared only once the schedule struck a node again during its repair, and lost a second node: 2,500
 seeds of the gentler one had shown neither.

@@ -158,7 +158,8 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
 
     @Override
     public long writtenThrough() {
-        return run.position;
+        // A task can start after the last slide of a partition that is being split.
+        return Math.min(run.position, entry.through());
     }
 
     @Nullable
