@@ -28,7 +28,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Raises the load on three tasks until the controller moves one to its fallback, holds it there, adds nodes, and waits
+ * Raises the load on three tasks until the two weaker ones have given way, holds it there, adds nodes, and waits
  * until all are exact and on time again. The first nodes share one core and the new ones share three more, so that a
  * small machine can play both parts.
  */
@@ -145,7 +145,7 @@ final class Ramp {
         // Cold code and a filling window can pass for overload, so the rise starts from a calm cluster.
         awaitCalm(1);
         long riseFrom = Session.nowSecond();
-        for (int step = FIRST_STEP + 1; !timeline.decidedSince(riseFrom, "moved tolerant"); step++) {
+        for (int step = FIRST_STEP + 1; !timeline.decidedSince(riseFrom, "left tolerant"); step++) {
             if (step > STEPS) {
                 throw new IOException("the cluster carried all " + settings.plugs() + " plugs; raise --plugs");
             }

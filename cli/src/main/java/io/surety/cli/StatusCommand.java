@@ -41,12 +41,14 @@ final class StatusCommand implements Callable<Integer> {
                     "Cluster " + status.cluster() + (status.singleMachine() ? ", on a single machine." : "."));
         }
         print(
-                new Table("node", "url", "state", "role"),
+                new Table("node", "url", "state", "zone", "cpu", "role"),
                 status.nodes(),
                 (table, node) -> table.add(
                         node.id(),
                         node.url(),
                         node.state(),
+                        node.zone().isEmpty() ? null : node.zone(),
+                        node.cpu() == null ? null : Math.round(100 * node.cpu()) + "%",
                         node.id().equals(status.controller()) ? "controller" : null));
         print(
                 new Table("stream", "clock", "now", "partitions", "value ranges"),

@@ -145,7 +145,8 @@ final class LiveCluster {
         Window window = model.window(result.get("window_end").asLong(), WINDOW_SECONDS);
         JsonNode quality = result.get("quality");
         long fleet = result.at("/globals/fleet").asLong();
-        assertThat(window.rankError(0.5, fleet))
+        assertThat(result.at("/globals/fleet").isNull()).isEqualTo(window.count() == 0);
+        assertThat(window.count() == 0 ? 0 : window.rankError(0.5, fleet))
                 .as("seed %d: %s", simulation.seed(), result)
                 .isLessThanOrEqualTo(quality.get("rank_error").asDouble());
         Map<Object, Window.OutlierRow> rows = new HashMap<>();
@@ -154,7 +155,13 @@ final class LiveCluster {
                         row.get(0).asLong(),
                         new Window.OutlierRow(row.get(1).asLong(), row.get(2).asLong())));
         assertThat(window.outliers(fleet)).containsAllEntriesOf(rows);
-        assertThat(quality.get("coverage").asDouble()).isEqualTo((double) rows.size() / HOMES);
+        if (quality.get("complete").asBoolean()) {
+            assertThat(rows).isEqualTo(window.outliers(fleet));
+        }
+        // Where readings were refused, a home may have no row at all.
+        if (refused == 0) {
+            assertThat(quality.get("coverage").asDouble()).isEqualTo((double) rows.size() / HOMES);
+        }
         return quality.get("level").asString()
                 + (quality.get("degraded").asBoolean() ? " degraded" : "")
                 + (quality.get("delayed").asBoolean() ? " delayed" : "")

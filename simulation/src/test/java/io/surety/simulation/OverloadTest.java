@@ -3,6 +3,7 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.cluster.api.ClusterStatus;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -15,17 +16,16 @@ class OverloadTest {
     private final LiveCluster live = new LiveCluster(1, 3);
 
     @BeforeEach
-    void overload() {
+    void start() {
         live.start(
                 "strict priority: 2",
                 "tolerant priority: 1, fallback: {rank_error: 0.1, min_coverage: 0.6}",
                 "background priority: 0");
-        setCost(TOO_SLOW_US);
-        live.run(40);
     }
 
     @Test
     void tasksGiveWayLowestFirstAndComeBackOnceNodesAreAdded() {
+        overload();
         IntStream.range(0, 6).forEach(_ -> live.cluster.addNode());
         setCost(TOO_SLOW_US);
         live.run(20);
@@ -42,26 +42,35 @@ class OverloadTest {
                 .containsSubsequence(
                         "declared an overload",
                         "left background to one replica of each partition",
-                        "moved tolerant to its fallback",
+                        "left tolerant to one replica of each partition",
                         "restored tolerant",
                         "restored background",
                         "ended the overload")
                 .doesNotHaveDuplicates()
                 .noneMatch(action -> action.startsWith("left strict"));
         assertThat(live.checkedLabels("strict")).containsOnly("exact");
-        assertThat(live.checkedLabels("tolerant"))
-                .contains("approximate degraded by overload")
-                .endsWith("exact");
-        assertThat(live.checkedLabels("background"))
+        List<String> tolerant = live.checkedLabels("tolerant");
+        List<String> background = live.checkedLabels("background");
+        assertThat(tolerant).contains("approximate degraded by overload").endsWith("exact");
+        assertThat(background)
                 .allMatch(label -> label.startsWith("exact"))
                 .contains("exact delayed by overload")
                 .endsWith("exact");
+        assertThat(exactAtFirst(background)).isLessThanOrEqualTo(exactAtFirst(tolerant));
+        assertThat(Collections.frequency(background, "exact")).isLessThan(Collections.frequency(tolerant, "exact"));
+        for (List<String> labels : List.of(tolerant, background)) {
+            assertThat(labels.stream().dropWhile(label -> !label.endsWith("by overload")))
+                    .allMatch(label -> label.equals("exact") || label.endsWith("by overload"));
+        }
         assertThat(live.refused()).isZero();
     }
 
     @Test
     void theOthersTakeOverFromTheOneReplicaThatComputes() {
-        assertThat(live.actions("moved tolerant")).isNotEmpty();
+        overload();
+        assertThat(live.actions("left tolerant")).isNotEmpty();
+        assertThat(live.status().nodes())
+                .allSatisfy(node -> assertThat(node.cpu()).isBetween(0.1, 1.0));
         live.cluster.machine(1).kill();
         live.run(5);
         long stalledAt = newestOf("tolerant");
@@ -70,18 +79,12 @@ class OverloadTest {
 
         live.cluster.restart(1);
         setCost(0);
-        live.runUntil(
-                "the overload ends",
-                120,
-                () -> !live.actions("ended the overload").isEmpty());
-        live.run(10);
-        for (String task : List.of("strict", "tolerant", "background")) {
-            assertThat(live.checkedLabels(task)).endsWith("exact");
-        }
+        requireRecovery();
     }
 
     @Test
     void theOthersTakeOverFromAReplicaThatAnswersPingsButIsStuck() {
+        overload();
         IntStream.range(0, 2).forEach(worker -> live.cluster.machine(1).stallWorker(worker, 600_000));
         live.run(5);
         long strictAt = newestOf("strict");
@@ -95,12 +98,55 @@ class OverloadTest {
         assertThat(newestOf("background")).as("rows are made without it").isGreaterThan(backgroundAt);
     }
 
+    /** If every abandoned request for an estimate were queued, working them off would take about a minute. */
+    @Test
+    void starvedWorkersCatchUpWithLittleToSpare() {
+        setCostOfAllWork(TOO_SLOW_US);
+        live.simulation.runFor(60_000);
+        long starvedUntil = live.simulation.nowMs() / 1000;
+        setCostOfAllWork(4_000);
+        live.simulation.runFor(40_000);
+        assertThat(newestOf("background")).isGreaterThan(starvedUntil);
+
+        setCostOfAllWork(0);
+        requireRecovery();
+    }
+
+    private void overload() {
+        setCost(TOO_SLOW_US);
+        live.run(40);
+    }
+
+    private void requireRecovery() {
+        live.runUntil(
+                "the overload ends",
+                120,
+                () -> !live.actions("ended the overload").isEmpty());
+        live.run(10);
+        assertThat(live.checkedLabels("tolerant")).endsWith("exact");
+        for (String task : List.of("strict", "background")) {
+            assertThat(live.checkedLabels(task))
+                    .noneMatch(label -> label.contains("degraded"))
+                    .endsWith("exact");
+        }
+    }
+
+    private static long exactAtFirst(List<String> labels) {
+        return labels.stream().takeWhile("exact"::equals).count();
+    }
+
     private long newestOf(String name) {
         return live.status().tasks().stream()
                 .filter(task -> task.name().equals(name))
                 .map(ClusterStatus.TaskStatus::newest)
                 .findFirst()
                 .orElseThrow();
+    }
+
+    private void setCostOfAllWork(int us) {
+        setCost(us);
+        IntStream.range(0, live.cluster.size())
+                .forEach(node -> live.cluster.machine(node).setLightTaskCostUs(us));
     }
 
     private void setCost(int us) {

@@ -27,8 +27,17 @@ public record ClusterStatus(
         List<Decision> decisions,
         long diskFreeBytes) {
 
-    /** A node, whose state is up, unreachable, draining, drained or removed. */
-    public record NodeStatus(String id, String url, String zone, String state) {}
+    /**
+     * A node, whose state is up, unreachable, draining, drained or removed.
+     *
+     * @param cpu from 0 to 1, how busy it was at the last survey; null if it or the controller did not answer
+     */
+    public record NodeStatus(
+            String id,
+            String url,
+            String zone,
+            String state,
+            @Nullable Double cpu) {}
 
     /** A stream's placement. The clock is in epoch seconds, and null until a manual one starts. */
     public record StreamStatus(

@@ -9,6 +9,7 @@ import io.surety.cluster.net.Method;
 import io.surety.platform.Network;
 import io.surety.query.manifest.Manifest;
 import java.util.List;
+import java.util.SortedMap;
 
 /** What nodes ask of the controller. */
 public final class ControlCalls {
@@ -31,9 +32,12 @@ public final class ControlCalls {
     /** The last slide of a partition that is being split. */
     public record Fenced(long streamId, int partition, long slide) {}
 
-    /** What only the controller knows. */
+    /** What only the controller knows. {@code busy} is by node, as last surveyed. */
     public record Report(
-            List<ClusterStatus.TaskStatus> tasks, List<String> missingReplicas, List<RangeLoad> rangeLoads) {}
+            List<ClusterStatus.TaskStatus> tasks,
+            List<String> missingReplicas,
+            List<RangeLoad> rangeLoads,
+            SortedMap<String, Double> busy) {}
 
     // Each of these replies with a version of the control state that includes the change.
     public static final Method<NodeAddress, Long> JOIN = edit("join", Codec.json(NodeAddress.class));

@@ -154,7 +154,10 @@ final class Controller {
 
     ControlCalls.Report report() {
         return new ControlCalls.Report(
-                roots.status(), survey == null ? List.of() : survey.missingReplicas(), roots.rangeLoads());
+                roots.status(),
+                survey == null ? List.of() : survey.missingReplicas(),
+                roots.rangeLoads(),
+                new TreeMap<>(survey == null ? Map.of() : survey.busy()));
     }
 
     private Draft draft() {

@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 /** Starts and deletes this node's replicas as the controller places them. Used on the main loop. */
 public final class Dataflow {
     private static final long HEALTH_PATIENCE_MS = 1_000;
+    /** The root gives up on an estimate after this long. */
+    private static final long MAX_LAG_FOR_ESTIMATES_MS = 250;
 
     private final NodeServices services;
     private final Map<String, Hosted> hosted = new TreeMap<>();
@@ -52,13 +54,14 @@ public final class Dataflow {
         rpc.serve(PartitionOrders.TRAFFIC, blocks -> on(blocks, PartitionHost.class, PartitionHost::traffic));
         rpc.serve(
                 PartitionCalls.OPEN_COUNTS,
-                request -> on(request.counts().blocks(), PartitionHost.class, host -> host.openCounts(request)));
+                request ->
+                        forEstimate(request.counts().blocks(), PartitionHost.class, host -> host.openCounts(request)));
         rpc.serve(
                 PartitionCalls.ROWS_REACHED,
                 request -> on(request.blocks(), PartitionHost.class, host -> host.rowsReached(request)));
         rpc.serve(
                 RangeCalls.OVERLAY,
-                request -> on(
+                request -> forEstimate(
                         request.window().ring(),
                         RangeHost.class,
                         host -> host.overlay(request.window(), request.slide())));
@@ -200,6 +203,14 @@ public final class Dataflow {
                     .toList();
             hosted.put(name, start.apply(meter.loopOf(name, alike)));
         }
+    }
+
+    /** Estimates are asked for again and again while results are late, so queueing them would feed an overload. */
+    private <H extends Hosted, T> CompletableFuture<T> forEstimate(
+            FeedId id, Class<H> type, Function<H, CompletableFuture<T>> step) {
+        return hosted.containsKey(id.toString()) && meter.lagMs(id.toString()) > MAX_LAG_FOR_ESTIMATES_MS
+                ? Async.unavailable(id + " is too busy for an estimate")
+                : on(id, type, step);
     }
 
     private <H extends Hosted, T> CompletableFuture<T> on(

@@ -84,7 +84,12 @@ public final class StatusReport {
                                             .guess(
                                                     ControlCalls.GROUP,
                                                     services.control().controllers()),
-                            nodes(links, identity, state.map()),
+                            nodes(
+                                    links,
+                                    identity,
+                                    state.map(),
+                                    report.<Map<String, Double>>map(ControlCalls.Report::busy)
+                                            .orElse(Map.of())),
                             state.map().streams().stream()
                                     .map(stream -> stream(
                                             links,
@@ -100,12 +105,18 @@ public final class StatusReport {
                 }));
     }
 
-    private static List<ClusterStatus.NodeStatus> nodes(Links links, Identity identity, ClusterMap map) {
+    private static List<ClusterStatus.NodeStatus> nodes(
+            Links links, Identity identity, ClusterMap map, Map<String, Double> busy) {
         return Stream.concat(
                         identity.nodes().stream()
                                 .map(node -> new ClusterStatus.NodeStatus(
-                                        node.id(), node.url(), node.zone(), stateOf(links, map, node.id()))),
-                        identity.removed().stream().map(id -> new ClusterStatus.NodeStatus(id, "", "", "removed")))
+                                        node.id(),
+                                        node.url(),
+                                        node.zone(),
+                                        stateOf(links, map, node.id()),
+                                        busy.get(node.id()))),
+                        identity.removed().stream()
+                                .map(id -> new ClusterStatus.NodeStatus(id, "", "", "removed", null)))
                 .toList();
     }
 

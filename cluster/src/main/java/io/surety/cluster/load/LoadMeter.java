@@ -52,6 +52,13 @@ public final class LoadMeter {
         return loops.computeIfAbsent(part, _ -> new PartLoop(platform, worker, nanosByTask));
     }
 
+    /** How long a hosted part's worker is known to have been behind. It is watched only from the first such call. */
+    public long lagMs(String part) {
+        return Objects.requireNonNull(loops.get(part))
+                .worker()
+                .lagMs(platform.clock().monotonicMs());
+    }
+
     public Usage read() {
         long nowMs = platform.clock().monotonicMs();
         double elapsedMs = (double) Math.max(1, nowMs - readAtMs);

@@ -21,6 +21,8 @@ final class Worker {
     private final AtomicLong busyMs = new AtomicLong();
     private boolean queued;
     private int turn;
+    private volatile boolean probing;
+    private long probedAtMs;
 
     Worker(Loop loop) {
         this.loop = loop;
@@ -33,6 +35,16 @@ final class Worker {
     /** The time that it has spent in tasks, waiting for a core or the disk included. Safe on any loop. */
     AtomicLong busyMs() {
         return busyMs;
+    }
+
+    /** How long the loop has left a probe waiting. Sends one if none waits. Called on the main loop. */
+    long lagMs(long nowMs) {
+        if (!probing) {
+            probing = true;
+            probedAtMs = nowMs;
+            loop.execute(() -> probing = false);
+        }
+        return nowMs - probedAtMs;
     }
 
     void submit(int priority, boolean isLoading, Runnable slice) {

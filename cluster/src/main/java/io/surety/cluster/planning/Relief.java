@@ -143,9 +143,7 @@ final class Relief {
                             Stream.concat(map.overload().lightened().stream(), Stream.of(task.id()))
                                     .toList()));
                     draft.record(
-                            task.definition().contract().fallback() != null
-                                    ? "moved " + task.name() + " to its fallback"
-                                    : "left " + task.name() + " to one replica of each partition",
+                            "left " + task.name() + " to one replica of each partition",
                             "overload: " + lateTasks(strained));
                 });
     }

@@ -24,8 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one task's contract: the one place that decides when a result may be less than exact, and that labels it. It is
- * consulted about the oldest undecided result while the exact answer to that is not in, and about every result while
- * the controller has declared an overload.
+ * consulted about the oldest undecided result while the exact answer to that is not in.
  */
 final class ContractKeeper {
     /** Input that moved this recently is catching up, and will soon give the exact answer. */
@@ -40,7 +39,6 @@ final class ContractKeeper {
     private final RowProgress rows;
     private final Runnable wake;
     private final Supplier<Overload> overload;
-    private final HeldQuantiles held = new HeldQuantiles();
     private final long startedAtMs;
     private Loop.@Nullable Timer timer;
     private long timerAtMs;
@@ -75,23 +73,6 @@ final class ContractKeeper {
         this.rows = rows;
         this.wake = wake;
         this.startedAtMs = clock.nowMs();
-    }
-
-    /** The globals to decide, given the exact ones. Results must come in order. */
-    Globals affordable(
-            StreamEntry stream,
-            TaskEntry task,
-            long windowEnd,
-            Globals exact,
-            Function<GlobalWindow, WindowSummary> summaries) {
-        Contract.Fallback fallback = task.contractAt(windowEnd).contract().fallback();
-        if (fallback == null
-                || !stream.definition().wallClock()
-                || !overload.get().lightens(task.id())) {
-            return exact;
-        }
-        noteOverload(windowEnd);
-        return held.hold(task.plan(), windowEnd, exact, summaries, fallback.rankError());
     }
 
     /** Globals that the contract allows now, or null. Arranges to wake the root when that may change. */
@@ -207,6 +188,7 @@ final class ContractKeeper {
 
     /** A result that waits holds up every later one that is due by then. */
     private void noteObstacle(StreamEntry stream, String waitingFor, long windowEnd) {
+        noteOverload(windowEnd);
         obstacle = waitingFor;
         obstacleThrough = Math.max(windowEnd, stream.schema().closedThrough(clock.nowMs()));
     }

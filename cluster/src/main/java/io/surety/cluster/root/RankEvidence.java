@@ -27,10 +27,4 @@ record RankEvidence(long value, long below, long atMost, long present, long maxM
     RankEvidence carriedOver(long maxLeft, long maxEntered) {
         return new RankEvidence(value, below, atMost - maxLeft, present - maxLeft, maxMissing + maxEntered);
     }
-
-    /** The evidence for the next whole window, which holds {@code count} readings, at most {@code maxEntered} of them new. */
-    RankEvidence slidTo(long count, long maxEntered) {
-        long maxLeft = present + maxEntered - count;
-        return new RankEvidence(value, below + maxEntered, atMost - maxLeft, count, 0);
-    }
 }

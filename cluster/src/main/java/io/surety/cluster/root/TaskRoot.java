@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -150,7 +149,6 @@ final class TaskRoot {
     }
 
     private Span globalsUpTo(long known) {
-        StreamEntry stream = stream();
         TaskEntry task = task();
         long after = globalsThrough();
         List<Span.Item> items = new ArrayList<>();
@@ -165,10 +163,9 @@ final class TaskRoot {
                 next = task.resultAfter(Math.min(change - 1, known));
                 continue;
             }
-            Function<GlobalWindow, WindowSummary> summaries =
-                    window -> Objects.requireNonNull(series.get(window)).at(slide);
-            Globals globals =
-                    keeper.affordable(stream, task, slide, WindowSummary.globalsOf(task.plan(), summaries), summaries);
+            Globals globals = WindowSummary.globalsOf(
+                    task.plan(),
+                    window -> Objects.requireNonNull(series.get(window)).at(slide));
             items.add(new Span.Item(slide, globals.encode()));
             if (items.size() == MAX_GLOBALS_PER_DECISION) {
                 return new Span(after, slide, items);

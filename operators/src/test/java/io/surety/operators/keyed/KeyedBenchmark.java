@@ -79,9 +79,6 @@ public final class KeyedBenchmark {
         return switch (name) {
             case "decode" -> timeDecoding();
             case "median" -> time(outliers, slide -> medians[slide]);
-            // As under overload, where a median's proven error grows by 1 / WINDOW at each slide.
-            case "held-0.001" -> time(outliers, slide -> medians[slide - slide % 4]);
-            case "held-0.01" -> time(outliers, slide -> medians[slide - slide % 37]);
             // A median's rank moves by at most one slide's readings in a slide.
             case "drift" -> time(outliers, slide -> valueAt(0.6 + (slide - WINDOW) / (double) WINDOW));
             case "creep" -> time(outliers, slide -> valueAt(0.6 + 0.1 * (slide - WINDOW) / WINDOW));

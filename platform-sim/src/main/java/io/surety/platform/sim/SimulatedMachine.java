@@ -17,6 +17,7 @@ public final class SimulatedMachine {
     private final Traffic received = new Traffic();
     private long clockSkewMs;
     private long taskCostUs;
+    private long lightTaskCostUs;
     private @Nullable SimulatedProcess process;
 
     SimulatedMachine(String address, EventQueue events, SplittableRandom seeds, SimulatedNetwork network) {
@@ -80,8 +81,13 @@ public final class SimulatedMachine {
         taskCostUs = us;
     }
 
-    long taskCostUs() {
-        return taskCostUs;
+    /** Sets the CPU time of every other timed task, as on a machine so starved that even bookkeeping is slow. */
+    public void setLightTaskCostUs(long us) {
+        lightTaskCostUs = us;
+    }
+
+    long taskCostUs(boolean heavy) {
+        return heavy ? taskCostUs : lightTaskCostUs;
     }
 
     /** Sets how far this machine's wall clock is ahead of the true time. */

@@ -114,11 +114,11 @@ final class SimulatedProcess implements Platform, Clock, Cpu, Network {
         return computedUs * 1_000;
     }
 
-    /** Only heavy tasks cost more than a loop's few microseconds, and they hold their loop for that long. */
+    /** Only timed tasks cost more than a loop's few microseconds, and they hold their loop for that long. */
     @Override
     public long timeNanos(Runnable task, boolean heavy) {
         task.run();
-        long costUs = heavy ? machine.taskCostUs() : 0;
+        long costUs = machine.taskCostUs(heavy);
         if (running != null) {
             running.occupy(costUs);
         }

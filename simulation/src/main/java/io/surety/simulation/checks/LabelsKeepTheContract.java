@@ -72,10 +72,7 @@ final class LabelsKeepTheContract {
                 && (label.complete() || fallback.minCoverage() < 1);
         boolean underCeiling = label.delayed() == (decidedAtMs > dueMs)
                 && (label.degraded()
-                        ? withinFallback
-                                && !atDeclaredQuality
-                                && (decidedAtMs >= dueMs - HEAD_START_MS
-                                        || label.cause().startsWith("overload"))
+                        ? withinFallback && !atDeclaredQuality && decidedAtMs >= dueMs - HEAD_START_MS
                         : atDeclaredQuality);
         boolean underManualClock = atDeclaredQuality && !label.degraded() && !label.delayed();
         return (underCeiling && decidedAtMs + History.CLOCK_ERROR_MS >= history.liveAskedMs)
