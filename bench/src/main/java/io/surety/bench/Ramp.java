@@ -28,9 +28,9 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Raises the load on three tasks until the two weaker ones have given way, holds it there, adds nodes, and waits
- * until all are exact and on time again. The first nodes share one core and the new ones share three more, so that a
- * small machine can play both parts.
+ * Raises the load on three tasks until the middle one falls short even in its cheaper mode, holds it there, adds nodes,
+ * and waits until all are exact and on time again. The first nodes share one core and the new ones share three more, so
+ * that a small machine can play both parts.
  */
 final class Ramp {
     private static final int FIRST_CORES = 1;
@@ -145,7 +145,7 @@ final class Ramp {
         // Cold code and a filling window can pass for overload, so the rise starts from a calm cluster.
         awaitCalm(1);
         long riseFrom = Session.nowSecond();
-        for (int step = FIRST_STEP + 1; !timeline.decidedSince(riseFrom, "left tolerant"); step++) {
+        for (int step = FIRST_STEP + 1; !timeline.fellShortWhenLightened("tolerant", riseFrom); step++) {
             if (step > STEPS) {
                 throw new IOException("the cluster carried all " + settings.plugs() + " plugs; raise --plugs");
             }

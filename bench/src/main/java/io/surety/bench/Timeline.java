@@ -73,8 +73,12 @@ final class Timeline {
         return overloaded;
     }
 
-    synchronized boolean decidedSince(long second, String action) {
-        return events.stream().anyMatch(event -> event.atMs >= second * 1000 && event.action.startsWith(action));
+    /** Whether a task has a degraded or delayed result, even though it had been left to one replica after a second. */
+    synchronized boolean fellShortWhenLightened(String task, long second) {
+        return events.stream()
+                .filter(event -> event.atMs >= second * 1000 && event.action.startsWith("left " + task))
+                .flatMap(event -> points.getOrDefault(task, List.of()).stream().skip(event.atMs / 1000 - startSecond))
+                .anyMatch(point -> point.degraded || point.delayed);
     }
 
     synchronized String describe(long windowEnd) {
