@@ -31,11 +31,16 @@ and that rule is whole again.
 return to three replicas need nothing new. What is given up is the instant failover. This is where the saving is: three
 tasks, two of them in this mode, run five sets of operators in place of nine. In two ramps on one core, the lowest task
 first missed its ceiling at 36,000 to 46,000 readings a second. With two tasks in this mode, all three were at about their ceiling at 60,000.
+A later ramp, with no hold and on a quieter machine, gave 80,000 and 120,000: half as much again, all of it exact.
 
 **D. Leave some partitions uncomputed**, within `min_coverage`. Not built. At a coverage of 0.75 it saves a quarter of the
 third that C leaves, and it needs gaps in feeds whose items are changes. Rows are still withheld when they are late.
 
 A and C are what runs. A fallback is used only when a result's deadlines call for it, as under any other fault.
+
+Two ramps followed the removal. The first stopped rising once two tasks were in mode C, at 86,000 readings a second. It degraded
+4 of the tolerant task's 243 results, and the strict task was never late. That showed little of the fallback, so the ramp now rises
+until mode C falls short too: 136,000 a second, and 75 of 327 degraded. [The manual](../docs/scaling.md#the-ramp) has that run.
 
 ## When to act
 
