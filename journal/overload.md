@@ -66,6 +66,11 @@ the queues. Counting queued tasks by their origin, after about 55 s of starvatio
 Refusing is safe, since an estimate counts whatever it has not seen as missing. Health checks, surveys and resent batches
 still queue while a worker is starved, at about a fifth of the former rate, so recovery still takes longer after a longer starvation.
 
+Leaders then began to probe their workers, and to be replaced when one is stuck, so this was measured again. At 2 ms, recovery took 101 s
+without the refusal, on one seed, and 10 s with it, on two. With it, 3 ms took 10 to 15 s, and 4 ms took 55 to 80 s. At 5 ms, which
+overloads even a calm cluster, it had not caught up after 237 s. The likely cause is leaders being replaced over and over while every
+worker lags, but that was not checked.
+
 ## Wrong guesses
 
 - **"CPU time predicts whether a task fits again."** With three nodes sharing two cores, a task was restored after 8 s and
