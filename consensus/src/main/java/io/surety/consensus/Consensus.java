@@ -116,6 +116,11 @@ public final class Consensus {
         this.mayLead = mayLead;
     }
 
+    /** Hints that a node's process has ended, so that the groups it leads need not wait out its silence. */
+    public void suspect(String node) {
+        replicas.values().forEach(replica -> replica.suspect(node));
+    }
+
     /** While false, this node's replicas are not handed the lead by a healthy leader. They still stand if it fails. */
     public void setWarm(boolean warm) {
         this.warm = warm;

@@ -26,6 +26,16 @@ class FailoverTest {
             cluster.sim.network().cut(id, cluster.followers().getFirst());
             cluster.sim.network().cut(cluster.followers().getFirst(), id);
         }),
+        KILL_WITH_HINT(150, (cluster, id) -> {
+            List<String> followers = cluster.followers();
+            cluster.machine(id).kill();
+            cluster.run(10);
+            followers.forEach(follower -> cluster.node(follower).consensus().suspect(id));
+        }),
+        WRONG_HINT(
+                50,
+                (cluster, id) ->
+                        cluster.node(cluster.followers().getFirst()).consensus().suspect(id)),
         HUNG_DISK(300, (cluster, id) -> cluster.machine(id).disk().hangForces(2000)),
         HUNG_MACHINE(600, (cluster, id) -> cluster.machine(id).stallWorker(0, 2000)),
         MAY_NOT_LEAD(150, (cluster, id) -> cluster.node(id).consensus().setMayLead(false)),

@@ -21,4 +21,7 @@ public interface Network {
 
     /** Starts delivering messages, on the main loop. */
     void listen(Consumer<byte[]> receiver);
+
+    /** Asks to hear, on the main loop, of an address where nothing listens any more. A hint, which may never come. */
+    default void onRefused(Consumer<String> listener) {}
 }

@@ -21,6 +21,7 @@ public record Links(Platform platform, Peers peers, Rpc rpc, Leaders leaders, Cl
                 fileSizes.logSegmentBytes(),
                 fileSizes.snapshotAfterBytes());
         messenger.handle(Messenger.Kind.CONSENSUS, consensus::receive);
+        messenger.onGone(consensus::suspect);
         Consumer<Identity> follow = identity -> {
             peers.setMembers(identity.nodes());
             consensus.setLost(new TreeSet<>(identity.removed()));

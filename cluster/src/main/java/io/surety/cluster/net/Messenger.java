@@ -54,6 +54,15 @@ public final class Messenger {
         network.listen(this::receive);
     }
 
+    /** The listener hears of nodes whose process seems to have ended. */
+    void onGone(Consumer<String> listener) {
+        network.onRefused(refused -> addresses.forEach((node, address) -> {
+            if (address.equals(refused)) {
+                listener.accept(node);
+            }
+        }));
+    }
+
     public void handle(Kind kind, Handler handler) {
         handlers.put(kind, handler);
     }

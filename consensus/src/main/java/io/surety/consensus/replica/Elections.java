@@ -60,6 +60,14 @@ final class Elections {
         campaigning = false;
     }
 
+    /** As if the leader had been silent for long enough. A wrong hint costs a pre-vote, which the others refuse. */
+    void suspect(String node) {
+        if (node.equals(core.leader()) && !core.isLeader()) {
+            heardLeaderMs = Math.min(heardLeaderMs, seat.nowMs() - TIMEOUT_MS);
+            waitUntilMs = Math.min(waitUntilMs, seat.nowMs());
+        }
+    }
+
     void tick() {
         long nowMs = seat.nowMs();
         if (core.isLeader()) {

@@ -131,6 +131,10 @@ public final class Replica<R> implements Group<R> {
         onMainLoop(this::close);
     }
 
+    public void suspect(String node) {
+        elections.suspect(node);
+    }
+
     public boolean isDeleted() {
         return deleted;
     }

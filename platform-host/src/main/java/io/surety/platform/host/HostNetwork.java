@@ -27,6 +27,7 @@ final class HostNetwork implements Network {
     private final ChannelHandler closeOnFailure;
     private final Map<Route, PeerConnection> connections = new HashMap<>();
     private volatile Consumer<byte[]> receiver = unheard -> {};
+    private volatile Consumer<String> refusedListener = unheard -> {};
 
     HostNetwork(
             EventLoop eventLoop,
@@ -76,7 +77,20 @@ final class HostNetwork implements Network {
     }
 
     private PeerConnection newConnection(Route route) {
-        return new PeerConnection(route.address, route.lane, eventLoop, mainLoop, slowCalls, tls, closeOnFailure);
+        return new PeerConnection(
+                route.address,
+                route.lane,
+                eventLoop,
+                mainLoop,
+                slowCalls,
+                tls,
+                closeOnFailure,
+                () -> refusedListener.accept(route.address));
+    }
+
+    @Override
+    public void onRefused(Consumer<String> listener) {
+        refusedListener = listener;
     }
 
     @Override

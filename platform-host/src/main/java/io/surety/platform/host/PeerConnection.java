@@ -6,6 +6,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.flush.FlushConsolidationHandler;
@@ -13,6 +14,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.surety.platform.Network.Lane;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -40,6 +42,7 @@ final class PeerConnection {
     private static final int BULK_UNACKNOWLEDGED_MS = 1_000;
 
     private final String address;
+    private final Runnable onRefused;
     private final Lane lane;
     private final HostLoop loop;
     /** Name lookups and the sums of TLS handshakes, either of which would hold up the main loop. */
@@ -59,7 +62,9 @@ final class PeerConnection {
             HostLoop loop,
             Executor slowCalls,
             @Nullable PeerTls tls,
-            ChannelHandler closeOnFailure) {
+            ChannelHandler closeOnFailure,
+            Runnable onRefused) {
+        this.onRefused = onRefused;
         this.tls = tls;
         this.address = address;
         this.lane = lane;
@@ -154,6 +159,9 @@ final class PeerConnection {
     private void failed(Throwable cause) {
         if (!unreachable && lane == Lane.URGENT) {
             LOG.info("Cannot reach peer {}: {}", address, cause.getMessage());
+            if (cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException)) {
+                loop.execute(onRefused);
+            }
         }
         unreachable = true;
         clearWaiting();
