@@ -3,7 +3,7 @@
 ## The problem
 
 Five promises must hold under overlapping faults. The parts' own tests inject a fault or two at chosen moments, and all
-passed. Whole clusters under random faults then found ten bugs within about 16,000 seed runs. None gave a wrong value or
+passed. Whole clusters under random faults then found the bugs below. None gave a wrong value or
 lost a reading: they stopped recovery for good, halted a node, broke the 2 s rule, or put a false coverage on a label.
 
 ## Decisions
@@ -23,7 +23,7 @@ statements in a scratch copy, 1,200 seeds installed 3,385 snapshots, recycled 15
 
 **The fault schedule has randomness of its own.** At first it shared the clients', so any change in the system's timing
 gave a seed other faults. A seed now keeps its faults, but a bug that needs a window of milliseconds can still slip
-out of it, as bug 9 did. Changing the scenario itself renumbers everything.
+out of it, as bugs 9 and 10 did. Changing the scenario itself renumbers everything.
 
 **Cost.** 2,500 seeds took 1,213 CPU-seconds on a shared AMD EPYC, 0.49 s each. With splits, moves and overload added,
 and the machine busier, 2,000 took 1,645. Plans are cached by their SQL. The profile is flat, but for 15% in the event
@@ -45,8 +45,9 @@ after the schedule had its own randomness.
 | 7 | 549 | 549 | All three replicas lacked one block, and the task stopped. | It was on the newcomer of a move, which repairs never asked. | Repair from every host. |
 | 8 | 1686 | 1686 | Under overload, a subscription outlived the 2 s. | Its error queued on a busy worker. | Fail the waiting reply directly. |
 | 9 | 31 | | `coverage` was 1 with a row withheld. | A partition born of a split was taken to have no rows. | Its count is unknown until it says. The fix for bug 8 shifted this seed off the bug. |
-| 10 | 500 | 500 | A node halted while serving a subscriber. | A read of result headers ended inside a run, before the run's header. | Read on until the header is there. |
+| 10 | 500 | | A node halted while serving a subscriber. | A read of result headers ended inside a run, before the run's header. | Read on until the header is there. Other changes shifted this seed off the bug. |
 | 11 | 17456, 29645 | | A node waited for ever to copy rows that nobody had. | A task began after the last slide of a partition whose fence the node had not yet heard of. | A partition owes no rows past its fence. |
+| 12 | 1863 | 1863 | A second node was lost while the control group had only two members. | A new controller reported no missing replicas until its first survey, so the loss seemed safe. | It says that it does not know yet. |
 
 Bugs 4 and 5 appeared only once the schedule struck a node again during its repair, and lost a second node: 2,500
 seeds of the gentler one had shown neither.

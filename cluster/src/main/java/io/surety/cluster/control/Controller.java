@@ -155,9 +155,19 @@ final class Controller {
     ControlCalls.Report report() {
         return new ControlCalls.Report(
                 roots.status(),
-                survey == null ? List.of() : survey.missingReplicas(),
+                missingReplicas(),
                 roots.rangeLoads(),
                 new TreeMap<>(survey == null ? Map.of() : survey.busy()));
+    }
+
+    /** An operator takes an empty list as leave to retire another node. */
+    private List<String> missingReplicas() {
+        if (survey != null) {
+            return survey.missingReplicas();
+        }
+        return replica.state().map().feeds().isEmpty()
+                ? List.of()
+                : List.of("not known yet: the controller has only just taken over");
     }
 
     private Draft draft() {
