@@ -1,0 +1,58 @@
+# CPU and memory
+
+## The problem
+
+The targets are 1.0 core and 4.5 GB for the steady load, and 5 million readings per server CPU-second flat out. The
+[baseline](baseline.md) had 0.90 cores, 9.6 GB and 1.52 million. Figures are single runs on three two-core nodes.
+
+## Steady CPU
+
+I expected the steady cost to follow the readings. Flat out, 400,000 readings take 0.26 cores, so most of the steady
+cost is fixed: the wake-ups, messages and forced writes of each log entry. A leader now gathers batches for 30 ms instead of
+20. Acknowledgement p99 is 40 ms, against a target of 100, and the nodes use 0.80 cores.
+
+## Memory
+
+About 750 MB is live in each node. The rest was G1's room to spare.
+
+| option | outcome |
+| --- | --- |
+| marking from 55% or 60% of the heap | Small when steady. Flat out, the heap ratchets up and stays there. |
+| marking from 40%, 10% to 25% free, garbage cleared within two mixed collections | 4.3 GB steady and 4.9 GB flat out. Chosen. |
+| ZGC, Shenandoah | Slower and larger: see the baseline. |
+| transparent huge pages | 5% to 24% more readings per CPU-second on the same machine, but the resident size ballooned. Not adopted. |
+
+The audit then showed that limits in keys and readings were no protection on a small heap: a flood of new keys ended
+two replicas at once, since they hold the same state. Limits now follow from the heap, and the leader writes them into the log
+(`Room`), so that all replicas refuse the same rows. The estimate ignores the bytes of text keys.
+
+## Flat out: missed
+
+It is still 1.5 million with the hour's window, under a third of the target. Tuning the parts only paid for the features
+that were added meanwhile. The profile has no peak:
+
+| | share of CPU |
+| --- | --- |
+| applying entries, on three replicas: key lookup 11%, sealing blocks 12%, the rest 11% | 34% |
+| keyed operators, on three replicas | 14% |
+| counting values | 12% |
+| network and disk | 12% |
+| the main loop: replication and control | 9% |
+| garbage collection | 7% |
+| JIT compilation | 6% |
+| snapshots | 4% |
+
+Five million a CPU-second is 200 ns a reading, or 67 ns on each replica. Applying alone takes 75 ns on each.
+
+| design | would save | state |
+| --- | --- | --- |
+| The leader resolves key ids, and the log carries those. | about 16% | Not built. It changes the log's format, and a new leader must resolve again. |
+| [Two hot replicas](owners-or-partitions.md) of the keyed operators | about 5% | Rejected: it costs most just after a fault. |
+| Count each slide on one replica. | under 8% | Not built. Another replica's counts would not be ready when that one pauses. |
+
+All three together would give about 2.1 million, which is the floor that I believe in for three full replicas on these machines.
+Five million would need followers that only store the log. A fault would then mean replaying it, and the delay through faults
+matters more.
+
+Text over HTTP gives 0.54 million against 1.5. It pays for all of the above and for [parsing](text-parsing.md), so it cannot
+reach its target before the native path is well past it.
