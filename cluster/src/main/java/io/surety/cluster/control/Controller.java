@@ -162,12 +162,14 @@ final class Controller {
 
     /** An operator takes an empty list as leave to retire another node. */
     private List<String> missingReplicas() {
+        ClusterMap map = replica.state().map();
+        List<String> missing = new ArrayList<>(Survey.shortOfNodes(map));
         if (survey != null) {
-            return survey.missingReplicas();
+            missing.addAll(survey.lackingCopies(map));
+        } else if (!map.feeds().isEmpty()) {
+            missing.add("not known yet: the controller has only just taken over");
         }
-        return replica.state().map().feeds().isEmpty()
-                ? List.of()
-                : List.of("not known yet: the controller has only just taken over");
+        return missing;
     }
 
     private Draft draft() {

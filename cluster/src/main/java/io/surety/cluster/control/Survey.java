@@ -1,6 +1,7 @@
 package io.surety.cluster.control;
 
 import io.surety.cluster.catalog.ClusterMap;
+import io.surety.cluster.catalog.Part;
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.FeedStore;
@@ -12,9 +13,11 @@ import io.surety.cluster.net.Links;
 import io.surety.platform.Loop;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -103,14 +106,22 @@ final class Survey {
         return reaches.length < 2 ? Long.MIN_VALUE : reaches[reaches.length - 2];
     }
 
-    /** A line for each node that lacks copies, and one if some parts have too few nodes. */
-    List<String> missingReplicas() {
+    /** A line if some parts have too few nodes. A removed node stays in their placements until the next survey. */
+    static List<String> shortOfNodes(ClusterMap map) {
+        long parts = Part.allOf(map).stream()
+                .map(part -> part.placement().replicas())
+                .filter(replicas ->
+                        replicas.size() < Identity.REPLICAS || replicas.stream().anyMatch(map.removed()::contains))
+                .count();
+        return parts == 0 ? List.of() : List.of(parts + " parts have fewer than 3 replicas; add a node");
+    }
+
+    /** A line for each node that lacks copies. One that has been given a part since the survey has yet to fill it. */
+    List<String> lackingCopies(ClusterMap current) {
+        Set<FeedId> surveyed = new HashSet<>(map.feeds());
         Map<String, List<FeedId>> lacking = new TreeMap<>();
-        int shortOfNodes = 0;
-        for (FeedId feed : map.feeds()) {
-            List<String> replicas = map.replicasOf(feed);
-            shortOfNodes += replicas.size() < Identity.REPLICAS ? 1 : 0;
-            for (String node : replicas) {
+        for (FeedId feed : current.feeds().stream().filter(surveyed::contains).toList()) {
+            for (String node : current.replicasOf(feed)) {
                 Holding holding = held(feed).get(node);
                 if (holding == null || !holding.whole()) {
                     lacking.computeIfAbsent(node, _ -> new ArrayList<>()).add(feed);
@@ -120,9 +131,6 @@ final class Survey {
         List<String> lines = new ArrayList<>();
         lacking.forEach((node, feeds) ->
                 lines.add(node + " lacks a whole copy of " + feeds.size() + " feeds, such as " + feeds.getFirst()));
-        if (shortOfNodes > 0) {
-            lines.add(shortOfNodes + " feeds have fewer than 3 replicas; add a node");
-        }
         return lines;
     }
 
