@@ -232,14 +232,7 @@ public final class ControlView implements FeedDirectory {
     /** A node can call only those that it knows of, and it must call the controller to join. */
     private void adoptPeeked(ControlState.Update update) {
         adopt(update);
-        Identity identity = formation.identity();
-        List<NodeAddress> nodes = Stream.concat(
-                        identity.nodes().stream(),
-                        map().nodes().stream()
-                                .filter(node -> identity.nodes().stream()
-                                        .noneMatch(known -> known.id().equals(node.id()))))
-                .toList();
-        loop.when(formation.update(identity.with(nodes, identity.controllers(), map().removed())), _ -> {});
+        loop.when(formation.update(formation.identity().including(map().nodes(), map().removed())), _ -> {});
     }
 
     private void adopt(ControlState.Update update) {

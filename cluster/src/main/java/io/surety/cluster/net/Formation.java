@@ -11,9 +11,11 @@ import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.CheckedFile;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,7 @@ public final class Formation {
     private final Waiters waiters;
     private final List<Consumer<Identity>> listeners = new ArrayList<>();
     private final Map<String, Boolean> formedByNode = new HashMap<>();
+    private final Set<String> consulted = new HashSet<>();
     private List<String> candidates = List.of();
     private @Nullable Identity identity;
     private CompletableFuture<Boolean> lastWrite = CompletableFuture.completedFuture(true);
@@ -111,6 +114,12 @@ public final class Formation {
         });
     }
 
+    /** Asks a node of this cluster who the members are, since all those that this one knows of may be gone. */
+    void consult(String node, String address) {
+        consulted.add(node);
+        ask(address);
+    }
+
     private void requireUnformed() {
         if (identity != null || formedByNode.containsValue(true)) {
             throw new SuretyException(
@@ -168,6 +177,11 @@ public final class Formation {
         if (formed && identity == null) {
             LOG.info("learnt of this node's cluster from {}", from);
             platform.mainLoop().when(update(CODEC.read(answer)), _ -> {});
+        } else if (formed && consulted.remove(from)) {
+            Identity theirs = CODEC.read(answer);
+            if (theirs.clusterId() == identity().clusterId()) {
+                platform.mainLoop().when(update(identity().including(theirs.nodes(), theirs.removed())), _ -> {});
+            }
         }
         waiters.wake();
     }

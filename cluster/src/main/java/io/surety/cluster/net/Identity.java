@@ -39,6 +39,13 @@ public record Identity(
         return new Identity(clusterId, singleMachine, founders, members, newControllers, gone);
     }
 
+    /** Adds what another node knows of the members, which may be older or newer. */
+    public Identity including(List<NodeAddress> otherNodes, List<String> otherRemoved) {
+        Stream<NodeAddress> unknown = otherNodes.stream()
+                .filter(node -> nodes.stream().noneMatch(known -> known.id().equals(node.id())));
+        return with(Stream.concat(nodes.stream(), unknown).toList(), controllers, otherRemoved);
+    }
+
     private static List<String> firstControllers(List<NodeAddress> founders) {
         return founders.stream().limit(REPLICAS).map(NodeAddress::id).toList();
     }

@@ -12,6 +12,7 @@ public record Links(Platform platform, Peers peers, Rpc rpc, Leaders leaders, Cl
     public static Links open(Platform platform, Messenger messenger, Formation formation, FileSizes fileSizes) {
         ClusterClock clock = new ClusterClock(platform.clock());
         Peers peers = new Peers(platform, messenger, clock);
+        peers.onStranger(formation::consult);
         Rpc rpc = new Rpc(platform, messenger, peers);
         Consensus consensus = new Consensus(
                 platform,

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,7 @@ public final class Peers {
     private final List<Consumer<String>> unreachableListeners = new ArrayList<>();
     private final List<Runnable> cutOffListeners = new ArrayList<>();
     private final long run;
+    private BiConsumer<String, String> onStranger = (_, _) -> {};
     private volatile Set<String> answering = Set.of();
     private volatile long leaseEndMs = NEVER;
     private int pingsWithoutMajority = GRACE_PINGS;
@@ -104,6 +106,11 @@ public final class Peers {
         cutOffListeners.add(listener);
     }
 
+    /** Takes the id and address of each unknown node that pings this one while it is cut off. */
+    void onStranger(BiConsumer<String, String> listener) {
+        onStranger = listener;
+    }
+
     static String senderAddress(ByteReader ping) {
         return ping.getString();
     }
@@ -131,6 +138,9 @@ public final class Peers {
                 return;
             }
             messenger.learn(from, address);
+        }
+        if (cutOff() && !peers.containsKey(from)) {
+            onStranger.accept(from, address);
         }
         long senderRun = ping.getLong();
         long sentAtMs = ping.getSigned();
