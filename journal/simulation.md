@@ -47,7 +47,9 @@ after the schedule had its own randomness.
 | 9 | 31 | | `coverage` was 1 with a row withheld. | A partition born of a split was taken to have no rows. | Its count is unknown until it says. The fix for bug 8 shifted this seed off the bug. |
 | 10 | 500 | | A node halted while serving a subscriber. | A read of result headers ended inside a run, before the run's header. | Read on until the header is there. Other changes shifted this seed off the bug. |
 | 11 | 17456, 29645 | | A node waited for ever to copy rows that nobody had. | A task began after the last slide of a partition whose fence the node had not yet heard of. | A partition owes no rows past its fence. |
-| 12 | 1863 | 1863 | A second node was lost while the control group had only two members. | A new controller reported no missing replicas until its first survey, so the loss seemed safe. | It says that it does not know yet. |
+| 12 | 1863, 12893, 22796, 23433 | 1863 | A second node was lost while the control group had only two members. | A new controller reported no missing replicas until its first survey, so the loss seemed safe. | It says that it does not know yet. |
+| 13 | 30260 | 30260 | After a second node was lost, the control group had no leader for good. | The status said that no replica was missing, from a survey taken before the first node was removed. | Count replicas in the current map. |
+| 14 | 28611 | 28611 | A node stayed cut off, and the others waited for its word. | Its old disk named only peers that had since been removed, so it had nobody to ask. | A cut-off node asks any unknown node that pings it who the members are. |
 
 Bugs 4 and 5 appeared only once the schedule struck a node again during its repair, and lost a second node: 2,500
 seeds of the gentler one had shown neither.
