@@ -50,6 +50,8 @@ after the schedule had its own randomness.
 | 12 | 1863, 12893, 22796, 23433 | 1863 | A second node was lost while the control group had only two members. | A new controller reported no missing replicas until its first survey, so the loss seemed safe. | It says that it does not know yet. |
 | 13 | 30260 | 30260 | After a second node was lost, the control group had no leader for good. | The status said that no replica was missing, from a survey taken before the first node was removed. | Count replicas in the current map. |
 | 14 | 28611 | 28611 | A node stayed cut off, and the others waited for its word. | Its old disk named only peers that had since been removed, so it had nobody to ask. | A cut-off node asks any unknown node that pings it who the members are. |
+| 15 | 112206 | 112206 | A new node was killed just after it became a voter, and no group elected a leader again. | Its disk did not yet say that it held the control group. As in bug 6, but the others asked for its vote and never probed. | A request for a vote opens the replica too. |
+| 16 | 112472 | 112472 | A node halted as a subscription began. | The task was deleted between being found and being opened. | Answer 404. |
 
 Bugs 4 and 5 appeared only once the schedule struck a node again during its repair, and lost a second node: 2,500
 seeds of the gentler one had shown neither.
@@ -70,7 +72,9 @@ blocks, and the seed still failed, which showed the real cause. The wait was dro
 voting until it has copied its whole history, and no seed needed it.
 
 By reasoning, the hazard remains. It needs both followers to have installed snapshots and not yet filled the same hole,
-at the moment that the leader's disk is destroyed. Neither follower's status would say that it serves.
+at the moment that the leader's disk is destroyed. Neither follower's status would say that it serves. The wait alone would not
+close it: a follower that kept its log could not learn how much of it was committed. The leader would have to keep its log, or
+refuse to send a second snapshot, until two replicas hold the blocks. The control group's feeds have the same gap.
 
 ## Removing the safeguards
 

@@ -74,7 +74,7 @@ public final class Consensus {
             Replica<?> replica = replicas.get(letter.group());
             if (replica != null && !replica.isDeleted()) {
                 replica.receive(from, letter.message());
-            } else if (letter.message() instanceof Message.Probe) {
+            } else if (letter.message() instanceof Message.Probe || letter.message() instanceof Message.VoteRequest) {
                 onWanted.accept(letter.group());
             }
         }
@@ -95,7 +95,7 @@ public final class Consensus {
         return replica;
     }
 
-    /** The listener is told of each group that is not open here, whenever another node's replica asks for this node's word. */
+    /** The listener is told of each group that is not open here, whenever another node's replica asks for its word or vote. */
     public void onWanted(Consumer<String> listener) {
         onWanted = listener;
     }

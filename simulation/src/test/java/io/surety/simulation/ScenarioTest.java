@@ -19,7 +19,9 @@ class ScenarioTest {
     /** Each failed until a bug was fixed. journal/simulation.md says which. */
     @Test
     void seedsThatFoundBugsPass() {
-        assertThat(run(LongStream.of(28, 226, 294, 303, 398, 494, 525, 549, 981, 1131, 1686, 1863, 28611, 30260))
+        assertThat(run(LongStream.of(
+                                28, 226, 294, 303, 398, 494, 525, 549, 981, 1131, 1686, 1863, 28611, 30260, 112206,
+                                112472))
                         .failed())
                 .map(Scenario.Outcome::describe)
                 .isEmpty();

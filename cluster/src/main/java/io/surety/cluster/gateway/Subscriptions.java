@@ -2,6 +2,8 @@ package io.surety.cluster.gateway;
 
 import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.api.Subscription;
+import io.surety.cluster.catalog.ControlState;
+import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.control.ControlCalls;
 import io.surety.cluster.control.ControlView;
@@ -47,7 +49,11 @@ final class Subscriptions {
         // Refuses a key that does not fit while the reply can still carry an error status.
         var _ = new RowView(task.plan(), query.key());
         if (query.from() != null) {
-            ResultSubscription.requireRetained(services.control().state(), task, query.from());
+            ControlState state = services.control().state();
+            if (state.map().task(task.id()).isEmpty()) {
+                throw new SuretyException(ErrorCode.NOT_FOUND, "the task " + task.name() + " was deleted");
+            }
+            ResultSubscription.requireRetained(state, task, query.from());
             return CompletableFuture.completedFuture(open(task, query, Math.max(query.from(), Long.MIN_VALUE + 1)));
         }
         return Async.map(
