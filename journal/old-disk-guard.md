@@ -42,6 +42,9 @@ is sound, until that voter returns or is declared lost. In a group of five it wa
   at all now also asks the nodes that its caller says hold the group.
 - **A restart waited for a member that had left.** A log does not say whether its last membership change was committed.
   Each change now triggers a snapshot, which does.
+- **An old disk had nobody to ask, and so lost acknowledged readings.** Both other voters that it knew of had since been declared
+  lost, so the guard lifted at once, and it voted for a replica that lagged. One seed in about 80,000 of the
+  [simulation](simulation.md) found it. It now waits until a current replica writes to it, and learns the voters from that one.
 
 Two more cases were designed for from the start. Answers are refreshed while the bound is unmet, because the furthest
 position may be an unforced tail that its holder then loses. And a newcomer needs only a majority to say that it was never

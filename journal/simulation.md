@@ -3,8 +3,8 @@
 ## The problem
 
 Five promises must hold under overlapping faults. The parts' own tests inject a fault or two at chosen moments, and all
-passed. Whole clusters under random faults then found the bugs below. None gave a wrong value or
-lost a reading: they stopped recovery for good, halted a node, broke the 2 s rule, or put a false coverage on a label.
+passed. Whole clusters under random faults then found the bugs below. One lost acknowledged readings, and
+showed only after some 75,000 seeds had not. The rest stopped recovery for good, halted a node, broke the 2 s rule, or put a false coverage on a label.
 
 ## Decisions
 
@@ -52,6 +52,7 @@ after the schedule had its own randomness.
 | 14 | 28611 | 28611 | A node stayed cut off, and the others waited for its word. | Its old disk named only peers that had since been removed, so it had nobody to ask. | A cut-off node asks any unknown node that pings it who the members are. |
 | 15 | 112206 | 112206 | A new node was killed just after it became a voter, and no group elected a leader again. | Its disk did not yet say that it held the control group. As in bug 6, but the others asked for its vote and never probed. | A request for a vote opens the replica too. |
 | 16 | 112472 | 112472 | A node halted as a subscription began. | The task was deleted between being found and being opened. | Answer 404. |
+| 17 | 214426 | 214426 | **Two acknowledged readings were lost.** | An old disk knew only of voters that had since been removed, so [its guard](old-disk-guard.md) asked nobody. | Wait for word from a current replica. |
 
 Bugs 4 and 5 appeared only once the schedule struck a node again during its repair, and lost a second node: 2,500
 seeds of the gentler one had shown neither.

@@ -3,7 +3,6 @@ package io.surety.cluster.gateway;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.api.Subscription;
 import io.surety.cluster.catalog.ControlState;
-import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.control.ControlCalls;
 import io.surety.cluster.control.ControlView;

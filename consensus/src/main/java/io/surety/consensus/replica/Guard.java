@@ -90,7 +90,8 @@ final class Guard {
     String waitingFor() {
         return switch (stage) {
             case ASKING ->
-                "word from " + String.join(", ", unheard()) + ", in case this node's disk is an old copy;"
+                "word from " + (unheard().isEmpty() ? "a current replica" : String.join(", ", unheard()))
+                        + ", in case this node's disk is an old copy;"
                         + " `surety remove NODE` declares a node lost for good";
             case BOUND -> "log entries that another replica holds";
             case LIFTED -> null;
@@ -105,7 +106,7 @@ final class Guard {
         if (isLifted()) {
             return;
         }
-        if (isAsking() && (unheard().isEmpty() || majoritySaysNeverVoted())) {
+        if (isAsking() && ((unheard().isEmpty() && !knowsOnlyLostVoters()) || majoritySaysNeverVoted())) {
             stage = Stage.BOUND;
             highestTerm =
                     answers.values().stream().mapToInt(ProbeAnswer::term).max().orElse(0);
@@ -116,6 +117,14 @@ final class Guard {
         if (stage == Stage.BOUND && !seat.core().last().isBefore(bound())) {
             stage = Stage.LIFTED;
         }
+    }
+
+    /** Then there is nobody to say who has replaced them, until one of those writes. It has no majority meanwhile anyway. */
+    private boolean knowsOnlyLostVoters() {
+        List<String> others = freshest(false).members().voters().stream()
+                .filter(node -> !node.equals(seat.self()))
+                .toList();
+        return !others.isEmpty() && others.stream().allMatch(seat.host().isLost());
     }
 
     private List<String> unheard() {
