@@ -26,10 +26,25 @@ The audit then showed that limits in keys and readings were no protection on a s
 two replicas at once, since they hold the same state. Limits now follow from the heap, and the leader writes them into the log
 (`Room`), so that all replicas refuse the same rows. The estimate ignores the bytes of text keys.
 
+## Against the baseline
+
+`1c60e48` and the baseline, alternately, on one machine with 32 cores and 125 GB. A dash is a run that timed out or, once, could not connect.
+
+| | baseline | `1c60e48` |
+| --- | --- | --- |
+| `steady --window 300 --seconds 100`: delay p99, ms | 3,154, 228, 106 | 84, 104, 75 |
+| cores | 1.06, 0.90, 0.92 | 1.01, 1.09, 1.07 |
+| resident, GB | 31.5, 24.7, 22.3 | 3.3, 3.3, 3.3 |
+| `flat-out --window 600 --seconds 900`: million per CPU-second | -, 1.42, 1.37 | 1.34, 1.27, 1.30 |
+| resident, GB | -, 26.2, 26.3 | 4.4, 4.3, 4.3 |
+| `burst --faults 12 --window 20 --seconds 120`: worst delay, ms | -, 524, 396 | 339, 366, 494 |
+| acknowledgement p99, ms | -, 625, 919 | 289, 391, 445 |
+
+So CPU is 7% worse flat out and about 15% worse when steady, while memory is a sixth. HEAPCAUSE
+
 ## Flat out: missed
 
-It is still 1.5 million with the hour's window, under a third of the target. Tuning the parts only paid for the features
-that were added meanwhile. The profile has no peak:
+It is 1.4 to 1.5 million with the hour's window, under a third of the target, and no better than the baseline. The profile has no peak:
 
 | | share of CPU |
 | --- | --- |

@@ -4,7 +4,7 @@
 
 The [baseline](baseline.md) had a healthy p99 of 88 ms against a target of 50. Its worst delay through 24 faults was
 792 ms against 600, and 1,276 ms in a burst against 1,000. All figures here are single runs at 400,000 readings/s on three
-two-core nodes, on virtual machines whose speed differs by up to a quarter.
+two-core nodes, on virtual machines whose speed differs by a quarter or more.
 
 ## Healthy
 

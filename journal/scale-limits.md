@@ -45,6 +45,11 @@ Sent plus received, at the busiest node, with the median node in brackets. Each 
 The busiest node overall is always the controller. Raft stays flat, since a node shares groups with few others, and so do
 the root's questions, since ranges stop at 16. Messages average about 50 bytes at 300 nodes: their number is the cost.
 
+## On real machines
+
+42 two-core machines with 84 partitions (`5dc6659`) took Voltline's load with every result right, pauses included. They used 11 to 13 cores for
+work that three nodes do on 0.8, which is the cost of these messages and of small batches. Healthy p99 was 188 ms, against 41 on three nodes of one machine.
+
 ## The limits, in the order that they bite
 
 The designs are proposals. None has been built.
