@@ -40,7 +40,9 @@ two replicas at once, since they hold the same state. Limits now follow from the
 | `burst --faults 12 --window 20 --seconds 120`: worst delay, ms | -, 524, 396 | 339, 366, 494 |
 | acknowledgement p99, ms | -, 625, 919 | 289, 391, 445 |
 
-So CPU is 7% worse flat out and about 15% worse when steady, while memory is a sixth. HEAPCAUSE
+So CPU is 7% worse flat out and about 15% worse when steady, while memory is a sixth. The tighter heap explains about half of the steady
+loss: on four machines one build took 1.00, 0.89, 1.07 and 1.33 cores, and with the baseline's heap settings 0.83, 0.83, 0.94 and 1.34, for 1.2 GB more.
+The rest is not explained.
 
 ## Flat out: missed
 

@@ -4,7 +4,7 @@
 
 Five promises must hold under overlapping faults. The parts' own tests inject a fault or two at chosen moments, and all
 passed. Whole clusters under random faults then found the bugs below. One lost acknowledged readings, and
-showed only after some 75,000 seeds had not. The rest stopped recovery for good, halted a node, broke the 2 s rule, or put a false coverage on a label.
+showed only after some 75,000 seeds had not. The rest stopped recovery for good, halted a node, broke the 2 s rule, put a false coverage on a label, or showed rows that were withheld.
 
 ## Decisions
 
@@ -53,6 +53,9 @@ after the schedule had its own randomness.
 | 15 | 112206 | 112206 | A new node was killed just after it became a voter, and no group elected a leader again. | Its disk did not yet say that it held the control group. As in bug 6, but the others asked for its vote and never probed. | A request for a vote opens the replica too. |
 | 16 | 112472 | 112472 | A node halted as a subscription began. | The task was deleted between being found and being opened. | Answer 404. |
 | 17 | 214426 | 214426 | **Two acknowledged readings were lost.** | An old disk knew only of voters that had since been removed, so [its guard](old-disk-guard.md) asked nobody. | Wait for word from a current replica. |
+| 18 | 315974 | 315974 | Two subscribers got different rows for one incomplete result. | By reading the code: the root withheld a partition before it knew that the slide was past its split, and one node then showed the child's rows. | Withholding a parent withholds its children. |
+
+Not fixed: in seed 313444, a node that came back with an old disk never found the controller again. Its record was not checked beyond that.
 
 Bugs 4 and 5 appeared only once the schedule struck a node again during its repair, and lost a second node: 2,500
 seeds of the gentler one had shown neither.

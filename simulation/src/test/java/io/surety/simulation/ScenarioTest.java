@@ -21,7 +21,7 @@ class ScenarioTest {
     void seedsThatFoundBugsPass() {
         assertThat(run(LongStream.of(
                                 28, 226, 294, 303, 398, 494, 525, 549, 981, 1131, 1686, 1863, 28611, 30260, 112206,
-                                112472, 214426))
+                                112472, 214426, 315974))
                         .failed())
                 .map(Scenario.Outcome::describe)
                 .isEmpty();

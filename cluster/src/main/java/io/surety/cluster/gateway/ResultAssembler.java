@@ -72,7 +72,10 @@ final class ResultAssembler {
         ResultHeader.Coverage coverage = header().coverage();
         for (PartitionEntry owner : owners) {
             int partition = owner.number();
-            if (coverage.withholds(partition)) {
+            // The root may have withheld the parent before it knew that this slide was past the split.
+            if (coverage.withholds(partition)
+                    || (owner.parent() != null
+                            && coverage.withholds(owner.parent().number()))) {
                 forget(partition, Long.MIN_VALUE);
                 continue;
             }
