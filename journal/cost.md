@@ -26,6 +26,9 @@ The audit then showed that limits in keys and readings were no protection on a s
 two replicas at once, since they hold the same state. Limits now follow from the heap, and the leader writes them into the log
 (`Room`), so that all replicas refuse the same rows. The estimate ignores the bytes of text keys.
 
+That is not yet enough. In one of two later runs of `audit faults --seed 1 --seconds 480`, two nodes of seed 6 ran out of heap while a
+flood's stream was running. The cause is not known. The log's allowance is for each group and not for the node, which is the first thing to check.
+
 ## Against the baseline
 
 `1c60e48` and the baseline, alternately, on one machine with 32 cores and 125 GB. A dash is a run that timed out or, once, could not connect.
