@@ -6,6 +6,7 @@ import io.surety.cluster.net.ClusterClock;
 import io.surety.cluster.net.Identity;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,17 @@ public record ControlState(
             SortedMap<Long, Long> clocks,
             SortedMap<String, Mark> marks,
             SortedMap<Long, Long> settled) {}
+
+    /** A stream and its blocks' mark, from one state. */
+    public record StartedStream(StreamEntry entry, Mark blocks) {}
+
+    /** A task and its feeds' marks, from one state. */
+    public record StartedTask(TaskEntry entry, Mark globals, Mark results) {
+        /** The first window_end whose result has not been dropped. */
+        public long oldestResult() {
+            return entry.resultAfter(results.floor());
+        }
+    }
 
     public static ControlState founding(Identity identity) {
         ClusterMap map = new ClusterMap(
@@ -63,8 +75,22 @@ public record ControlState(
         return Objects.requireNonNull(settled.get(streamId));
     }
 
-    /** The mark of a feed that exists. */
-    public Mark markOf(FeedId feed) {
+    /** Empty for a stream that is deleted, or whose clock has not started. */
+    public Optional<StartedStream> startedStream(long id) {
+        return map.stream(id)
+                .filter(stream -> stream.start() != null)
+                .map(stream -> new StartedStream(stream, markOf(FeedId.blocks(id, 0))));
+    }
+
+    /** Empty for a task that is deleted, or whose stream's clock has not started. */
+    public Optional<StartedTask> startedTask(long id) {
+        return map.task(id)
+                .filter(task -> task.first() != null)
+                .map(task -> new StartedTask(task, markOf(FeedId.globals(id)), markOf(FeedId.results(id))));
+    }
+
+    /** Private, as only an entry of this very state is sure to have a mark. */
+    private Mark markOf(FeedId feed) {
         return Objects.requireNonNull(marks.get(feed.family()), feed::family);
     }
 

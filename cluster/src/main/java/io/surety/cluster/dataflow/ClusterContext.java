@@ -13,6 +13,7 @@ import io.surety.ingest.PartitionContext;
 import io.surety.ingest.RateLimit;
 import io.surety.ingest.Room;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** What a partition needs of the control state. The clock and the rate limits always come from the same version. */
@@ -25,6 +26,7 @@ final class ClusterContext implements PartitionContext {
     private final Links links;
     private ControlState state;
     private StreamEntry stream;
+    private long blocksFloor;
     private long sizedAtVersion = -1;
     private long heapShareBytes;
     private int bytesPerKey;
@@ -33,13 +35,17 @@ final class ClusterContext implements PartitionContext {
         this.links = links;
         this.state = state;
         this.stream = stream;
+        this.blocksFloor = state.startedStream(stream.id())
+                .map(started -> started.blocks().floor())
+                .orElse(Objects.requireNonNull(stream.start()).origin());
     }
 
     void update(ControlState newer) {
         if (newer.version() > state.version()) {
-            newer.map().stream(stream.id()).ifPresent(current -> {
+            newer.startedStream(stream.id()).ifPresent(current -> {
                 state = newer;
-                stream = current;
+                stream = current.entry();
+                blocksFloor = current.blocks().floor();
             });
         }
     }
@@ -66,7 +72,7 @@ final class ClusterContext implements PartitionContext {
     @Override
     public long floor() {
         // A replica whose operators lag may hold blocks past the floor, and their key ids must still be good.
-        return state.markOf(FeedId.blocks(stream.id(), 0)).floor() - Feed.MAX_HOLD_SLIDES;
+        return blocksFloor - Feed.MAX_HOLD_SLIDES;
     }
 
     /** Each partition here gets an equal share of half the heap. The rest is for logs, requests and subscribers. */

@@ -50,7 +50,10 @@ final class RangeHost implements Hosted, Feed.Owner {
 
     @Override
     public void update(ControlState state) {
-        Mark mark = state.markOf(ring.id());
+        Mark mark = state.markOfPart(ring.id());
+        if (mark == null) {
+            return;
+        }
         CountsEntry counts = state.map().counts(countsId).orElseThrow();
         long addedAfter = counts.addedAfter().get(ring.id().part());
         if (ring.log().heldThrough(mark.floor()) < addedAfter) {
@@ -81,7 +84,8 @@ final class RangeHost implements Hosted, Feed.Owner {
             }
             operator.keepUpWith(tasks.stream()
                     .filter(task -> GlobalWindow.allOf(task.plan()).contains(window))
-                    .mapToLong(task -> state.markOf(FeedId.globals(task.id())).safe())
+                    .flatMap(task -> state.startedTask(task.id()).stream())
+                    .mapToLong(task -> task.globals().safe())
                     .min()
                     .orElseThrow());
         }

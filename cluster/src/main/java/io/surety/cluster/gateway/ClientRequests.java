@@ -12,7 +12,6 @@ import io.surety.cluster.control.ControlCalls;
 import io.surety.cluster.control.ControlView;
 import io.surety.cluster.control.PartitionOrders;
 import io.surety.cluster.dataflow.NodeServices;
-import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Leaders;
 import io.surety.cluster.net.Links;
@@ -177,8 +176,9 @@ public final class ClientRequests {
 
     private CompletableFuture<ControlState> syncPartitions(ControlState state, long streamId) {
         List<CompletableFuture<Leaders.Reply<Boolean>>> synced = new ArrayList<>();
-        state.map().stream(streamId).filter(stream -> stream.start() != null).ifPresent(stream -> {
-            long floor = state.markOf(FeedId.blocks(streamId, 0)).floor();
+        state.startedStream(streamId).ifPresent(started -> {
+            StreamEntry stream = started.entry();
+            long floor = started.blocks().floor();
             for (PartitionEntry partition : stream.partitions()) {
                 // One that ended below the floor has nothing left to judge, and may be deleted at any moment.
                 if (partition.through() > floor) {

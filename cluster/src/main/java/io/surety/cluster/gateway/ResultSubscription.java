@@ -8,7 +8,6 @@ import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.dataflow.NodeServices;
-import io.surety.cluster.feed.FeedId;
 import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
@@ -64,13 +63,11 @@ final class ResultSubscription implements Subscription {
     }
 
     /** Refuses a slide whose result was dropped. */
-    static void requireRetained(ControlState state, TaskEntry task, long from) {
-        if (task.first() != null) {
-            long oldest =
-                    task.resultAfter(state.markOf(FeedId.results(task.id())).floor());
-            if (oldest > task.first() && from <= oldest - task.plan().slideSeconds()) {
-                throw new ResultsGoneException(oldest);
-            }
+    static void requireRetained(ControlState.StartedTask task, long from) {
+        long oldest = task.oldestResult();
+        if (oldest > task.entry().start() + 1
+                && from <= oldest - task.entry().plan().slideSeconds()) {
+            throw new ResultsGoneException(oldest);
         }
     }
 
@@ -143,7 +140,8 @@ final class ResultSubscription implements Subscription {
         TaskEntry task = state.map()
                 .task(taskId)
                 .orElseThrow(() -> new SuretyException(ErrorCode.NOT_FOUND, "the task was deleted"));
-        if (task.first() == null || !services.links().peers().hasMajority()) {
+        ControlState.StartedTask started = state.startedTask(taskId).orElse(null);
+        if (started == null || !services.links().peers().hasMajority()) {
             pollSoon();
             return false;
         }
@@ -157,10 +155,10 @@ final class ResultSubscription implements Subscription {
                 return true;
             }
             LineMaker maker = makers.join(onInput, task, query, lastSent, windowEnd);
-            byte[] line = maker.line(lastSent, windowEnd, slide -> ownersOf(state, stream, task, slide));
+            byte[] line = maker.line(lastSent, windowEnd, slide -> ownersOf(stream, started, slide));
             if (line == null) {
                 // A subscriber with a maker of its own again must first be able to read what it was last sent.
-                requireRetained(state, task, maker.isResuming(lastSent) ? lastSent : windowEnd);
+                requireRetained(started, maker.isResuming(lastSent) ? lastSent : windowEnd);
                 return false;
             }
             out.putRaw(line, 0, line.length);
@@ -178,11 +176,10 @@ final class ResultSubscription implements Subscription {
         return false;
     }
 
-    private static List<PartitionEntry> ownersOf(ControlState state, StreamEntry stream, TaskEntry task, long slide) {
+    private static List<PartitionEntry> ownersOf(StreamEntry stream, ControlState.StartedTask task, long slide) {
         List<PartitionEntry> owners = stream.ownersOf(slide);
-        if (owners.isEmpty() && task.plan().keyed() != null) {
-            throw new ResultsGoneException(
-                    task.resultAfter(state.markOf(FeedId.results(task.id())).floor()));
+        if (owners.isEmpty() && task.entry().plan().keyed() != null) {
+            throw new ResultsGoneException(task.oldestResult());
         }
         return owners;
     }

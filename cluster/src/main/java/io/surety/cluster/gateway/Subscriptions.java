@@ -2,7 +2,6 @@ package io.surety.cluster.gateway;
 
 import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.api.Subscription;
-import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.control.ControlCalls;
 import io.surety.cluster.control.ControlView;
@@ -48,12 +47,12 @@ final class Subscriptions {
         // Refuses a key that does not fit while the reply can still carry an error status.
         var _ = new RowView(task.plan(), query.key());
         if (query.from() != null) {
-            ControlState state = services.control().state();
-            if (state.map().task(task.id()).isEmpty()) {
-                throw new SuretyException(ErrorCode.NOT_FOUND, "the task " + task.name() + " was deleted");
-            }
-            ResultSubscription.requireRetained(state, task, query.from());
-            return CompletableFuture.completedFuture(open(task, query, Math.max(query.from(), Long.MIN_VALUE + 1)));
+            long from = query.from();
+            services.control()
+                    .state()
+                    .startedTask(task.id())
+                    .ifPresent(started -> ResultSubscription.requireRetained(started, from));
+            return CompletableFuture.completedFuture(open(task, query, Math.max(from, Long.MIN_VALUE + 1)));
         }
         return Async.map(
                 loop, services.control().ask(ControlCalls.DECIDED, task.id(), ControlView.PATIENCE_MS), decided -> {
@@ -64,6 +63,9 @@ final class Subscriptions {
 
     private Subscription open(TaskEntry task, ResultQuery query, long from) {
         services.links().peers().requireMajority();
+        if (services.control().map().task(task.id()).isEmpty()) {
+            throw new SuretyException(ErrorCode.NOT_FOUND, "the task " + task.name() + " was deleted");
+        }
         if (open.size() >= MAX_SUBSCRIBERS) {
             throw new SuretyException(
                     ErrorCode.OVERLOADED, "this node has " + MAX_SUBSCRIBERS + " subscribers; use another");
