@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -39,6 +41,12 @@ final class ResultsCommand implements Callable<Integer> {
     @Option(names = "--key", paramLabel = "VALUE", description = "One row only. Repeat it for each key column.")
     List<String> key = List.of();
 
+    @Option(
+            names = "--share",
+            paramLabel = "I/N",
+            description = "Only share I, from 0, of N disjoint shares of the rows.")
+    String share = "0/1";
+
     @Option(names = "--skip-empty", description = "Leave out results with no rows.")
     boolean skipEmpty;
 
@@ -68,12 +76,17 @@ final class ResultsCommand implements Callable<Integer> {
     }
 
     private Results.Builder subscription() throws IOException, InterruptedException {
+        Matcher shareOf = Pattern.compile("([0-9]{1,6})/([0-9]{1,6})").matcher(share);
+        if (!shareOf.matches()) {
+            throw new IllegalArgumentException("--share must be I/N, such as 0/4, not '" + share + "'");
+        }
         ClusterApi api = cluster.wholeCluster();
         Results.Builder builder = Results.of(api.urls(), api.credentials(), task)
                 .until(until)
                 .limit(limit)
                 .step(step)
                 .rows(rows)
+                .share(Integer.parseInt(shareOf.group(1)), Integer.parseInt(shareOf.group(2)))
                 .key(key.toArray(String[]::new));
         if (from != null) {
             builder.from(from);

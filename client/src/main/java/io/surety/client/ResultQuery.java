@@ -16,6 +16,7 @@ record ResultQuery(
         Results.RowMode rows,
         List<String> key,
         boolean skipEmpty,
+        String share,
         Credentials credentials) {
 
     URI uri(URI node, @Nullable Long from) {
@@ -24,6 +25,7 @@ record ResultQuery(
         path.append(from == null ? "" : "&from=" + from);
         path.append(until == Long.MAX_VALUE ? "" : "&until=" + until);
         path.append(skipEmpty ? "&empty=skip" : "");
+        path.append(share.isEmpty() ? "" : "&share=" + share);
         key.forEach(value -> path.append("&key=").append(encode(value)));
         return node.resolve(path.toString());
     }

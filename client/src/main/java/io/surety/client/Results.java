@@ -37,6 +37,7 @@ public final class Results implements AutoCloseable {
                 builder.rows,
                 builder.key,
                 builder.skipEmpty,
+                builder.share,
                 builder.credentials);
         sequence = new ResultSequence(query, builder.from, builder.nodes);
         for (int index = 0; index < Math.min(builder.connections, builder.nodes.size()); index++) {
@@ -84,6 +85,7 @@ public final class Results implements AutoCloseable {
         private RowMode rows = RowMode.ALL;
         private List<String> key = List.of();
         private boolean skipEmpty;
+        private String share = "";
         private int connections = 1;
         private Duration overdue = Duration.ofSeconds(5);
         private Duration giveUpAfter = Duration.ofMinutes(5);
@@ -121,6 +123,15 @@ public final class Results implements AutoCloseable {
 
         public Builder key(String... values) {
             key = List.of(values);
+            return this;
+        }
+
+        /** Only the rows of one share, from 0, of so many. Together the shares have each row once. */
+        public Builder share(int index, int shares) {
+            if (index < 0 || index >= shares) {
+                throw new IllegalArgumentException("a share is I/N with 0 <= I < N, not " + index + "/" + shares);
+            }
+            share = index + "/" + shares;
             return this;
         }
 

@@ -18,6 +18,14 @@ public record HashRange(long from, long to) {
         return hash >= from && hash < to;
     }
 
+    public boolean contains(HashRange other) {
+        return other.from >= from && other.to <= to;
+    }
+
+    public boolean overlaps(HashRange other) {
+        return other.from < to && other.to > from;
+    }
+
     /** One of so many equal parts of this range. */
     public HashRange part(int index, int parts) {
         return new HashRange(

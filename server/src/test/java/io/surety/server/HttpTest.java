@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.cluster.api.ResultQuery;
+import io.surety.protocol.HashRange;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.SuretyException;
 import io.surety.server.access.Access;
@@ -209,7 +210,7 @@ class HttpTest {
     void streamsResultsThenKeepAlivesThenAnError() throws IOException {
         gateway.newest = 100;
         try (Socket socket = send(
-                "GET /v1/tasks/t/results?from=100&rows=changes&key=1,a%2Cb&key=3&empty=skip&limit=9&step=2 HTTP/1.0\r\n\r\n")) {
+                "GET /v1/tasks/t/results?from=100&rows=changes&key=1,a%2Cb&key=3&empty=skip&limit=9&step=2&share=1/4 HTTP/1.0\r\n\r\n")) {
             BufferedReader in = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
             assertThat(in.lines().dropWhile(line -> !line.startsWith("{")).limit(2))
                     .containsExactly("{\"task\":\"t\",\"window_end\":100}", "");
@@ -218,7 +219,15 @@ class HttpTest {
                     .containsExactly("{\"error\":\"unavailable\",\"detail\":\"cut off\"}");
         }
         assertThat(gateway.query)
-                .isEqualTo(new ResultQuery(100L, null, ResultQuery.Rows.CHANGES, 9, 2, List.of("1", "a,b", "3"), true));
+                .isEqualTo(new ResultQuery(
+                        100L,
+                        null,
+                        ResultQuery.Rows.CHANGES,
+                        9,
+                        2,
+                        List.of("1", "a,b", "3"),
+                        true,
+                        new HashRange(1L << 30, 1L << 31)));
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.surety.cluster.api.Applied;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.platform.sim.Simulation;
+import io.surety.protocol.HashRange;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Routing;
 import io.surety.protocol.StreamRoute;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 
 /** Partitions split under a sender that never refreshes its route. Faults during splits are left to the scenarios. */
 class SplitTest {
@@ -98,6 +100,37 @@ class SplitTest {
                 .hasSize(7)
                 .allMatch(result ->
                         result.get("rows").isEmpty() && result.get("removed").isEmpty());
+    }
+
+    @Test
+    void sharesAreDisjointAndWholeAndKeepTheirKeysAcrossASplit() {
+        StreamRoute route = start("manual", "1h");
+        replay(route, T, 5);
+        apply(STREAM.formatted("manual", 7));
+        simulation.runFor(8_000);
+        replay(simulation.await(cluster.gateway(0).route("readings")), T + 5, 8);
+        advanceTo(T + 15);
+        assertThat(partitions("current")).isEqualTo(7);
+        for (ResultQuery.Rows rows : List.of(ResultQuery.Rows.ALL, ResultQuery.Rows.CHANGES)) {
+            List<JsonNode> whole = readShare(rows, HashRange.ALL);
+            for (int index = 0; index < 3; index++) {
+                HashRange share = HashRange.ALL.part(index, 3);
+                List<JsonNode> expected = whole.stream().map(JsonNode::deepCopy).toList();
+                expected.forEach(result -> ((ArrayNode) result.get("rows"))
+                        .removeIf(
+                                row -> !share.contains(Routing.hashOf(row.get(0).asString()))));
+                assertThat(expected.getFirst().get("rows")).isNotEmpty();
+                assertThat(readShare(rows, share)).hasSize(12).isEqualTo(expected);
+            }
+        }
+    }
+
+    private List<JsonNode> readShare(ResultQuery.Rows rows, HashRange share) {
+        return Results.read(
+                cluster,
+                1,
+                "outliers",
+                new ResultQuery(T + 1, T + 12, rows, Long.MAX_VALUE, 1, List.of(), false, share));
     }
 
     @Test

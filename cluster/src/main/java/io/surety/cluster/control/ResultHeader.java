@@ -2,6 +2,7 @@ package io.surety.cluster.control;
 
 import io.surety.cluster.net.Codec;
 import io.surety.operators.Globals;
+import io.surety.protocol.HashRange;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import java.util.List;
@@ -16,25 +17,34 @@ import java.util.List;
  */
 public record ResultHeader(long decidedAtMs, long ceilingMs, double declaredError, String cause, Coverage coverage) {
     private static final Codec<List<Long>> NUMBERS = Codec.LONG.list();
+    private static final Codec<List<Withheld>> WITHHELD = new Codec<Withheld>(
+                    (out, withheld) -> out.putVarint(withheld.partition)
+                            .putVarint(withheld.keys.from())
+                            .putVarint(withheld.keys.to()),
+                    in -> new Withheld(in.getCount(Integer.MAX_VALUE), new HashRange(in.getVarint(), in.getVarint())))
+            .list();
+
+    /** Rows that a result goes without. The keys say which, since the root may not have known that the partition had split. */
+    public record Withheld(int partition, HashRange keys) {}
 
     /**
      * Which partitions' rows a result has.
      *
      * @param rowCounts by partition number, its rows, or its last known ones if withheld; empty for a task that never withholds
      */
-    public record Coverage(List<Long> withheld, List<Long> rowCounts) {
+    public record Coverage(List<Withheld> withheld, List<Long> rowCounts) {
         public boolean complete() {
             return withheld.isEmpty();
         }
 
-        public boolean withholds(int partition) {
-            return withheld.contains((long) partition);
+        public boolean withholds(HashRange keys) {
+            return withheld.stream().anyMatch(part -> part.keys.contains(keys));
         }
 
         public double share() {
             long all = rowCounts.stream().mapToLong(Long::longValue).sum();
             long missing = withheld.stream()
-                    .mapToLong(partition -> rowCounts.get(partition.intValue()))
+                    .mapToLong(part -> rowCounts.get(part.partition))
                     .sum();
             if (complete()) {
                 return 1;
@@ -63,7 +73,7 @@ public record ResultHeader(long decidedAtMs, long ceilingMs, double declaredErro
     public byte[] encode() {
         ByteWriter out = new ByteWriter().putSigned(decidedAtMs).putVarint(ceilingMs);
         out.putVarint(Double.doubleToLongBits(declaredError)).putString(cause);
-        NUMBERS.write(out, coverage.withheld);
+        WITHHELD.write(out, coverage.withheld);
         NUMBERS.write(out, coverage.rowCounts);
         return out.toBytes();
     }
@@ -75,6 +85,6 @@ public record ResultHeader(long decidedAtMs, long ceilingMs, double declaredErro
                 in.getVarint(),
                 Double.longBitsToDouble(in.getVarint()),
                 in.getString(),
-                new Coverage(NUMBERS.read(in), NUMBERS.read(in)));
+                new Coverage(WITHHELD.read(in), NUMBERS.read(in)));
     }
 }

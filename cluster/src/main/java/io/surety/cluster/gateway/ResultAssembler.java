@@ -45,7 +45,7 @@ final class ResultAssembler {
         this.lines = new ResultLines(task.name(), query.rows());
         this.headers = new FeedCursor(source, FeedId.results(task.id()), task.start());
         this.globals = new FeedCursor(source, FeedId.globals(task.id()), task.start());
-        this.view = new RowView(task.plan(), query.key());
+        this.view = new RowView(task.plan(), query.key(), query.share());
         this.needsRows = task.plan().keyed() != null
                 && (query.rows() != ResultQuery.Rows.NONE
                         || query.skipEmpty()
@@ -72,10 +72,10 @@ final class ResultAssembler {
         ResultHeader.Coverage coverage = header().coverage();
         for (PartitionEntry owner : owners) {
             int partition = owner.number();
-            // The root may have withheld the parent before it knew that this slide was past the split.
-            if (coverage.withholds(partition)
-                    || (owner.parent() != null
-                            && coverage.withholds(owner.parent().number()))) {
+            if (!owner.keys().overlaps(query.share())) {
+                continue;
+            }
+            if (coverage.withholds(owner.keys())) {
                 forget(partition, Long.MIN_VALUE);
                 continue;
             }

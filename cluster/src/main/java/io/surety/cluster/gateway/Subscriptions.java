@@ -11,6 +11,7 @@ import io.surety.cluster.net.Peers;
 import io.surety.operators.rows.RowView;
 import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.HashRange;
 import io.surety.protocol.SuretyException;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -30,7 +31,7 @@ final class Subscriptions {
     private final Map<Kind, LineMakers> shared = new HashMap<>();
     private int started;
 
-    private record Kind(long taskId, ResultQuery.Rows rows) {}
+    private record Kind(long taskId, ResultQuery.Rows rows, HashRange share) {}
 
     Subscriptions(NodeServices services) {
         this.services = services;
@@ -44,8 +45,8 @@ final class Subscriptions {
     }
 
     CompletableFuture<Subscription> start(TaskEntry task, ResultQuery query) {
-        // Refuses a key that does not fit while the reply can still carry an error status.
-        var _ = new RowView(task.plan(), query.key());
+        // Refuses a key or share that does not fit while the reply can still carry an error status.
+        var _ = new RowView(task.plan(), query.key(), query.share());
         if (query.from() != null) {
             long from = query.from();
             services.control()
@@ -81,13 +82,19 @@ final class Subscriptions {
         return subscription;
     }
 
-    /** Subscribers who want every result and every row share their lines. Any other has lines of its own. */
+    /** Subscribers who want every result and every row of the same share have common lines. Any other has lines of its own. */
     private LineMakers makersFor(TaskEntry task, ResultQuery query) {
         shared.keySet()
                 .removeIf(kind -> services.control().map().task(kind.taskId).isEmpty());
+        if (shared.size() > MAX_SUBSCRIBERS) {
+            // Shares come in any number. Those in use keep their makers, and only later subscribers miss them.
+            shared.clear();
+        }
         Supplier<LineMakers> fresh = () -> new LineMakers(
                 services.feeds().reader(), services.links().platform().subscriberLoop(started++ & Integer.MAX_VALUE));
         boolean plain = query.step() == 1 && query.key().isEmpty() && !query.skipEmpty();
-        return plain ? shared.computeIfAbsent(new Kind(task.id(), query.rows()), _ -> fresh.get()) : fresh.get();
+        return plain
+                ? shared.computeIfAbsent(new Kind(task.id(), query.rows(), query.share()), _ -> fresh.get())
+                : fresh.get();
     }
 }

@@ -118,8 +118,9 @@ final class RowProgress {
 
     /** What a result would cover if it were decided now; empty if some partition's rows cannot be counted. */
     CompletableFuture<Optional<ResultHeader.Coverage>> coverageAt(long slide) {
-        List<Long> withheld =
-                laggards(slide).map(followed -> (long) followed.entry.number()).toList();
+        List<ResultHeader.Withheld> withheld = laggards(slide)
+                .map(followed -> new ResultHeader.Withheld(followed.entry.number(), followed.entry.keys()))
+                .toList();
         return Async.all(loop, byNumber(followed -> rowCountAt(followed, slide), CompletableFuture.completedFuture(0L)))
                 .thenApply(all -> all.contains(UNKNOWN)
                         ? Optional.empty()

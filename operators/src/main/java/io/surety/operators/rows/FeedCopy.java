@@ -6,14 +6,17 @@ import io.surety.operators.stage.RowMap;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** A reader's copy of one feed at every partition. It turns their items into the changes that stages take. */
 final class FeedCopy {
     private final int keyCount;
+    private final Predicate<Row> wanted;
     private final Map<Integer, RowMap> partitions = new HashMap<>();
     private Changes pending = new Changes();
 
-    FeedCopy(int keyCount) {
+    FeedCopy(int keyCount, Predicate<Row> wanted) {
+        this.wanted = wanted;
         this.keyCount = keyCount;
     }
 
@@ -24,6 +27,9 @@ final class FeedCopy {
         }
         BitSet upserted = new BitSet();
         for (Row row : delta.upserted()) {
+            if (!wanted.test(row)) {
+                continue;
+            }
             int number = rows.find(row);
             if (number == RowMap.ABSENT) {
                 pending.add(row, 1);

@@ -3,13 +3,17 @@ package io.surety.operators.rows;
 import io.surety.operators.expression.Numbers;
 import io.surety.operators.stage.Row;
 import io.surety.protocol.Column;
+import io.surety.protocol.ColumnType;
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.HashRange;
+import io.surety.protocol.Routing;
 import io.surety.protocol.SuretyException;
+import io.surety.query.plan.KeyedPlan;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Reads the key by which a subscriber asks for one row. */
+/** Picks the rows that a subscriber asks for: one by its key, or a share by their hashes. */
 final class RowKeys {
     private RowKeys() {}
 
@@ -37,6 +41,17 @@ final class RowKeys {
             }
         }
         return row -> row.key(key.width()).equals(key);
+    }
+
+    /** Passes the rows of a feed whose routing column hashes into a range. */
+    static Predicate<Row> within(KeyedPlan.Feed feed, HashRange share) {
+        if (share.equals(HashRange.ALL)) {
+            return _ -> true;
+        }
+        int column = feed.routingColumn();
+        return feed.columns().get(column).kind() == ColumnType.Kind.VARCHAR
+                ? row -> share.contains(Routing.hashOf(row.text(column)))
+                : row -> share.contains(Routing.hashOf(row.number(column)));
     }
 
     private static void set(Row key, int index, Column column, String text) {

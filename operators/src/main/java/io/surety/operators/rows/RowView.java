@@ -8,6 +8,7 @@ import io.surety.operators.stage.Changes;
 import io.surety.operators.stage.Row;
 import io.surety.protocol.Column;
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.HashRange;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.query.Json;
@@ -36,17 +37,28 @@ public final class RowView {
     private Scalars scalars;
     private String globalsJson = "{}";
 
+    /** A view of every partition's keys. */
+    public RowView(QueryPlan plan, List<String> key) {
+        this(plan, key, HashRange.ALL);
+    }
+
     /**
      * Starts with no rows.
      *
      * @param key the only row wanted, as text for each key column; empty for all rows
-     * @throws SuretyException if the key does not fit the task
+     * @param share only the rows whose keys hash into it are kept
+     * @throws SuretyException if the key or the share does not fit the task
      */
-    public RowView(QueryPlan plan, List<String> key) {
+    public RowView(QueryPlan plan, List<String> key, HashRange share) {
+        if (!share.equals(HashRange.ALL) && !plan.rowsCanBeShared()) {
+            throw new SuretyException(
+                    ErrorCode.BAD_REQUEST,
+                    "this task's rows cannot be shared out: that needs a query that is grouped by the stream's first key column, with no LIMIT and no aggregate over its own rows");
+        }
         this.plan = plan;
         Gather gather = plan.gather();
         if (plan.keyed() != null) {
-            plan.keyed().feeds().forEach(feed -> feeds.add(new FeedCopy(feed.keyCount())));
+            plan.keyed().feeds().forEach(feed -> feeds.add(new FeedCopy(feed.keyCount(), RowKeys.within(feed, share))));
         }
 
         gather.summaries().forEach(summary -> summaries.add(new BranchRows(summary.branch(), 0, _ -> true)));

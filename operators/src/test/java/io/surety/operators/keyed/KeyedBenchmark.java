@@ -95,7 +95,7 @@ public final class KeyedBenchmark {
         QueryPlan plain = Plans.of(1, List.of(Plans.byKey(WINDOW, kind, input)));
         Stage byHome = new Stage.Regroup(
                 1, List.of(new Stage.Aggregate(GlobalAggregate.Kind.SUM, 2, -1, BigDecimal.ZERO, BIGINT)));
-        KeyedPlan.Feed feed = new KeyedPlan.Feed(0, List.of(byHome), List.of(BIGINT, BIGINT), 1);
+        KeyedPlan.Feed feed = new KeyedPlan.Feed(0, List.of(byHome), List.of(BIGINT, BIGINT), 1, 0);
         KeyedPlan keyed = new KeyedPlan(plain.keyed().windows(), List.of(feed));
         return new QueryPlan(1, plain.globals(), keyed, plain.gather(), List.of());
     }

@@ -57,7 +57,7 @@ final class Plans {
             window.valueGroups().forEach(value -> columns.add(value.type()));
             int keyCount = columns.size();
             window.aggregates().forEach(aggregate -> columns.add(aggregate.type()));
-            feeds.add(new KeyedPlan.Feed(feeds.size(), List.of(), columns, keyCount));
+            feeds.add(new KeyedPlan.Feed(feeds.size(), List.of(), columns, keyCount, -1));
         }
         GlobalAggregate median = new GlobalAggregate(
                 "m", GlobalAggregate.Kind.QUANTILE, new Measure(LOAD, null), 1, new BigDecimal("0.5"), BIGINT);

@@ -14,8 +14,9 @@ public record KeyedPlan(List<WindowAggregation> windows, List<Feed> feeds) {
      * @param window the index of the aggregation whose rows enter the stages
      * @param columns the types of the rows that leave them
      * @param keyCount how many leading columns tell a partition's rows apart
+     * @param routingColumn which of those is the stream's first key column, or -1
      */
-    public record Feed(int window, List<Stage> stages, List<ColumnType> columns, int keyCount) {}
+    public record Feed(int window, List<Stage> stages, List<ColumnType> columns, int keyCount, int routingColumn) {}
 
     public long longestWindowSeconds() {
         return windows.stream()

@@ -25,4 +25,9 @@ public record QueryPlan(
                 && gather.summaries().isEmpty()
                 && gather.rows().stages().stream().allMatch(stage -> stage instanceof Stage.Select);
     }
+
+    /** Whether subscribers can divide the rows among them by the hash of the stream's first key column. */
+    public boolean rowsCanBeShared() {
+        return keyed != null && rowsStandAlone() && keyed.feeds().stream().allMatch(feed -> feed.routingColumn() >= 0);
+    }
 }

@@ -56,6 +56,7 @@ public final class Endpoints {
                         "limit",
                         "step",
                         "key",
+                        "share",
                         "empty"),
                 endpoint(POST, "/v1/streams/NAME/clock", control::advanceClock),
                 // Senders need it too, to find the binary port.
@@ -102,7 +103,8 @@ public final class Endpoints {
                 Objects.requireNonNullElse(parameters.number("limit", 1, Long.MAX_VALUE), Long.MAX_VALUE),
                 Objects.requireNonNullElse(parameters.number("step", 1, MAX_SECONDS), 1L),
                 parameters.list("key"),
-                parameters.choice("empty", "keep", "skip").equals("skip"));
+                parameters.choice("empty", "keep", "skip").equals("skip"),
+                parameters.share("share"));
         return gateway.subscribe(request.name(), query).thenApply(Reply.Lines::new);
     }
 

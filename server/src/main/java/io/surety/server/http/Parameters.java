@@ -2,18 +2,22 @@ package io.surety.server.http;
 
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.HashRange;
 import io.surety.protocol.SuretyException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A request's query parameters, checked as they are read. Values stay encoded until then: %2C is no separator. */
 final class Parameters {
     private static final Pattern AMPERSAND = Pattern.compile("&");
+    private static final Pattern SHARE = Pattern.compile("([0-9]{1,6})/([0-9]{1,6})");
 
     private final Map<String, List<String>> encoded = new LinkedHashMap<>();
 
@@ -68,6 +72,16 @@ final class Parameters {
             throw bad(name + " must be " + String.join(" or ", words) + ", not '" + text + "'");
         }
         return text == null ? words[0] : text;
+    }
+
+    /** I/N, as the Ith of N equal ranges of hashes. The default is all of them. */
+    HashRange share(String name) {
+        String text = Objects.requireNonNullElse(text(name), "0/1");
+        Matcher share = SHARE.matcher(text);
+        if (!share.matches() || Integer.parseInt(share.group(1)) >= Integer.parseInt(share.group(2))) {
+            throw bad(name + " must be I/N, with 0 <= I < N < 1000000, not '" + text + "'");
+        }
+        return HashRange.ALL.part(Integer.parseInt(share.group(1)), Integer.parseInt(share.group(2)));
     }
 
     boolean flag(String name) {

@@ -74,7 +74,8 @@ final class Flow {
     /** Ends the partitions' part, if it has not ended yet. */
     void gather() {
         if (feed == null) {
-            feed = new KeyedPlan.Feed(window, List.copyOf(partitionStages), types(), keyCount);
+            feed = new KeyedPlan.Feed(
+                    window, List.copyOf(partitionStages), types(), keyCount, partitionKeyAmong(keys()));
         }
     }
 
