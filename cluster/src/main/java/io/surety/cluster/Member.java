@@ -1,8 +1,8 @@
 package io.surety.cluster;
 
 import io.surety.cluster.api.ClusterStatus;
-import io.surety.cluster.api.FileSizes;
 import io.surety.cluster.api.NodeAddress;
+import io.surety.cluster.api.NodeSettings;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.control.ControlCalls;
 import io.surety.cluster.control.ControlReplica;
@@ -42,12 +42,15 @@ final class Member {
     private @Nullable ControlReplica controlReplica;
     private boolean sweptDisk;
 
-    Member(Platform platform, Messenger messenger, Formation formation, FileSizes fileSizes) {
+    Member(Platform platform, Messenger messenger, Formation formation, NodeSettings settings) {
         this.formation = formation;
         this.address = messenger.self();
-        Links links = Links.open(platform, messenger, formation, fileSizes);
+        Links links = Links.open(platform, messenger, formation, settings);
         ControlView control = new ControlView(links, formation);
-        this.services = new NodeServices(links, control, new FeedStore(links, control, fileSizes.feeds()));
+        this.services = new NodeServices(
+                links,
+                control,
+                new FeedStore(links, control, settings.fileSizes().feeds()));
         this.dataflow = new Dataflow(services);
         this.requests = new ClientRequests(services);
         links.rpc().serve(NodeLoad.ASK, _ -> dataflow.load(controlReplica));

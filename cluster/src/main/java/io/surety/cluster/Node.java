@@ -2,7 +2,6 @@ package io.surety.cluster;
 
 import io.surety.cluster.api.Applied;
 import io.surety.cluster.api.ClusterStatus;
-import io.surety.cluster.api.FileSizes;
 import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.api.NodeSettings;
@@ -30,7 +29,7 @@ public final class Node implements Gateway {
     private final Loop loop;
     private final Messenger messenger;
     private final Formation formation;
-    private final FileSizes fileSizes;
+    private final NodeSettings settings;
     private @Nullable Member member;
 
     private Node(Platform platform, NodeSettings settings) {
@@ -38,7 +37,7 @@ public final class Node implements Gateway {
         this.loop = platform.mainLoop();
         this.messenger = new Messenger(platform.network(), settings.address());
         this.formation = new Formation(platform, messenger, settings.seeds());
-        this.fileSizes = settings.fileSizes();
+        this.settings = settings;
     }
 
     /** Starts a node on a platform. It runs until the platform stops; stopping is always a crash. */
@@ -116,7 +115,7 @@ public final class Node implements Gateway {
 
     private void becomeMember() {
         if (member == null) {
-            member = new Member(platform, messenger, formation, fileSizes);
+            member = new Member(platform, messenger, formation, settings);
         }
     }
 

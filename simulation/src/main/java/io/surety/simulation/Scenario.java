@@ -58,7 +58,7 @@ public final class Scenario {
     private Scenario(long seed) {
         SplittableRandom random = new SplittableRandom(~seed);
         Setup setup = Setup.choose(new Dice(random.split()));
-        SimulatedCluster cluster = new SimulatedCluster(seed, setup.nodes(), setup.fileSizes());
+        SimulatedCluster cluster = new SimulatedCluster(seed, setup.nodes(), setup.fileSizes(), setup.fanOut());
         simulation = cluster.simulation();
         calls = new Calls(cluster);
         calls.tell(setup.toString());

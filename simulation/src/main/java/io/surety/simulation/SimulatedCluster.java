@@ -17,15 +17,17 @@ public final class SimulatedCluster {
 
     private final Simulation simulation;
     private final FileSizes fileSizes;
+    private final int fanOut;
     private final List<NodeAddress> addresses = new ArrayList<>();
     private final List<Gateway> gateways = new ArrayList<>();
 
     public SimulatedCluster(long seed, int nodes) {
-        this(seed, nodes, FileSizes.DEFAULT);
+        this(seed, nodes, FileSizes.DEFAULT, NodeSettings.FAN_OUT);
     }
 
     /** Starts and forms a cluster, and runs until every node serves. */
-    public SimulatedCluster(long seed, int nodes, FileSizes fileSizes) {
+    public SimulatedCluster(long seed, int nodes, FileSizes fileSizes, int fanOut) {
+        this.fanOut = fanOut;
         this.fileSizes = fileSizes;
         simulation = new Simulation(seed);
         for (int node = 0; node < nodes; node++) {
@@ -95,6 +97,6 @@ public final class SimulatedCluster {
 
     private Gateway boot(int node) {
         List<String> seeds = addresses.stream().map(NodeAddress::peer).toList();
-        return Node.start(machine(node).boot(), new NodeSettings(addresses.get(node), seeds, fileSizes));
+        return Node.start(machine(node).boot(), new NodeSettings(addresses.get(node), seeds, fileSizes, fanOut));
     }
 }

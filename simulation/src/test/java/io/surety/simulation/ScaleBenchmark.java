@@ -3,7 +3,6 @@ package io.surety.simulation;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import io.surety.cluster.Node;
-import io.surety.cluster.api.FileSizes;
 import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.api.NodeSettings;
@@ -57,7 +56,7 @@ public final class ScaleBenchmark {
             gateways.add(Node.start(
                     meter.watch(
                             gateways.size(), simulation.machine(address.peer()).boot()),
-                    new NodeSettings(address, peers, FileSizes.DEFAULT)));
+                    new NodeSettings(address, peers)));
         }
     }
 

@@ -180,10 +180,12 @@ public final class ControlView implements FeedDirectory {
     }
 
     private void join(NodeAddress self) {
+        // When all nodes start at once, the control nodes get about one attempt a millisecond.
+        long gapMs = formation.identity().nodes().size();
         loop.when(
-                ask(ControlCalls.JOIN, self, PATIENCE_MS),
+                links.leaders().call(ControlCalls.GROUP, toAsk(), PATIENCE_MS, gapMs, ControlCalls.JOIN, self),
                 version -> {
-                    joinVersion = version;
+                    joinVersion = version.value();
                     changed();
                 },
                 failure -> {
@@ -192,7 +194,7 @@ public final class ControlView implements FeedDirectory {
                         LOG.error("cannot join the cluster: {}", refusal.detail());
                     }
                     joinObstacle = "waiting for the controller: " + refusal.detail();
-                    loop.schedule(refusal.code().retryable() ? 50 : PATIENCE_MS, () -> join(self));
+                    loop.schedule(refusal.code().retryable() ? Math.max(50, gapMs) : PATIENCE_MS, () -> join(self));
                 });
     }
 

@@ -32,7 +32,9 @@ public final class Formation {
     private static final int FORMAT_VERSION = 1;
     private static final Codec<Identity> CODEC = Codec.json(Identity.class);
     private static final long ASK_PERIOD_MS = 200;
+    private static final int SEEDS_A_PERIOD = 3;
     private static final long FORM_TIMEOUT_MS = 5_000;
+    private static final long FORM_TIMEOUT_PER_NODE_MS = 10;
 
     private final Platform platform;
     private final Messenger messenger;
@@ -41,7 +43,9 @@ public final class Formation {
     private final List<Consumer<Identity>> listeners = new ArrayList<>();
     private final Map<String, Boolean> formedByNode = new HashMap<>();
     private final Set<String> consulted = new HashSet<>();
-    private List<String> candidates = List.of();
+    private List<NodeAddress> candidates = List.of();
+    private int nextSeed;
+    private boolean invited;
     private @Nullable Identity identity;
     private CompletableFuture<Boolean> lastWrite = CompletableFuture.completedFuture(true);
 
@@ -52,7 +56,7 @@ public final class Formation {
         this.waiters = new Waiters(platform.mainLoop());
         messenger.handle(Messenger.Kind.ASK_IDENTITY, this::answer);
         messenger.handle(Messenger.Kind.IDENTITY, this::onAnswer);
-        messenger.onInvitation(ping -> ask(Peers.senderAddress(ping)));
+        messenger.onInvitation(ping -> acceptInvitation(Pings.senderAddress(ping)));
     }
 
     /** The listener hears of the first identity, and of every change to it. */
@@ -72,6 +76,8 @@ public final class Formation {
             announce(CODEC.read(in));
         }
         messenger.listen();
+        // Nodes that were given one list of seeds start at different places in it.
+        nextSeed = seeds.indexOf(messenger.self().peer());
         askAround();
     }
 
@@ -101,9 +107,10 @@ public final class Formation {
         checkFounders(nodes, singleMachine);
         formedByNode.clear();
         formedByNode.put(messenger.self().id(), false);
-        candidates = nodes.stream().map(NodeAddress::peer).toList();
-        candidates.forEach(this::ask);
-        CompletableFuture<Boolean> allFree = waiters.await(FORM_TIMEOUT_MS, "every listed node to answer", () -> {
+        candidates = List.copyOf(nodes);
+        askCandidates();
+        long timeoutMs = FORM_TIMEOUT_MS + FORM_TIMEOUT_PER_NODE_MS * nodes.size();
+        CompletableFuture<Boolean> allFree = waiters.await(timeoutMs, "every listed node to answer", () -> {
             requireUnformed();
             return nodes.stream().allMatch(node -> formedByNode.containsKey(node.id())) ? true : null;
         });
@@ -145,9 +152,25 @@ public final class Formation {
 
     private void askAround() {
         if (identity == null) {
-            seeds.forEach(this::ask);
-            candidates.forEach(this::ask);
+            for (int asked = 0; asked < Math.min(SEEDS_A_PERIOD, seeds.size()); asked++) {
+                nextSeed = (nextSeed + 1) % seeds.size();
+                ask(seeds.get(nextSeed));
+            }
+            askCandidates();
+            invited = false;
             platform.mainLoop().schedule(ASK_PERIOD_MS, this::askAround);
+        }
+    }
+
+    private void askCandidates() {
+        candidates.stream().filter(node -> !formedByNode.containsKey(node.id())).forEach(node -> ask(node.peer()));
+    }
+
+    /** One a period, since each answer lists all the members. */
+    private void acceptInvitation(String address) {
+        if (!invited) {
+            invited = true;
+            ask(address);
         }
     }
 

@@ -2,6 +2,8 @@ package io.surety.cluster.net;
 
 import io.surety.cluster.api.NodeAddress;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -41,8 +43,8 @@ public record Identity(
 
     /** Adds what another node knows of the members, which may be older or newer. */
     public Identity including(List<NodeAddress> otherNodes, List<String> otherRemoved) {
-        Stream<NodeAddress> unknown = otherNodes.stream()
-                .filter(node -> nodes.stream().noneMatch(known -> known.id().equals(node.id())));
+        Set<String> known = nodes.stream().map(NodeAddress::id).collect(Collectors.toSet());
+        Stream<NodeAddress> unknown = otherNodes.stream().filter(node -> !known.contains(node.id()));
         return with(Stream.concat(nodes.stream(), unknown).toList(), controllers, otherRemoved);
     }
 

@@ -100,10 +100,16 @@ public final class Leaders {
     /** Tries until the request gets an answer or a refusal, or until {@code patienceMs} has passed. */
     public <Q, A> CompletableFuture<Reply<A>> call(
             String group, List<String> replicas, long patienceMs, Method<Q, A> method, Q request) {
+        return call(group, replicas, patienceMs, 0, method, request);
+    }
+
+    /** The same for a request that many nodes make at once, and so should repeat no sooner than {@code gapMs}. */
+    public <Q, A> CompletableFuture<Reply<A>> call(
+            String group, List<String> replicas, long patienceMs, long gapMs, Method<Q, A> method, Q request) {
         Envelope envelope =
                 new Envelope(group, method.name(), true, method.request().encode(request));
         long deadlineMs = platform.clock().monotonicMs() + patienceMs;
-        Delivery<A> delivery = new Delivery<>(envelope, replicas, deadlineMs, method);
+        Delivery<A> delivery = new Delivery<>(envelope, replicas, deadlineMs, Math.max(RETRY_DELAY_MS, gapMs), method);
         delivery.attempt();
         return delivery.result;
     }
@@ -130,14 +136,16 @@ public final class Leaders {
         private final Envelope envelope;
         private final List<String> replicas;
         private final long deadlineMs;
+        private final long gapMs;
         private final Method<?, A> method;
         private final CompletableFuture<Reply<A>> result = new CompletableFuture<>();
         private int failures;
 
-        Delivery(Envelope envelope, List<String> replicas, long deadlineMs, Method<?, A> method) {
+        Delivery(Envelope envelope, List<String> replicas, long deadlineMs, long gapMs, Method<?, A> method) {
             this.envelope = envelope;
             this.replicas = replicas;
             this.deadlineMs = deadlineMs;
+            this.gapMs = gapMs;
             this.method = method;
         }
 
@@ -161,7 +169,7 @@ public final class Leaders {
             if (failure.code() == ErrorCode.UNAVAILABLE
                     && platform.clock().monotonicMs() < deadlineMs
                     && !peers.cutOff()) {
-                loop.schedule(RETRY_DELAY_MS, this::attempt);
+                loop.schedule(gapMs, this::attempt);
             } else if (failure.code() == ErrorCode.OVERLOADED && failures > 1) {
                 // Callers take overload to mean that no attempt can still run.
                 result.completeExceptionally(SuretyException.unavailable(failure.detail()));

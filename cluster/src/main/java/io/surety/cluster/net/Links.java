@@ -1,6 +1,7 @@
 package io.surety.cluster.net;
 
 import io.surety.cluster.api.FileSizes;
+import io.surety.cluster.api.NodeSettings;
 import io.surety.consensus.Consensus;
 import io.surety.platform.Platform;
 import java.util.TreeSet;
@@ -9,9 +10,10 @@ import java.util.function.Consumer;
 /** A formed node's ways of reaching the others. */
 public record Links(Platform platform, Peers peers, Rpc rpc, Leaders leaders, ClusterClock clock, Consensus consensus) {
     /** Connects a node that has its identity, and keeps the parts in step with it. Called on the main loop. */
-    public static Links open(Platform platform, Messenger messenger, Formation formation, FileSizes fileSizes) {
+    public static Links open(Platform platform, Messenger messenger, Formation formation, NodeSettings settings) {
+        FileSizes fileSizes = settings.fileSizes();
         ClusterClock clock = new ClusterClock(platform.clock());
-        Peers peers = new Peers(platform, messenger, clock);
+        Peers peers = new Peers(platform, messenger, clock, settings.fanOut());
         peers.onStranger(formation::consult);
         Rpc rpc = new Rpc(platform, messenger, peers);
         Consensus consensus = new Consensus(

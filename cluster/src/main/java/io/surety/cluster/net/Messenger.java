@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Addresses messages by node id, and drops those meant for another node or cluster. Used on the main loop. */
 public final class Messenger {
-    private static final int WIRE_VERSION = 1;
+    private static final int WIRE_VERSION = 2;
 
     /** Who handles a message. */
     public enum Kind {
@@ -73,9 +73,18 @@ public final class Messenger {
     }
 
     void identify(Identity current) {
+        Map<String, String> listed = new HashMap<>();
+        if (identity != null) {
+            identity.nodes().forEach(node -> listed.put(node.id(), node.peer()));
+        }
         identity = current;
-        // A node's own pings are fresher than the stored membership.
-        current.nodes().forEach(node -> addresses.putIfAbsent(node.id(), node.peer()));
+        for (NodeAddress node : current.nodes()) {
+            // A node's own pings are fresher than the membership, unless that has just moved it.
+            boolean moved = !node.peer().equals(listed.getOrDefault(node.id(), node.peer()));
+            if (moved || !addresses.containsKey(node.id())) {
+                addresses.put(node.id(), node.peer());
+            }
+        }
     }
 
     @Nullable

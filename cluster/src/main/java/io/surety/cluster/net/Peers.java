@@ -1,12 +1,14 @@
 package io.surety.cluster.net;
 
 import io.surety.cluster.api.NodeAddress;
-import io.surety.platform.Network;
 import io.surety.platform.Platform;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.ByteReader;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,12 +16,16 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Who this node can exchange messages with. A peer counts from when the answered ping was sent, so neither a one-way
- * link nor answers that queued up during a pause can vouch for it. Used on the main loop, except where noted.
+ * Who this node can exchange messages with. It watches, by pinging them, a few neighbours and the nodes that it waits
+ * for. Of the rest it has its neighbours' {@link Hearsay}. A peer counts from when the answered ping was sent, so
+ * neither a one-way link nor answers that queued up during a pause can vouch for it. Used on the main loop, except where
+ * noted.
  */
 public final class Peers {
     private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
@@ -27,32 +33,47 @@ public final class Peers {
     private static final long REACHABLE_MS = 300;
     private static final long MAJORITY_LEASE_MS = 1_200;
 
+    /** Hearsay of a healthy member is younger than this, even among a thousand. */
+    private static final long STALE_MS = MAJORITY_LEASE_MS / 2;
+
+    /** How long a silent node is watched after it was last needed. */
+    private static final long PROBE_MS = 10_000;
+
+    /** With its spares, a node has this many times as many neighbours. */
+    private static final int SPARE_FACTOR = 4;
+
     /** A node that wakes from a pause gets this many pings to renew its lease before it counts as cut off. */
     private static final int GRACE_PINGS = 5;
-
-    private static final long NEVER = Long.MIN_VALUE / 2;
 
     private final Platform platform;
     private final Messenger messenger;
     private final ClusterClock clusterClock;
-    private final Map<String, Peer> peers = new TreeMap<>();
+    private final Pings pings;
+    private final int fanOut;
     private final List<Consumer<String>> unreachableListeners = new ArrayList<>();
     private final List<Runnable> cutOffListeners = new ArrayList<>();
-    private final long run;
+    private final Map<String, Long> answeredPingAtMs = new HashMap<>();
+    private final Map<String, Long> probeUntilMs = new TreeMap<>();
+    /** The watched nodes, each with the time at which it will have been silent for too long. */
+    private final Map<String, Long> silentAtMs = new TreeMap<>();
+
+    private Hearsay hearsay;
+    private List<String> candidates = List.of();
+    private Supplier<Stream<String>> awaited = Stream::of;
     private BiConsumer<String, String> onStranger = (_, _) -> {};
+    private boolean[] answeringByNumber = {};
     private volatile Set<String> answering = Set.of();
-    private volatile long leaseEndMs = NEVER;
+    private volatile long leaseEndMs = Hearsay.NEVER;
     private int pingsWithoutMajority = GRACE_PINGS;
 
-    private static final class Peer {
-        long answeredPingAtMs = NEVER;
-    }
-
-    public Peers(Platform platform, Messenger messenger, ClusterClock clusterClock) {
+    /** A cluster of no more than {@code fanOut} other nodes needs no hearsay. */
+    public Peers(Platform platform, Messenger messenger, ClusterClock clusterClock, int fanOut) {
         this.platform = platform;
         this.messenger = messenger;
         this.clusterClock = clusterClock;
-        this.run = platform.random().nextLong();
+        this.fanOut = fanOut;
+        this.pings = new Pings(platform, messenger);
+        this.hearsay = new Hearsay(messenger.self().id(), new Roster(List.of()));
         messenger.handle(Messenger.Kind.PING, this::onPing);
         messenger.handle(Messenger.Kind.PONG, this::onPong);
     }
@@ -61,25 +82,30 @@ public final class Peers {
         return messenger.self().id();
     }
 
+    /** How many neighbours a node has, and how many children in a tree. */
+    public int fanOut() {
+        return fanOut;
+    }
+
     public void setMembers(List<NodeAddress> members) {
-        List<String> others = members.stream()
-                .map(NodeAddress::id)
-                .filter(id -> !id.equals(self()))
-                .toList();
-        peers.keySet().retainAll(new HashSet<>(others));
-        others.forEach(id -> peers.computeIfAbsent(id, _ -> new Peer()));
+        Roster roster = new Roster(members.stream().map(NodeAddress::id).toList());
+        hearsay = hearsay.carriedOverTo(roster);
+        hearsay.acceptOnlyFirstHand(silentAtMs.keySet());
+        candidates = roster.successors(self(), SPARE_FACTOR * fanOut);
+        answeringByNumber = new boolean[0];
+        pings.membersChanged();
     }
 
     public void start() {
-        ping();
+        tick();
     }
 
-    /** False for a node that is not a member. Safe on any loop. */
+    /** False for a node that is not a member. It takes a second longer to tell of one that is not watched. Safe on any loop. */
     public boolean reachable(String node) {
         return answering.contains(node) || node.equals(self());
     }
 
-    /** Whether a majority of all nodes answered a recent ping. Safe on any loop. */
+    /** Whether this node was lately in touch with a majority of all nodes. Safe on any loop. */
     public boolean hasMajority() {
         return platform.clock().monotonicMs() < leaseEndMs;
     }
@@ -111,57 +137,96 @@ public final class Peers {
         onStranger = listener;
     }
 
-    static String senderAddress(ByteReader ping) {
-        return ping.getString();
+    /** Takes the source of the nodes whose replies are awaited. */
+    void watchWhileAwaited(Supplier<Stream<String>> nodes) {
+        awaited = nodes;
     }
 
-    private void ping() {
-        long nowMs = platform.clock().monotonicMs();
-        for (String node : peers.keySet()) {
-            messenger.send(
-                    node,
-                    Network.Lane.URGENT,
-                    Messenger.Kind.PING,
-                    out -> out.putString(messenger.self().peer()).putLong(run).putSigned(nowMs));
+    /** Whether a call to the node is worth making. If not, the node is watched, so that a later one may be. */
+    boolean approach(String node) {
+        if (!reachable(node)) {
+            probe(node);
+        } else if (!answeredPingAtMs.containsKey(node)) {
+            // It may not know yet where to send its reply.
+            pings.send(node, hearsay.roster(), false);
         }
-        clusterClock.update(self(), peers.keySet());
+        return reachable(node);
+    }
+
+    private void tick() {
+        long nowMs = platform.clock().monotonicMs();
         review(nowMs);
+        Set<String> neighbours = neighbours(nowMs);
+        Set<String> watched = new TreeSet<>(neighbours);
+        probeUntilMs.values().removeIf(untilMs -> untilMs < nowMs);
+        Stream.concat(awaited.get(), probeUntilMs.keySet().stream())
+                .filter(this::isPeer)
+                .forEach(watched::add);
+        silentAtMs.keySet().retainAll(watched);
+        hearsay.acceptOnlyFirstHand(watched);
+        for (String node : watched) {
+            silentAtMs.putIfAbsent(node, reachable(node) ? nowMs - PING_PERIOD_MS + REACHABLE_MS : Hearsay.NEVER);
+            pings.send(node, hearsay.roster(), neighbours.contains(node) && watched.size() < hearsay.others());
+        }
+        clusterClock.update(self(), neighbours);
         setPingsWithoutMajority(hasMajority() ? 0 : Math.min(GRACE_PINGS, pingsWithoutMajority + 1));
-        platform.mainLoop().schedule(PING_PERIOD_MS, this::ping);
+        platform.mainLoop().schedule(PING_PERIOD_MS, this::tick);
+    }
+
+    /** A spare stands in for each neighbour that is silent, and all of them do once the lease runs low. */
+    private Set<String> neighbours(long nowMs) {
+        int wanted = leaseEndMs - nowMs < MAJORITY_LEASE_MS - STALE_MS ? candidates.size() : fanOut;
+        Set<String> neighbours = new HashSet<>();
+        for (int next = 0; next < candidates.size() && wanted > 0; next++) {
+            neighbours.add(candidates.get(next));
+            wanted -= reachable(candidates.get(next)) ? 1 : 0;
+        }
+        return neighbours;
+    }
+
+    /** Watches a node until it answers. */
+    private void probe(String node) {
+        probeUntilMs.put(node, platform.clock().monotonicMs() + PROBE_MS);
+    }
+
+    private boolean isPeer(String node) {
+        return hearsay.roster().numberOf(node) >= 0 && !node.equals(self());
     }
 
     private void onPing(String from, ByteReader ping) {
-        String address = senderAddress(ping);
+        String address = Pings.senderAddress(ping);
         if (!address.equals(messenger.addressOf(from))) {
-            if (peers.containsKey(from) && reachable(from)) {
+            if (isPeer(from) && reachable(from)) {
                 // A second process claims a live node's id. It gets no answers, so it can never vote or serve.
+                probe(from);
                 return;
             }
             messenger.learn(from, address);
         }
-        if (cutOff() && !peers.containsKey(from)) {
-            onStranger.accept(from, address);
+        if (!isPeer(from)) {
+            if (cutOff()) {
+                onStranger.accept(from, address);
+            }
+        } else if (platform.clock().monotonicMs()
+                        - hearsay.heardAtMs(hearsay.roster().numberOf(from))
+                > STALE_MS) {
+            // All those that had it as a neighbour may be gone.
+            probe(from);
         }
-        long senderRun = ping.getLong();
-        long sentAtMs = ping.getSigned();
-        messenger.send(
-                from,
-                Network.Lane.URGENT,
-                Messenger.Kind.PONG,
-                out -> out.putLong(senderRun)
-                        .putSigned(sentAtMs)
-                        .putSigned(platform.clock().wallMs()));
+        pings.answer(from, ping, hearsay);
     }
 
-    private void onPong(String from, ByteReader pong) {
-        Peer peer = peers.get(from);
-        boolean thisRun = pong.getLong() == run;
-        long sentAtMs = pong.getSigned();
-        if (peer == null || !thisRun || sentAtMs <= peer.answeredPingAtMs) {
+    private void onPong(String from, ByteReader message) {
+        Pings.Pong pong = pings.read(from, message, hearsay.roster());
+        if (pong == null || !isPeer(from) || pong.askedAtMs() < answeredPingAtMs.getOrDefault(from, Hearsay.NEVER)) {
             return;
         }
-        peer.answeredPingAtMs = sentAtMs;
-        clusterClock.observe(from, pong.getSigned(), sentAtMs);
+        answeredPingAtMs.put(from, pong.askedAtMs());
+        silentAtMs.computeIfPresent(from, (_, atMs) -> Math.max(atMs, pong.askedAtMs() + REACHABLE_MS));
+        probeUntilMs.remove(from);
+        hearsay.note(from, pong.askedAtMs());
+        hearsay.note(pong.roster(), pong.ages(), pong.askedAtMs());
+        clusterClock.observe(from, pong.wallMs(), pong.askedAtMs());
         if (!reachable(from) || !hasMajority()) {
             review(platform.clock().monotonicMs());
         }
@@ -172,22 +237,38 @@ public final class Peers {
     }
 
     private void review(long nowMs) {
-        long[] answered = peers.values().stream()
-                .mapToLong(peer -> peer.answeredPingAtMs)
-                .sorted()
-                .toArray();
-        int othersNeeded = Math.max(1, (answered.length + 1) / 2);
-        leaseEndMs = answered.length == 0 ? NEVER : answered[answered.length - othersNeeded] + MAJORITY_LEASE_MS;
-        Set<String> before = answering;
-        Set<String> recent = new TreeSet<>();
-        peers.forEach((node, peer) -> {
-            if (nowMs - peer.answeredPingAtMs <= REACHABLE_MS) {
-                recent.add(node);
+        leaseEndMs = hearsay.majorityHeardAtMs() + MAJORITY_LEASE_MS;
+        Roster roster = hearsay.roster();
+        boolean[] recent = new boolean[roster.size()];
+        for (int number = 0; number < recent.length; number++) {
+            recent[number] = nowMs - hearsay.heardAtMs(number) <= MAJORITY_LEASE_MS;
+        }
+        silentAtMs.forEach((node, atMs) -> {
+            if (isPeer(node)) {
+                recent[roster.numberOf(node)] = nowMs <= atMs;
             }
         });
+        if (!Arrays.equals(recent, answeringByNumber)) {
+            setAnswering(recent);
+        }
+    }
+
+    private void setAnswering(boolean[] byNumber) {
+        Set<String> before = answering;
+        Set<String> recent = LinkedHashSet.newLinkedHashSet(byNumber.length);
+        for (int number = 0; number < byNumber.length; number++) {
+            if (byNumber[number]) {
+                recent.add(hearsay.roster().ids().get(number));
+            }
+        }
+        answeringByNumber = byNumber;
         answering = recent;
         for (String node : before) {
             if (!recent.contains(node)) {
+                if (silentAtMs.containsKey(node)) {
+                    // Or hearsay would bring it back, though only others can reach it.
+                    probe(node);
+                }
                 unreachableListeners.forEach(listener -> listener.accept(node));
             }
         }

@@ -51,6 +51,7 @@ public final class Rpc {
         messenger.handle(Messenger.Kind.REQUEST, this::onRequest);
         messenger.handle(Messenger.Kind.REPLY, this::onReply);
         peers.onUnreachable(this::abandonCallsTo);
+        peers.watchWhileAwaited(() -> calls.values().stream().map(Call::node));
     }
 
     public <Q, A> void serve(Method<Q, A> method, Function<Q, CompletableFuture<A>> handler) {
@@ -100,7 +101,7 @@ public final class Rpc {
     }
 
     private <Q, A> CompletableFuture<A> send(String node, Method<Q, A> method, Q request) {
-        if (!peers.reachable(node)) {
+        if (!peers.approach(node)) {
             return Async.unavailable("node " + node + " is unreachable");
         }
         long id = nextCallId++;

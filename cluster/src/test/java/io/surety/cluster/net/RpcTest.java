@@ -38,7 +38,7 @@ class RpcTest {
             Messenger messenger = new Messenger(platform.network(), self);
             messenger.identify(Identity.founding(1, false, nodes));
             messenger.listen();
-            Peers peers = new Peers(platform, messenger, new ClusterClock(platform.clock()));
+            Peers peers = new Peers(platform, messenger, new ClusterClock(platform.clock()), 1);
             peers.setMembers(nodes);
             peers.start();
             Rpc rpc = new Rpc(platform, messenger, peers);

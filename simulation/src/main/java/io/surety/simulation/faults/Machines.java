@@ -5,6 +5,7 @@ import io.surety.simulation.SimulatedCluster;
 import io.surety.simulation.clients.Calls;
 import io.surety.simulation.history.History;
 import io.surety.simulation.history.Violation;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +25,7 @@ public final class Machines {
     private final long[] cutOffSinceMs = new long[MAX_NODES];
     private final long[][] cutUntilMs = new long[MAX_NODES][MAX_NODES];
     private final long[][] inTouchAtMs = new long[MAX_NODES][MAX_NODES];
+    private final long[][] linkedAtMs = new long[MAX_NODES][MAX_NODES];
     private final Set<Integer> lost = new HashSet<>();
 
     public Machines(Calls calls, History history) {
@@ -127,18 +129,39 @@ public final class Machines {
         }
     }
 
+    /** Where nodes are too many to all be neighbours, one that is reached through others counts too. */
+    private int inTouchWith(int node) {
+        List<Integer> reached = new ArrayList<>(recent(inTouchAtMs[node]));
+        boolean relayed = cluster.size() - 1 > history.setup.fanOut();
+        for (int next = 0; relayed && next < reached.size(); next++) {
+            reached.addAll(recent(linkedAtMs[reached.get(next)]).stream()
+                    .filter(other -> !reached.contains(other))
+                    .toList());
+        }
+        return reached.size();
+    }
+
+    private List<Integer> recent(long[] atMsByNode) {
+        return IntStream.range(0, cluster.size())
+                .filter(other -> calls.nowMs() - atMsByNode[other] <= History.CUT_OFF_MS)
+                .boxed()
+                .toList();
+    }
+
     /** A node that was down or frozen is given its time to react from when it runs again. */
     private void noteCutOff(int node) {
         boolean running = get(node).isUp() && calls.nowMs() >= frozenUntilMs[node];
-        int inTouch = 0;
         for (int other = 0; other < cluster.size(); other++) {
-            if (!running || (get(other).isUp() && cutUntilMs[node][other] == 0 && cutUntilMs[other][node] == 0)) {
+            boolean linked = get(other).isUp() && cutUntilMs[node][other] == 0 && cutUntilMs[other][node] == 0;
+            if (!running || linked) {
                 inTouchAtMs[node][other] = calls.nowMs();
             }
-            inTouch += calls.nowMs() - inTouchAtMs[node][other] <= History.CUT_OFF_MS ? 1 : 0;
+            if (get(node).isUp() && linked) {
+                linkedAtMs[node][other] = calls.nowMs();
+            }
         }
         int fewestMembers = history.setup.nodes() - lost.size();
-        boolean cutOff = 2 * inTouch <= fewestMembers;
+        boolean cutOff = 2 * inTouchWith(node) <= fewestMembers;
         if (cutOff && cutOffSinceMs[node] == 0) {
             cutOffSinceMs[node] = calls.nowMs();
         } else if (!cutOff && cutOffSinceMs[node] != 0) {

@@ -1,6 +1,7 @@
 package io.surety.simulation.setup;
 
 import io.surety.cluster.api.FileSizes;
+import io.surety.cluster.api.NodeSettings;
 import io.surety.protocol.StreamSchema;
 import io.surety.query.manifest.Contract;
 import io.surety.query.manifest.Manifest;
@@ -14,12 +15,14 @@ import java.util.Locale;
 /**
  * A scenario's cluster and manifest.
  *
+ * @param fanOut with 2, a few nodes rely on hearsay and trees as a large cluster does
  * @param plugs about this many readings are sent for each second
  * @param tasks those that exist before the first fault; the first is the ledger
  * @param added a task that is applied later
  */
 public record Setup(
         int nodes,
+        int fanOut,
         FileSizes fileSizes,
         ClockMode clock,
         StreamDefinition stream,
@@ -57,7 +60,9 @@ public record Setup(
             }
         }
         Task added = task(dice, "added", dice.pick(List.of(Shape.OUTLIERS, Shape.FLEET, Shape.QUANTILES)), stream);
-        return new Setup(nodes, fileSizes(dice), clock, stream, plugs, tasks, added);
+        FileSizes fileSizes = fileSizes(dice);
+        int fanOut = dice.chance(0.5) ? 2 : NodeSettings.FAN_OUT;
+        return new Setup(nodes, fanOut, fileSizes, clock, stream, plugs, tasks, added);
     }
 
     public StreamSchema schema() {
