@@ -21,11 +21,11 @@ public final class Report {
         return Optional.ofNullable(plot);
     }
 
-    void put(String key, Object value) {
+    public void put(String key, Object value) {
         figures.put(key, value.toString().toLowerCase(Locale.ROOT));
     }
 
-    void put(String key, double value, int decimals) {
+    public void put(String key, double value, int decimals) {
         figures.put(key, String.format(Locale.ROOT, "%." + decimals + "f", value));
     }
 

@@ -55,14 +55,7 @@ public final class Site implements AutoCloseable {
 
     /** Uses a running cluster, which must have no stream or task with one of Voltline's names. */
     public static Site remote(ClusterApi api, Settings settings) throws IOException, InterruptedException {
-        List<String> paths = Stream.concat(
-                        settings.voltline().tasks().stream().map(Task::name).map("/v1/tasks/"::concat),
-                        Stream.of("/v1/streams/" + PlugStream.NAME))
-                .toList();
-        List<String> taken = existing(api, paths);
-        if (!taken.isEmpty()) {
-            throw new IOException("the benchmark needs names that the cluster already uses: " + taken);
-        }
+        List<String> paths = requireUnused(api, settings.voltline());
         Site site = new Site();
         site.api = api;
         site.cleanups.push(() -> {
@@ -71,6 +64,20 @@ public final class Site implements AutoCloseable {
             }
         });
         return site;
+    }
+
+    /** Returns the paths of Voltline's tasks and stream, and throws if the cluster has any of them. */
+    public static List<String> requireUnused(ClusterApi api, Voltline voltline)
+            throws IOException, InterruptedException {
+        List<String> paths = Stream.concat(
+                        voltline.tasks().stream().map(Task::name).map("/v1/tasks/"::concat),
+                        Stream.of("/v1/streams/" + PlugStream.NAME))
+                .toList();
+        List<String> taken = existing(api, paths);
+        if (!taken.isEmpty()) {
+            throw new IOException("the benchmark needs names that the cluster already uses: " + taken);
+        }
+        return paths;
     }
 
     /** Its calls outlast any fault that a benchmark inflicts. */

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Follows one task on a thread of its own, and notes when each result arrives. */
-final class Subscriber implements AutoCloseable {
+public final class Subscriber implements AutoCloseable {
     private final Task task;
     private final Results.Builder request;
     private final long firstEnd;
@@ -23,7 +23,7 @@ final class Subscriber implements AutoCloseable {
     private boolean closed;
 
     /** The request starts at or before {@code firstEnd}, which must be its first result. */
-    Subscriber(
+    public Subscriber(
             Task task, Results.Builder request, long firstEnd, Results.RowMode rows, Consumer<Results.Line> consumer) {
         this.task = task;
         this.request = request;
@@ -32,7 +32,7 @@ final class Subscriber implements AutoCloseable {
         wantedRows = rows;
     }
 
-    Subscriber start() {
+    public Subscriber start() {
         Thread.ofPlatform().daemon().name("subscriber").start(this::follow);
         return this;
     }
@@ -47,15 +47,20 @@ final class Subscriber implements AutoCloseable {
     }
 
     /** The window_end of the newest result that has been consumed. */
-    synchronized long newest() throws IOException {
+    public synchronized long newest() throws IOException {
         if (failure != null) {
             throw new IOException("the subscription to " + task.name() + " failed: " + failure.getMessage(), failure);
         }
+        return newestReceived();
+    }
+
+    /** The same, even if the subscription has failed since. */
+    public synchronized long newestReceived() {
         return firstEnd + receivedMicros.size() - 1;
     }
 
     /** How long after a time a result arrived; 0 if it came earlier. */
-    synchronized Duration delay(long windowEnd, long afterMs) {
+    public synchronized Duration delay(long windowEnd, long afterMs) {
         long micros = receivedMicros.getLong(Math.toIntExact(windowEnd - firstEnd)) - afterMs * 1000;
         return Duration.of(Math.max(0, micros), ChronoUnit.MICROS);
     }

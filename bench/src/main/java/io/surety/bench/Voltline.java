@@ -7,13 +7,26 @@ import java.util.List;
 /**
  * Voltline's manifest, sized for a run.
  *
- * @param windowSeconds in place of the hour; the day is 24 times as long
+ * @param windowSeconds in place of the hour
+ * @param daySeconds in place of the day
+ * @param partitions 0 leaves them to the cluster
  */
-public record Voltline(int plugs, int windowSeconds, int latenessSeconds, int aheadSeconds, boolean fixedRanges) {
+public record Voltline(
+        int plugs,
+        int windowSeconds,
+        long daySeconds,
+        int latenessSeconds,
+        int aheadSeconds,
+        boolean fixedRanges,
+        int partitions) {
     private static final int HOUR_SECONDS = 3600;
 
+    /** With a day of 24 windows. */
+    public Voltline(int plugs, int windowSeconds, int latenessSeconds, int aheadSeconds, boolean fixedRanges) {
+        this(plugs, windowSeconds, 24L * windowSeconds, latenessSeconds, aheadSeconds, fixedRanges, 0);
+    }
+
     public List<Task> tasks() {
-        long daySeconds = 24L * windowSeconds;
         return List.of(
                 new Task("outliers_1h", Shape.OUTLIERS, windowSeconds, 0, 0, 1),
                 new Task("outliers_24h", Shape.OUTLIERS, daySeconds, 0, 0.001, 0.75),
@@ -25,14 +38,17 @@ public record Voltline(int plugs, int windowSeconds, int latenessSeconds, int ah
     public String manifest(String clock) {
         String text = example(plugs);
         text = replace(text, "clock: wall", "clock: " + clock + "\n    ahead: " + aheadSeconds + "s");
+        if (partitions > 0) {
+            text = replace(text, "lateness: 5s", "lateness: 5s\n    partitions: " + partitions);
+        }
         if (fixedRanges) {
             text = replace(text, "lateness: 5s", "lateness: 5s\n    value_ranges: fixed");
         }
         text = replace(text, "lateness: 5s", "lateness: " + latenessSeconds + "s");
         text = replace(text, "ceiling: 6s", "ceiling: " + (latenessSeconds + 1) + "s");
-        if (windowSeconds != HOUR_SECONDS) {
+        if (windowSeconds != HOUR_SECONDS || daySeconds != 24 * HOUR_SECONDS) {
             text = replace(text, "'1' HOUR", "'" + windowSeconds + "' SECOND(9)");
-            text = replace(text, "'24' HOUR", "'" + 24L * windowSeconds + "' SECOND(9)");
+            text = replace(text, "'24' HOUR", "'" + daySeconds + "' SECOND(9)");
         }
         return text;
     }

@@ -60,6 +60,9 @@ final class GenerateCommand implements Callable<Integer> {
     @Option(names = "--shards", paramLabel = "N", description = "How many parts there are, up to 1000.")
     private int shards = 1;
 
+    @Option(names = "--aligned", description = "Share homes out by key hash, so that a shard sends to few partitions.")
+    private boolean aligned;
+
     @Option(
             names = "--stream",
             paramLabel = "NAME",
@@ -91,7 +94,8 @@ final class GenerateCommand implements Callable<Integer> {
         long first = Objects.requireNonNullElse(
                 start, accelerated && seconds != null ? now - seconds - ACCELERATED_ENDS_AGO_SECONDS : now + 1);
         long end = seconds == null ? Long.MAX_VALUE : Math.addExact(first, seconds);
-        Trace trace = Trace.shard(new TraceSpec(seed, fleet.profile, fleet.homes(), fleet.plugs, first), shard, shards);
+        TraceSpec spec = new TraceSpec(seed, fleet.profile, fleet.homes(), fleet.plugs, first);
+        Trace trace = aligned ? Trace.alignedShard(spec, shard, shards) : Trace.shard(spec, shard, shards);
         // A live shard that starts after the others joins their trace at the present.
         long from = accelerated ? first : Math.max(first, now + 1);
         Schedule schedule = new Schedule(trace, fleet.profile.delivery(), fleet.batchPlugs, from, end);

@@ -29,6 +29,8 @@ import picocli.CommandLine.ScopeType;
             StatusCommand.class,
             GenerateCommand.class,
             BenchCommand.class,
+            BenchShardCommand.class,
+            BenchMergeCommand.class,
         })
 public final class Main {
     @Option(

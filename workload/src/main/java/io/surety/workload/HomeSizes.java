@@ -8,30 +8,29 @@ final class HomeSizes {
 
     private final TraceSpec spec;
     private final long seed;
+    private final double[] weightBefore = new double[STREET_HOMES + 1];
+    private int weighedStreet = -1;
 
     HomeSizes(TraceSpec spec, long seed) {
         this.spec = spec;
         this.seed = seed;
     }
 
-    /** The fleet-wide number of the first plug of each home from {@code from} to {@code to}, both included. */
-    int[] firstPlugs(int from, int to) {
-        int[] first = new int[to - from + 1];
+    /** The fleet-wide number of a home's first plug, or the plug count for the home after the last. Cheapest in order. */
+    int firstPlug(int home) {
+        int street = home - home % STREET_HOMES;
+        int end = Math.min(street + STREET_HOMES, spec.homes());
         long spare = (long) spec.plugs() - spec.homes() - hugePlugsBefore(spec.homes());
-        for (int street = from - from % STREET_HOMES; street <= to; street += STREET_HOMES) {
-            int end = Math.min(street + STREET_HOMES, spec.homes());
-            long spareBefore = spare * street / spec.homes();
-            long spareHere = spare * end / spec.homes() - spareBefore;
-            double[] weightBefore = new double[end - street + 1];
-            for (int i = 1; i < weightBefore.length; i++) {
+        long spareBefore = spare * street / spec.homes();
+        long spareHere = spare * end / spec.homes() - spareBefore;
+        if (street != weighedStreet) {
+            weighedStreet = street;
+            for (int i = 1; i <= end - street; i++) {
                 weightBefore[i] = weightBefore[i - 1] + Dice.logNormal(seed, street + i, 0, SIZE_DEVIATION);
             }
-            for (int home = Math.max(street, from); home <= Math.min(end, to); home++) {
-                double share = home == street ? 0 : weightBefore[home - street] / weightBefore[end - street];
-                first[home - from] = (int) (home + hugePlugsBefore(home) + spareBefore + (long) (spareHere * share));
-            }
         }
-        return first;
+        double share = home == street ? 0 : weightBefore[home - street] / weightBefore[end - street];
+        return (int) (home + hugePlugsBefore(home) + spareBefore + (long) (spareHere * share));
     }
 
     private int hugePlugsBefore(int home) {

@@ -1,9 +1,12 @@
 package io.surety.workload;
 
+import io.surety.protocol.HashRange;
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.Routing;
+import java.util.stream.IntStream;
 
 /**
- * The readings of a fleet, or of a run of its homes: at most one for each plug and second, each a pure function of the
+ * The readings of a fleet, or of some of its homes: at most one for each plug and second, each a pure function of the
  * spec, the plug and the second. Homes and plugs are numbered from 0 within this part of the fleet, and a home's plugs
  * are adjacent. Seconds are epoch seconds. Immutable.
  */
@@ -34,27 +37,31 @@ public final class Trace {
 
     private final int[] ratedMilliwatts;
 
-    private Trace(TraceSpec spec, int fromHome, int toHome) {
+    /** Takes the homes' numbers in the whole fleet, ascending. */
+    private Trace(TraceSpec spec, int[] homes) {
         this.spec = spec;
         profile = spec.profile();
         demandSeed = Dice.roll(spec.seed(), 0);
-        firstPlugs = new HomeSizes(spec, Dice.roll(spec.seed(), 1)).firstPlugs(fromHome, toHome);
-        int plugsBefore = firstPlugs[0];
-        for (int home = 0; home < firstPlugs.length; home++) {
-            firstPlugs[home] -= plugsBefore;
+        HomeSizes sizes = new HomeSizes(spec, Dice.roll(spec.seed(), 1));
+        int[] plugsBefore = new int[homes.length];
+        firstPlugs = new int[homes.length + 1];
+        for (int home = 0; home < homes.length; home++) {
+            plugsBefore[home] = sizes.firstPlug(homes[home]);
+            firstPlugs[home + 1] = firstPlugs[home] + sizes.firstPlug(homes[home] + 1) - plugsBefore[home];
         }
-        int plugs = firstPlugs[toHome - fromHome];
+        int plugs = firstPlugs[homes.length];
         homeIds = new long[plugs];
         plugIds = new long[plugs];
         plugSeeds = new long[plugs];
         ratedMilliwatts = new int[plugs];
         for (int home = 0; home < homeCount(); home++) {
-            long homeId = Dice.roll(Dice.roll(spec.seed(), 2), fromHome + home);
+            long homeId = idOfHome(spec, homes[home]);
             for (int plug = firstPlugs[home]; plug < firstPlugs[home + 1]; plug++) {
                 long seed = Dice.roll(homeId, plug - firstPlugs[home]);
                 homeIds[plug] = homeId;
                 // An odd multiplier is one-to-one on 32 bits, so these serial numbers are distinct.
-                plugIds[plug] = Integer.toUnsignedLong((plugsBefore + plug + (int) demandSeed) * 0x9E3779B1);
+                int fleetPlug = plugsBefore[home] + plug - firstPlugs[home];
+                plugIds[plug] = Integer.toUnsignedLong((fleetPlug + (int) demandSeed) * 0x9E3779B1);
                 plugSeeds[plug] = seed;
                 ratedMilliwatts[plug] = ratedMilliwatts(seed);
             }
@@ -62,17 +69,35 @@ public final class Trace {
     }
 
     public static Trace of(TraceSpec spec) {
-        return new Trace(spec, 0, spec.homes());
+        return shard(spec, 0, 1);
     }
 
     /** One of {@code count} parts that together are the whole trace. No home is split. */
     public static Trace shard(TraceSpec spec, int index, int count) {
+        requireShard(index, count);
+        long homes = spec.homes();
+        return new Trace(
+                spec,
+                IntStream.range((int) (homes * index / count), (int) (homes * (index + 1) / count))
+                        .toArray());
+    }
+
+    /** As {@link #shard}, but the homes of one of so many equal ranges of the key hash, which lie in few partitions. */
+    public static Trace alignedShard(TraceSpec spec, int index, int count) {
+        requireShard(index, count);
+        HashRange range = HashRange.ALL.part(index, count);
+        return new Trace(
+                spec,
+                IntStream.range(0, spec.homes())
+                        .filter(home -> range.contains(Routing.hashOf(idOfHome(spec, home))))
+                        .toArray());
+    }
+
+    public static void requireShard(int index, int count) {
         if (count < 1 || count > MAX_SHARDS || index < 0 || index >= count) {
             throw new IllegalArgumentException(
                     "there is no shard " + index + " of " + count + ": number from 0, up to " + MAX_SHARDS + " shards");
         }
-        long homes = spec.homes();
-        return new Trace(spec, (int) (homes * index / count), (int) (homes * (index + 1) / count));
     }
 
     /** A single home, by its number in the whole fleet. */
@@ -80,7 +105,7 @@ public final class Trace {
         if (home < 0 || home >= spec.homes()) {
             throw new IllegalArgumentException("there is no home " + home + " among " + spec.homes());
         }
-        return new Trace(spec, home, home + 1);
+        return new Trace(spec, new int[] {home});
     }
 
     public TraceSpec spec() {
@@ -148,6 +173,10 @@ public final class Trace {
                 batch.longs(PlugStream.LOAD)[row] = loads[plug - fromPlug];
             }
         }
+    }
+
+    private static long idOfHome(TraceSpec spec, int home) {
+        return Dice.roll(Dice.roll(spec.seed(), 2), home);
     }
 
     private static int ratedMilliwatts(long seed) {

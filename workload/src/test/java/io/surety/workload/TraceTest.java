@@ -3,6 +3,8 @@ package io.surety.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.surety.protocol.HashRange;
+import io.surety.protocol.Routing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +31,19 @@ class TraceTest {
         assertThat(whole.stream().map(reading -> reading.get(0)).distinct()).hasSize(spec.homes());
         assertThat(whole.stream().map(reading -> reading.get(1)).distinct()).hasSize(spec.plugs());
         assertThat(whole).allSatisfy(reading -> assertThat(reading.get(3)).isBetween(-1L, (long) Trace.MAX_LOAD));
+    }
+
+    @Test
+    void alignedShardsMakeUpTheWholeTraceAndKeepToTheirHashes() {
+        TraceSpec spec = new TraceSpec(7, Profile.HUGE_HOMES, 640, 4_001, START);
+        List<List<Long>> shards = new ArrayList<>();
+        for (int shard = 0; shard < 7; shard++) {
+            HashRange range = HashRange.ALL.part(shard, 7);
+            List<List<Long>> own = readings(Trace.alignedShard(spec, shard, 7));
+            assertThat(own).allMatch(reading -> range.contains(Routing.hashOf(reading.getFirst())));
+            shards.addAll(own);
+        }
+        assertThat(shards).containsExactlyInAnyOrderElementsOf(readings(Trace.of(spec)));
     }
 
     @Test

@@ -11,7 +11,7 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.MissingNode;
 
 /** All that a subscriber was told by one task. One thread adds to it; others may read it once that has stopped. */
-public final class TaskRecord {
+public final class TaskRecord implements Answers {
     private final Task task;
     private final long firstEnd;
     private final Findings findings;
@@ -58,10 +58,12 @@ public final class TaskRecord {
                 onlyRow.path(1).longValueOpt()));
     }
 
+    @Override
     public Task task() {
         return task;
     }
 
+    @Override
     public Answer answer(long windowEnd) {
         return answers.get(Math.toIntExact(windowEnd - firstEnd));
     }

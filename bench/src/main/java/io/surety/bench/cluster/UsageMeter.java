@@ -19,8 +19,13 @@ public final class UsageMeter implements AutoCloseable {
     private final List<Thread> samplers;
 
     public UsageMeter(ClusterApi api) throws IOException, InterruptedException {
+        this(api, api.urls());
+    }
+
+    /** Meters only these of the cluster's nodes. */
+    public UsageMeter(ClusterApi api, List<String> urls) throws IOException, InterruptedException {
         this.api = api;
-        for (String url : api.urls()) {
+        for (String url : urls) {
             meters.add(new NodeMeter(url));
             meters.getLast().sample();
         }
@@ -30,9 +35,17 @@ public final class UsageMeter implements AutoCloseable {
     }
 
     public Usage read() throws IOException, InterruptedException {
+        for (NodeMeter meter : meters) {
+            meter.sample();
+        }
+        return latest();
+    }
+
+    /** As the nodes last said, about a second ago. It does not wait for a node that is away. */
+    public Usage latest() {
         Usage total = new Usage(0, 0);
         for (NodeMeter meter : meters) {
-            Usage usage = meter.sample();
+            Usage usage = meter.usage;
             total = new Usage(total.cpuSeconds + usage.cpuSeconds, total.residentBytes + usage.residentBytes);
         }
         return total;
@@ -47,7 +60,7 @@ public final class UsageMeter implements AutoCloseable {
         private final String url;
         private double startedAt = -1;
         private double lastCpuSeconds;
-        private Usage usage = new Usage(0, 0);
+        private volatile Usage usage = new Usage(0, 0);
 
         NodeMeter(String url) {
             this.url = url;
@@ -66,7 +79,7 @@ public final class UsageMeter implements AutoCloseable {
             }
         }
 
-        synchronized Usage sample() throws IOException, InterruptedException {
+        synchronized void sample() throws IOException, InterruptedException {
             String metrics = api.at(List.of(url)).withPatience(Duration.ZERO).get("/metrics");
             double started = value(metrics, "process_start_time_seconds");
             double cpuSeconds = value(metrics, "process_cpu_seconds_total");
@@ -76,7 +89,6 @@ public final class UsageMeter implements AutoCloseable {
                     Math.max(usage.residentBytes, value(metrics, "process_resident_memory_bytes")));
             startedAt = started;
             lastCpuSeconds = cpuSeconds;
-            return usage;
         }
 
         private double value(String metrics, String name) throws IOException {

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 
@@ -27,6 +28,23 @@ public final class Ledger implements Feeder.Listener, SavedLoads {
     public Ledger(Trace trace, LongToIntFunction plugsSent) {
         this.trace = trace;
         this.plugsSent = plugsSent;
+    }
+
+    /** The plugs whose readings were not saved, by second, as {@link BitSet#toByteArray}. */
+    public synchronized Map<Long, byte[]> refusals() {
+        Map<Long, byte[]> refusals = new TreeMap<>();
+        refusedAtFirst.forEach((second, plugs) -> {
+            BitSet refused = (BitSet) plugs.clone();
+            refused.andNot(acceptedOnResend.getOrDefault(second, new BitSet()));
+            refusals.put(second, refused.toByteArray());
+        });
+        return refusals;
+    }
+
+    /** Takes over another ledger's {@link #refusals}. */
+    public synchronized Ledger withRefusals(Map<Long, byte[]> refusals) {
+        refusals.forEach((second, plugs) -> refusedAtFirst.put(second, BitSet.valueOf(plugs)));
+        return this;
     }
 
     @Override
