@@ -59,7 +59,8 @@ public final class Consensus {
                 snapshotAfterBytes,
                 node -> lost.contains(node),
                 () -> mayLead,
-                () -> warm);
+                () -> warm,
+                replicas::size);
     }
 
     public void receive(String from, ByteReader message) {

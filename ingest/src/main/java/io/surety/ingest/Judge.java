@@ -143,7 +143,7 @@ final class Judge {
         if (cursor.room <= 0) {
             return allowances.refuses(slide) ? Finding.OVER_RATE : Finding.DEFERRED;
         }
-        if (openReadings >= room.openReadings()) {
+        if (heapRoomIn(readings) <= 0) {
             return Finding.NO_ROOM;
         }
         int id = knownId != HashKeyTable.ABSENT ? knownId : keys.add(batch, row, store.floor(), room.keys());
@@ -172,7 +172,7 @@ final class Judge {
             return saved;
         }
         int from = saved + 1;
-        int most = (int) Math.min(end - from, Math.min(cursor.room, room.openReadings() - openReadings));
+        int most = (int) Math.min(end - from, Math.min(cursor.room, heapRoomIn(cursor.readings)));
         int to = store.keys().noteWhileNewest(batch, from, from + most, slide, ids, firstRow);
         if (to > from) {
             cursor.readings.addAll(batch, from, to, ids, firstRow);
@@ -180,6 +180,11 @@ final class Judge {
             openReadings += to - from;
         }
         return to - 1;
+    }
+
+    private long heapRoomIn(@Nullable SlideReadings slide) {
+        return Math.min(
+                room.openReadings() - openReadings, room.readingsOfOneSecond() - (slide == null ? 0 : slide.size()));
     }
 
     private long timeOf(int row) {

@@ -67,7 +67,7 @@ public final class Partition {
                 group,
                 context,
                 machine.allowances(),
-                () -> machine.store().keys().idLimit());
+                () -> machine.store().keys().weight());
         borrower = new Borrower(loop, context, machine, proposer);
         intake = new Intake(loop, machine, proposer, borrower);
         closer = new Closer(loop, group, context, machine, proposer);

@@ -1,15 +1,16 @@
 package io.surety.ingest;
 
 import io.surety.protocol.StreamSchema;
-import io.surety.storage.block.HashKeyTable;
 
 /**
  * How much a partition may hold on the heap. The leader writes it into the log, so that every replica refuses the same
  * rows.
+ *
+ * @param keys in the units of the key table's weight, where a long text counts as several keys
  */
 public record Room(int keys, int openReadings) {
     /** What the formats allow. */
-    public static final Room MOST = new Room(HashKeyTable.MAX_KEYS, 1 << 24);
+    public static final Room MOST = new Room(Integer.MAX_VALUE, 1 << 24);
 
     /** Shares some heap between keys and open readings. Keys last for hours, so they leave readings a quarter at least. */
     public static Room within(StreamSchema schema, long heapBytes, int bytesPerKey, int presentKeys) {
@@ -18,9 +19,17 @@ public record Room(int keys, int openReadings) {
                 Math.min(MOST.openReadings, forReadings / bytesPerOpenReading(schema)));
     }
 
-    /** An int for its key and time, a long for each other column, and a third more for arrays that are not full. */
+    /** A second is sorted, encoded and searched whole, which takes several times its own size. */
+    int readingsOfOneSecond() {
+        return openReadings / 4;
+    }
+
+    /**
+     * A stamp, an index entry and a long for each other column, in arrays that may be a third empty. A quarter of the
+     * readings may also be in the sorter and, decoded, in two caches.
+     */
     private static int bytesPerOpenReading(StreamSchema schema) {
         int otherColumns = schema.columns().size() - schema.keyColumns().size() - 1;
-        return (Integer.BYTES + Long.BYTES * Math.max(1, otherColumns)) * 4 / 3;
+        return 32 + 16 * Math.max(1, otherColumns);
     }
 }

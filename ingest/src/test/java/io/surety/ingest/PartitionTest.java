@@ -137,6 +137,14 @@ class PartitionTest {
     }
 
     @Test
+    void oneSecondTakesAQuarterOfTheRoomAtMost() {
+        stream.room = new Room(1000, 40);
+        assertFails(partition.ingest(fleet(now, 11).encode()), ErrorCode.OVERLOADED);
+        assertThat(stream.send(fleet(now, 10)).count(Verdict.DUPLICATE)).isEqualTo(10);
+        assertThat(stream.send(fleet(now + 1000, 10))).isEqualTo(Verdicts.allSaved(10));
+    }
+
+    @Test
     void newKeysWaitForHeapWhileKnownOnesCarryOn() {
         stream.room = new Room(10, 1000);
         assertThat(stream.send(fleet(now, 10))).isEqualTo(Verdicts.allSaved(10));

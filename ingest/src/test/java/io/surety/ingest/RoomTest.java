@@ -21,8 +21,8 @@ class RoomTest {
         StreamSchema wide = new StreamSchema(columns, 0, List.of(1, 2), -1, 1_000_000_000, null, 0, 0, 0);
 
         assertThat(Room.within(TestStream.PLUGS, HEAP_BYTES, 120, 0).openReadings())
-                .isEqualTo(HEAP_BYTES / 16);
+                .isEqualTo(HEAP_BYTES / 48);
         assertThat(Room.within(wide, HEAP_BYTES, 120, 0).openReadings() * 29L * Long.BYTES)
-                .isBetween(HEAP_BYTES / 2, HEAP_BYTES);
+                .isBetween(HEAP_BYTES / 3, HEAP_BYTES / 2);
     }
 }

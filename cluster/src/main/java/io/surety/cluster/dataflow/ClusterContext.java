@@ -15,6 +15,7 @@ import io.surety.ingest.Room;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** What a partition needs of the control state. The clock and the rate limits always come from the same version. */
 final class ClusterContext implements PartitionContext {
@@ -75,17 +76,21 @@ final class ClusterContext implements PartitionContext {
         return blocksFloor - Feed.MAX_HOLD_SLIDES;
     }
 
-    /** Each partition here gets an equal share of half the heap. The rest is for logs, requests and subscribers. */
+    /** Each partition gets an equal share of half the heap. The rest is for logs, requests and subscribers. */
     @Override
     public Room room(int keys) {
         ClusterMap map = state.map();
         if (sizedAtVersion != map.version()) {
             sizedAtVersion = map.version();
-            long partitionsHere = map.startedStreams().stream()
+            // A follower must hold whatever its leader lets in, so the busiest node sets the share.
+            long mostPartitions = map.startedStreams().stream()
                     .flatMap(other -> other.partitions().stream())
-                    .filter(partition -> partition.placement().members().contains(links.self()))
-                    .count();
-            heapShareBytes = links.platform().heapBytes() / 2 / Math.max(1, partitionsHere);
+                    .flatMap(partition -> partition.placement().members().stream())
+                    .collect(Collectors.groupingBy(node -> node, Collectors.counting()))
+                    .values()
+                    .stream()
+                    .reduce(1L, Math::max);
+            heapShareBytes = links.platform().heapBytes() / 2 / mostPartitions;
             bytesPerKey = BYTES_PER_KEY
                     * (1
                             + (int) map.tasksOf(stream.id()).stream()

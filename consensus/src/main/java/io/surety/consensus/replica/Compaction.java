@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Takes snapshots, and lets go of the log behind them: on disk at once, in memory when no follower is likely to want it. */
 final class Compaction {
     private static final int SNAPSHOT_AFTER_ENTRIES = 4096;
-    /** How many times {@link #logBytes} may be committed beyond the snapshot. This bounds the machine's backlog too. */
+    /** How many times {@link Host#logBytes} may be committed beyond the snapshot. This bounds the machine's backlog too. */
     private static final int FULL_AT_TIMES = 3;
 
     private static final int FULL_ENTRIES = RaftCore.MAX_LOG_ENTRIES / 2;
@@ -21,9 +21,6 @@ final class Compaction {
     private static final int MAX_KEPT_ENTRIES = 4096;
 
     private final Seat seat;
-
-    /** The most log between two snapshots, and the most that is kept behind one. Both are on the heap. */
-    private final long logBytes;
 
     private final Deque<Long> recentCommitIndexes = new ArrayDeque<>();
     private long savedIndex;
@@ -38,7 +35,7 @@ final class Compaction {
 
     Compaction(Seat seat, @Nullable Snapshot stored) {
         this.seat = seat;
-        this.logBytes = Math.clamp(seat.host().platform().heapBytes() / 128, 2 << 20, 32 << 20);
+
         this.savedIndex = stored == null ? 0 : stored.position().index();
         this.savingIndex = savedIndex;
         planNext(stored == null ? 0 : stored.state().length);
@@ -52,7 +49,8 @@ final class Compaction {
     }
 
     boolean logIsFull() {
-        return unsavedBytes >= FULL_AT_TIMES * logBytes || seat.core().commitIndex() - savedIndex >= FULL_ENTRIES;
+        return unsavedBytes >= FULL_AT_TIMES * seat.host().logBytes()
+                || seat.core().commitIndex() - savedIndex >= FULL_ENTRIES;
     }
 
     void requestSnapshot() {
@@ -72,7 +70,8 @@ final class Compaction {
             wanted |= commitIndex > savedIndex && !taking && seat.host().log().keepsOldSegment(seat.group());
         }
         boolean due = wanted
-                || unsavedBytes >= dueAtBytes
+                // The allowance shrinks when the node takes on more groups.
+                || unsavedBytes >= Math.min(dueAtBytes, 2 * seat.host().logBytes())
                 || commitIndex - savedIndex >= dueAtEntries
                 || !seat.core().canContinueFrom(savedIndex);
         if (due && !taking && commitIndex >= Math.max(1, savingIndex)) {
@@ -133,7 +132,7 @@ final class Compaction {
     /** Large states are saved less often, and the random factor keeps replicas from all saving at once. */
     private void planNext(long stateBytes) {
         double factor = seat.host().platform().random().nextDouble(0.75, 1.25);
-        long bytes = Math.min(logBytes, Math.max(seat.host().snapshotAfterBytes(), 4 * stateBytes));
+        long bytes = Math.min(seat.host().logBytes(), Math.max(seat.host().snapshotAfterBytes(), 4 * stateBytes));
         dueAtBytes = (long) (factor * bytes);
         dueAtEntries = (long) (factor * SNAPSHOT_AFTER_ENTRIES);
     }
@@ -143,7 +142,9 @@ final class Compaction {
         // The snapshot's own entry stays, since an append names the entry before its first.
         long index = Math.min(savedIndex, core.commitIndex()) - 1;
         long floor = Math.max(core.trimmedIndex(), index - MAX_KEPT_ENTRIES);
-        for (long keptBytes = 0; index > floor && index >= neededIndex && keptBytes < logBytes; index--) {
+        for (long keptBytes = 0;
+                index > floor && index >= neededIndex && keptBytes < seat.host().logBytes();
+                index--) {
             keptBytes += core.entry(index).sizeBytes();
         }
         core.trim(index);

@@ -4,6 +4,7 @@ import io.surety.consensus.store.SnapshotFiles;
 import io.surety.consensus.store.WriteAheadLog;
 import io.surety.platform.Platform;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -22,7 +23,16 @@ public record Host(
         long snapshotAfterBytes,
         Predicate<String> isLost,
         BooleanSupplier mayLead,
-        BooleanSupplier warm) {
+        BooleanSupplier warm,
+        IntSupplier groupCount) {
+    /**
+     * A group's unit of log on the heap. It holds six at most: two waiting, three past its snapshot and one behind it.
+     * All groups together then take under a fifth of the heap.
+     */
+    long logBytes() {
+        return Math.clamp(platform.heapBytes() / 32 / Math.max(1, groupCount.getAsInt()), 2 << 20, 32 << 20);
+    }
+
     public void deleteStored(String group) {
         log.delete(group);
         snapshots.delete(group);

@@ -40,7 +40,8 @@ final class Proposals<R> {
             pendingBytes -= unapplied.remove().bytes();
         }
         long pendingEntries = seat.core().last().index() - seat.core().commitIndex() + held.size() + unapplied.size();
-        if (logIsFull || pendingBytes >= MAX_PENDING_BYTES || pendingEntries >= MAX_PENDING_ENTRIES) {
+        long maxBytes = Math.min(MAX_PENDING_BYTES, 2 * seat.host().logBytes());
+        if (logIsFull || pendingBytes >= maxBytes || pendingEntries >= MAX_PENDING_ENTRIES) {
             result.completeExceptionally(new SuretyException(
                     ErrorCode.OVERLOADED, "group " + seat.group() + " has too much waiting to be saved or applied"));
         } else {

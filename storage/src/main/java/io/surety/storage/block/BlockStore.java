@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +22,10 @@ import org.jspecify.annotations.Nullable;
  * is given; verdicts are the caller's business. To build blocks from readings, {@link #addAll} and {@link #closeThrough}.
  */
 public final class BlockStore implements BlockSource {
-    private static final int CACHED_BLOCKS = 4;
-    private static final int CACHED_SEARCHES = 4;
+    private static final int CACHED_SLIDES = 4;
+
+    /** Larger slides are cached fewer at a time, and the newest always. */
+    private static final int CACHED_ROWS = 400_000;
 
     private final StreamSchema schema;
     private final BlockColumns layout;
@@ -145,7 +148,7 @@ public final class BlockStore implements BlockSource {
             if (closing > held) {
                 PagedBlock block = readings.seal(sorter);
                 items.add(new Span.Item(closing, block.bytes()));
-                keep(blocks, closing, block, CACHED_BLOCKS);
+                keep(blocks, closing, block, Block::size);
             }
             readings.retire();
         }
@@ -180,7 +183,7 @@ public final class BlockStore implements BlockSource {
         byte[] bytes = slide <= origin ? null : log.get().get(slide);
         return bytes == null
                 ? PagedBlock.empty(layout, slide)
-                : keep(blocks, slide, BlockFormat.decode(layout, slide, bytes), CACHED_BLOCKS);
+                : keep(blocks, slide, BlockFormat.decode(layout, slide, bytes), Block::size);
     }
 
     @Override
@@ -202,7 +205,7 @@ public final class BlockStore implements BlockSource {
         SlideReadings readings = searches.getAndMoveToLast(slide);
         return readings != null
                 ? readings
-                : keep(searches, slide, SlideReadings.of(layout, slide, read(slide)), CACHED_SEARCHES);
+                : keep(searches, slide, SlideReadings.of(layout, slide, read(slide)), SlideReadings::size);
     }
 
     /** Writes everything but the blocks. */
@@ -232,9 +235,10 @@ public final class BlockStore implements BlockSource {
         }
     }
 
-    private static <T> T keep(Long2ObjectLinkedOpenHashMap<T> cache, long slide, T value, int limit) {
+    private static <T> T keep(Long2ObjectLinkedOpenHashMap<T> cache, long slide, T value, ToIntFunction<T> rows) {
         cache.putAndMoveToLast(slide, value);
-        if (cache.size() > limit) {
+        while (cache.size() > CACHED_SLIDES
+                || (cache.size() > 1 && cache.values().stream().mapToInt(rows).sum() > CACHED_ROWS)) {
             cache.removeFirst();
         }
         return value;

@@ -8,6 +8,7 @@ import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers a partition's keys, and remembers each one's newest reading. Ids depend only on the order of the calls, never
@@ -24,6 +25,7 @@ public final class HashKeyTable implements KeyTable {
     private static final int SWEEP_IDS = 4;
 
     private static final int SWEEP_IDS_WHEN_FULL = 256;
+    private static final int TEXT_BYTES_LIKE_A_KEY = 120;
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private final int[] keyColumns;
@@ -43,6 +45,7 @@ public final class HashKeyTable implements KeyTable {
     private int idLimit;
     private int sweepHand;
     private long reuses;
+    private long textBytes;
 
     HashKeyTable(StreamSchema schema, long seed) {
         this.seed = seed;
@@ -73,6 +76,11 @@ public final class HashKeyTable implements KeyTable {
     @Override
     public String stringPart(int id, int keyPosition) {
         return texts[keyPosition][Objects.checkIndex(id, idLimit)];
+    }
+
+    /** Its size on the heap, in keys: the ids, and as many more as its texts are worth. */
+    public int weight() {
+        return Math.toIntExact(idLimit + textBytes / TEXT_BYTES_LIKE_A_KEY);
     }
 
     /** The id of a row's key, or {@link #ABSENT}. */
@@ -124,12 +132,12 @@ public final class HashKeyTable implements KeyTable {
 
     /** Adds a key that is absent, perhaps under the id of one with no reading past {@code floor}. ABSENT if full. */
     public int add(ReadingBatch batch, int row, long floor) {
-        return add(batch, row, floor, MAX_KEYS);
+        return add(batch, row, floor, Integer.MAX_VALUE);
     }
 
-    /** Like {@link #add(ReadingBatch, int, long)}, in a table that is full at {@code maxKeys}. */
-    public int add(ReadingBatch batch, int row, long floor, int maxKeys) {
-        boolean full = idLimit >= maxKeys;
+    /** Like {@link #add(ReadingBatch, int, long)}, in a table that is full at a {@link #weight}. */
+    public int add(ReadingBatch batch, int row, long floor, int maxWeight) {
+        boolean full = idLimit >= MAX_KEYS || weight() >= maxWeight;
         int id = reclaim(floor, full ? SWEEP_IDS_WHEN_FULL : SWEEP_IDS);
         if (id == ABSENT) {
             if (full) {
@@ -143,7 +151,7 @@ public final class HashKeyTable implements KeyTable {
         for (int part = 0; part < parts; part++) {
             records[id * stride + part] = partOf(batch, row, part);
             if (isText[part]) {
-                texts[part][id] = batch.strings(keyColumns[part])[row];
+                setText(part, id, batch.strings(keyColumns[part])[row]);
             }
         }
         records[id * stride + parts] = Long.MIN_VALUE;
@@ -229,7 +237,7 @@ public final class HashKeyTable implements KeyTable {
         long[] column = new long[idLimit];
         if (field < parts && isText[field]) {
             for (int id = 0; id < idLimit; id++) {
-                texts[field][id] = in.getString();
+                setText(field, id, in.getString());
                 column[id] = hashOfText(texts[field][id]);
             }
         } else {
@@ -238,6 +246,15 @@ public final class HashKeyTable implements KeyTable {
         for (int id = 0; id < idLimit; id++) {
             records[id * stride + field] = column[id];
         }
+    }
+
+    private void setText(int part, int id, String text) {
+        textBytes += heapBytesOf(text) - heapBytesOf(texts[part][id]);
+        texts[part][id] = text;
+    }
+
+    private static int heapBytesOf(@Nullable String text) {
+        return text == null ? 0 : 40 + Character.BYTES * text.length();
     }
 
     private int reclaim(long floor, int sweepIds) {

@@ -9,6 +9,9 @@ final class RowSorter {
     private static final int MIN_DIGIT_BITS = 4;
     private static final int MAX_IDS_A_ROW = 4;
 
+    /** Buffers larger than this are given up once slides are much smaller. */
+    private static final int MIN_KEPT_ROWS = 1 << 17;
+
     private final int[] offsets = new int[1 << MAX_DIGIT_BITS];
 
     /** Each entry is 32 bits of sort key above a row number. */
@@ -20,7 +23,7 @@ final class RowSorter {
 
     /** The rows in order, in an array that the next call reuses. */
     int[] sort(int[] stamps, long @Nullable [] values, int size) {
-        if (order.length < size) {
+        if (order.length < size || order.length > Math.max(MIN_KEPT_ROWS, 4L * size)) {
             order = new int[size + size / 8];
             entries = new long[order.length];
             spare = new long[order.length];

@@ -167,19 +167,18 @@ public final class SlideReadings {
     }
 
     private int lookUp(int stamp, long sequence) {
-        if (index.length < size * 2 + 1) {
-            index = new int[Integer.highestOneBit(stamps.length + 1) * 4];
+        if (index.length <= size + size / 2) {
+            index = new int[stamps.length + stamps.length / 2 + 1];
             indexedRows = 0;
         }
-        int mask = index.length - 1;
         for (; indexedRows < size; indexedRows++) {
-            int slot = hash(stamps[indexedRows], sequenceAt(indexedRows)) & mask;
+            int slot = firstSlot(stamps[indexedRows], sequenceAt(indexedRows));
             while (index[slot] != 0) {
-                slot = (slot + 1) & mask;
+                slot = nextSlot(slot);
             }
             index[slot] = indexedRows + 1;
         }
-        for (int slot = hash(stamp, sequence) & mask; index[slot] != 0; slot = (slot + 1) & mask) {
+        for (int slot = firstSlot(stamp, sequence); index[slot] != 0; slot = nextSlot(slot)) {
             int row = index[slot] - 1;
             if (stamps[row] == stamp && sequenceAt(row) == sequence) {
                 return row;
@@ -188,9 +187,13 @@ public final class SlideReadings {
         return -1;
     }
 
-    private static int hash(int stamp, long sequence) {
+    private int firstSlot(int stamp, long sequence) {
         long hash = (sequence * MULTIPLIER + stamp) * MULTIPLIER;
-        return (int) (((hash ^ (hash >>> 32)) * MULTIPLIER) >>> 32);
+        return (int) Math.unsignedMultiplyHigh((hash ^ (hash >>> 32)) * MULTIPLIER, index.length);
+    }
+
+    private int nextSlot(int slot) {
+        return slot + 1 == index.length ? 0 : slot + 1;
     }
 
     /** Jumps to the expected size only once a 16th of it has come, so memory stays in proportion to readings. */

@@ -52,6 +52,26 @@ class HashKeyTableTest {
         assertThat(keys.add(batch, 0, 1)).isNotNegative().isEqualTo(keys.find(batch, 0));
     }
 
+    @Test
+    void longTextsFillATableSoonerAndStillDoAfterARestore() {
+        HashKeyTable keys = new HashKeyTable(SCHEMA, 3);
+        ReadingBatch batch = new ReadingBatch(SCHEMA, 1);
+        batch.addRow();
+        batch.strings(1)[0] = "x".repeat(220);
+        for (int id = 0; id != HashKeyTable.ABSENT; id = keys.add(batch, 0, 0, 100)) {
+            if (keys.idLimit() > 0) {
+                keys.noteReading(id, 0, 0);
+            }
+            batch.longs(2)[0]++;
+        }
+        assertThat(keys.idLimit()).isEqualTo(20);
+
+        ByteWriter out = new ByteWriter();
+        keys.write(out);
+        assertThat(HashKeyTable.read(SCHEMA, 4, new ByteReader(out.toBytes())).weight())
+                .isEqualTo(100);
+    }
+
     /** Returns the id of every reading, having checked that a key keeps its id for as long as it is needed. */
     private static List<Integer> churn(long hashSeed, boolean restore) {
         record Seen(int id, long slide) {}
