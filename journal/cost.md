@@ -22,12 +22,7 @@ About 750 MB is live in each node. The rest was G1's room to spare.
 | ZGC, Shenandoah | Slower and larger: see the baseline. |
 | transparent huge pages | 5% to 24% more readings per CPU-second on the same machine, but the resident size ballooned. Not adopted. |
 
-The audit then showed that limits in keys and readings were no protection on a small heap: a flood of new keys ended
-two replicas at once, since they hold the same state. Limits now follow from the heap, and the leader writes them into the log
-(`Room`), so that all replicas refuse the same rows. The estimate ignores the bytes of text keys.
-
-That is not yet enough. In one of two later runs of `audit faults --seed 1 --seconds 480`, two nodes of seed 6 ran out of heap while a
-flood's stream was running. The cause is not known. The log's allowance is for each group and not for the node, which is the first thing to check.
+What keeps a flood within the heap is in [heap-limits.md](heap-limits.md).
 
 ## Against the baseline
 
