@@ -226,15 +226,9 @@ public final class ControlView implements FeedDirectory {
         if (links.platform().clock().monotonicMs() - heardAtMs > PATIENCE_MS) {
             String node =
                     nodes.get(links.platform().random().nextInt(nodes.size())).id();
-            loop.when(links.rpc().call(node, ControlCalls.PEEK, state.version()), this::adoptPeeked, Async::expected);
+            loop.when(links.rpc().call(node, ControlCalls.PEEK, state.version()), this::adopt, Async::expected);
         }
         loop.schedule(PEEK_PERIOD_MS, this::peekIfUnheard);
-    }
-
-    /** A node can call only those that it knows of, and it must call the controller to join. */
-    private void adoptPeeked(ControlState.Update update) {
-        adopt(update);
-        loop.when(formation.update(formation.identity().including(map().nodes(), map().removed())), _ -> {});
     }
 
     private void adopt(ControlState.Update update) {
@@ -251,6 +245,9 @@ public final class ControlView implements FeedDirectory {
             loop.when(formation.update(formation.identity().with(map.nodes(), controllers, map.removed())), _ -> {});
             listeners.forEach(Runnable::run);
             waiters.wake();
+        } else {
+            // A node can call only those that it knows of, and it must call the controller to join.
+            loop.when(formation.update(formation.identity().including(map().nodes(), map().removed())), _ -> {});
         }
     }
 }

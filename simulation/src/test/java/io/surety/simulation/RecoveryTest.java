@@ -1,0 +1,39 @@
+package io.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.platform.sim.SimulatedDisk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RecoveryTest {
+    /** The node is not cut off, and its own control replica tells it the news, so it has no cause to ask around. */
+    @Test
+    void anOldDiskFindsAControllerThatItHasNeverHeardOf() {
+        LiveCluster live = new LiveCluster(1, 5);
+        live.contact = 3;
+        live.start("outliers priority: 0");
+        SimulatedCluster cluster = live.cluster;
+        SimulatedDisk.Copy backup = cluster.machine(1).disk().copy();
+        for (int founder : List.of(0, 2)) {
+            cluster.machine(founder).kill();
+            live.run(1);
+            cluster.addNode();
+            cluster.awaitServing();
+            live.simulation.await(cluster.gateway(3).removeNode(cluster.id(founder)));
+            live.runUntil(
+                    "every copy is rebuilt",
+                    90,
+                    () -> live.status().missingReplicas().isEmpty());
+            cluster.awaitServing();
+        }
+
+        cluster.machine(1).kill();
+        cluster.machine(1).disk().restore(backup);
+        live.run(2);
+        assertThat(live.status().controller()).isIn("n6", "n7");
+        cluster.restart(1);
+
+        live.runUntil("the old disk serves", 30, () -> cluster.status(1).serving());
+    }
+}
