@@ -22,13 +22,17 @@ final class RealCluster {
         return Site.local(ProcessCluster.suretyCommand(), dir, 3, freePorts(), 0, true, false);
     }
 
-    static Settings settings(Scenario scenario, Profile profile, int plugs, int windowSeconds, int seconds) {
+    static long seed() {
         long seed = Long.getLong("surety.test.seed", ThreadLocalRandom.current().nextLong(1_000_000_000));
         System.out.println("surety.test.seed=" + seed);
+        return seed;
+    }
+
+    static Settings settings(Scenario scenario, Profile profile, int plugs, int windowSeconds, int seconds) {
         int homes = plugs / 4;
         return new Settings(
                 scenario,
-                seed,
+                seed(),
                 profile,
                 homes,
                 plugs,

@@ -32,7 +32,7 @@ import org.HdrHistogram.Histogram;
 /** One shard's part in a run: it sends the homes of one range of the key hash, and follows and checks their rows. */
 public final class ShardRun {
     private static final int PROGRESS_EVERY_SECONDS = 10;
-    private static final int GRACE_SECONDS = 30;
+    private static final int GRACE_SECONDS = 40;
     /** Checking takes cores, which the shard may share with a node that is still being timed. */
     private static final int QUIET_SECONDS = 3;
 
