@@ -5,8 +5,10 @@ import io.surety.protocol.SuretyException;
 import io.surety.protocol.wire.Message;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,9 @@ final class Dispatcher {
     /** By partition number: those of the route, and earlier ones until they have drained. */
     private final Map<Integer, Lane> lanes = new TreeMap<>();
 
+    /** Those with work to do. A sender that keeps to a range of keys uses few of a large stream's lanes. */
+    private final Set<Lane> active = new LinkedHashSet<>();
+
     private List<Integer> routed = List.of();
     private long refreshedNs;
 
@@ -39,7 +44,9 @@ final class Dispatcher {
     void dispatch() {
         boolean busy = false;
         NodeLink slow = null;
-        for (Lane lane : lanes.values()) {
+        outbox.takeStirred().stream().map(lanes::get).filter(Objects::nonNull).forEach(active::add);
+        active.removeIf(Lane::drained);
+        for (Lane lane : active) {
             lane.dispatch();
             busy |= lane.busy();
             slow = slow == null ? lane.slowNode() : slow;
@@ -83,9 +90,8 @@ final class Dispatcher {
         }
         Set<Integer> current = new HashSet<>(numbers);
         lanes.entrySet()
-                .removeIf(lane -> !current.contains(lane.getKey())
-                        && !lane.getValue().busy()
-                        && !outbox.hasUnsent(lane.getKey()));
+                .removeIf(lane ->
+                        !current.contains(lane.getKey()) && lane.getValue().drained());
         for (StreamRoute.Target target : route.partitions()) {
             lanes.computeIfAbsent(target.number(), _ -> new Lane(streamId, target, outbox, nodes, options))
                     .follow(target.leader());

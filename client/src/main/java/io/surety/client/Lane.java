@@ -96,6 +96,11 @@ final class Lane {
         return !flights.isEmpty();
     }
 
+    /** Whether it has nothing in flight and nothing queued. */
+    boolean drained() {
+        return !busy() && !outbox.hasUnsent(partition);
+    }
+
     /** The node that holds the oldest batch, if that has waited longer than a healthy cluster takes. */
     @Nullable
     NodeLink slowNode() {

@@ -34,7 +34,11 @@ final class Outbox {
     private final Map<Integer, ArrayDeque<MergedBatch>> unsent = new HashMap<>();
 
     private final Set<MergedBatch> unanswered = new LinkedHashSet<>();
+    /** The partitions that have had a batch queued since the dispatcher last asked. */
+    private final Set<Integer> stirred = new LinkedHashSet<>();
+
     private Routing routing;
+    private List<StreamRoute.Target> targets;
     private List<ArrayDeque<MergedBatch>> byRange;
     private long pendingRows;
     private boolean closed;
@@ -49,17 +53,25 @@ final class Outbox {
                         .sum();
         this.maxPendingRows = options.maxPendingBytes() / rowBytes;
         this.routing = route.routing();
+        this.targets = route.partitions();
         this.byRange = queuesOf(route);
     }
 
     /** Sends later rows by a new route. Those that are queued keep their partitions. */
     synchronized void reroute(StreamRoute route) {
         routing = route.routing();
+        targets = route.partitions();
         byRange = queuesOf(route);
     }
 
     synchronized boolean hasUnsent(int partition) {
         return !queueOf(partition).isEmpty();
+    }
+
+    synchronized List<Integer> takeStirred() {
+        List<Integer> taken = List.copyOf(stirred);
+        stirred.clear();
+        return taken;
     }
 
     private List<ArrayDeque<MergedBatch>> queuesOf(StreamRoute route) {
@@ -81,7 +93,8 @@ final class Outbox {
         pendingRows += batch.size();
         int partitions = byRange.size();
         for (int row = 0; row < batch.size(); row++) {
-            ArrayDeque<MergedBatch> queue = byRange.get(routing.rangeOf(batch.hashOf(row)));
+            int range = routing.rangeOf(batch.hashOf(row));
+            ArrayDeque<MergedBatch> queue = byRange.get(range);
             MergedBatch last = queue.peekLast();
             if (last == null || last.sealed()) {
                 last = new MergedBatch(
@@ -90,6 +103,7 @@ final class Outbox {
                         last != null && last.endsWith(send));
                 queue.add(last);
                 unanswered.add(last);
+                stirred.add(targets.get(range).number());
             }
             last.add(send, batch, row);
             if (last.size() == maxBatchRows) {
