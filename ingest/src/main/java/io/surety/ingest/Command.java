@@ -34,7 +34,7 @@ sealed interface Command {
         }
     }
 
-    /** A client's unchecked bytes, with the stream's clock when they reached the leader. Yields a {@link Ruling}. */
+    /** A {@link NumberedBatch}, with the stream's clock when it reached the leader. Yields a {@link Ruling}. */
     record Ingest(long arrivalMs, byte[] batch) implements Command {
         static final int TAG = 1;
 

@@ -43,11 +43,15 @@ final class Intake {
         details = new Details(machine.spec());
     }
 
-    /** Only the batch's header is read here. The rest is decoded, and so checked, once: as its entry applies. */
     void accept(byte[] batch, long arrivalMs, CompletableFuture<Receipt> reply) {
         try {
-            Request request = new Request(admit(batch), batch.length, reply);
-            proposer.offer(new Command.Ingest(arrivalMs, batch), request.rows, request::ruled, request::fail);
+            int rows = admit(batch);
+            Command.Ingest command = machine.ingestOf(batch, arrivalMs);
+            Request request = new Request(rows, batch.length, reply);
+            proposer.offer(command, rows, request::ruled, request::fail);
+        } catch (MalformedBytesException malformed) {
+            reply.completeExceptionally(
+                    new SuretyException(ErrorCode.BAD_REQUEST, "the batch is malformed: " + malformed.getMessage()));
         } catch (SuretyException refusal) {
             reply.completeExceptionally(refusal);
         }
@@ -59,25 +63,13 @@ final class Intake {
                     ErrorCode.TOO_LARGE,
                     "a batch may have " + MAX_BATCH_BYTES + " bytes, but this has " + batch.length);
         }
-        int rows;
-        try {
-            rows = ReadingBatch.rowCount(batch);
-        } catch (MalformedBytesException malformed) {
-            throw malformed(String.valueOf(malformed.getMessage()));
-        }
+        int rows = ReadingBatch.rowCount(batch);
         if (waitingRows + rows > MAX_WAITING_ROWS
                 || waitingBytes + batch.length > MAX_WAITING_BYTES
                 || waitingBatches == MAX_WAITING_BATCHES) {
             throw new SuretyException(ErrorCode.OVERLOADED, name() + " has " + waitingRows + " readings waiting");
         }
-        waitingRows += rows;
-        waitingBytes += batch.length;
-        waitingBatches++;
         return rows;
-    }
-
-    private static SuretyException malformed(String problem) {
-        return new SuretyException(ErrorCode.BAD_REQUEST, "the batch is malformed: " + problem);
     }
 
     private String name() {
@@ -100,11 +92,14 @@ final class Intake {
             this.rows = rows;
             this.bytes = bytes;
             this.reply = reply;
+            waitingRows += rows;
+            waitingBytes += bytes;
+            waitingBatches++;
         }
 
         void ruled(Object ruling) {
             switch ((Ruling) ruling) {
-                case Ruling.Malformed(String problem) -> fail(malformed(problem));
+                case Ruling.Outdated _ -> fail(SuretyException.unavailable(name() + " renumbered its keys meanwhile"));
                 case Ruling.Judged judged -> {
                     borrower.borrowAhead(judged.lastSlide());
                     if (judged.findings().contains(Finding.NO_ROOM)) {
@@ -164,8 +159,11 @@ final class Intake {
                                 readings.longs(readings.schema().timeColumn()))
                         .mapToObj(StreamSchema::slideOf)
                         .collect(Collectors.groupingBy(slide -> slide, TreeMap::new, Collectors.counting()));
-                Command again = new Command.Ingest(Long.MIN_VALUE, readings.encode());
-                borrower.borrow(rowsBySlide, rounds++, () -> proposer.hurry(again, this::ruled, this::fail));
+                borrower.borrow(
+                        rowsBySlide,
+                        rounds++,
+                        () -> proposer.hurry(
+                                machine.ingestOf(readings.encode(), Long.MIN_VALUE), this::ruled, this::fail));
             }
         }
     }

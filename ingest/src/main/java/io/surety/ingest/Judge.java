@@ -4,7 +4,6 @@ import io.surety.ingest.Ruling.Finding;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdict;
-import io.surety.protocol.bytes.MalformedBytesException;
 import io.surety.storage.block.BlockStore;
 import io.surety.storage.block.HashKeyTable;
 import io.surety.storage.block.SlideReadings;
@@ -36,7 +35,7 @@ final class Judge {
     private final Tenure tenure;
     private final RowChecks checks;
     private final ReadingBatch batch;
-    private final int[] ids = new int[HashKeyTable.LOOKUP_ROWS];
+    private final NumberedBatch numbered;
     private final Cursor[] cursors = new Cursor[CURSORS];
     private long batchNumber;
     private long openReadings;
@@ -50,30 +49,39 @@ final class Judge {
         this.allowances = allowances;
         schema = spec.schema();
         checks = new RowChecks(schema);
-        batch = new ReadingBatch(schema, 0);
+        numbered = new NumberedBatch(schema);
+        batch = numbered.readings();
         Arrays.setAll(cursors, _ -> new Cursor());
     }
 
+    /** At the leader, turns a client's bytes into those for {@link #judge}. See {@link NumberedBatch#encode}. */
+    byte[] number(byte[] sent, long activeAfter) {
+        return numbered.encode(sent, store.keys(), activeAfter);
+    }
+
     Ruling judge(byte[] encoded, long clockMs) {
-        try {
-            batch.load(encoded);
-        } catch (MalformedBytesException malformed) {
-            return new Ruling.Malformed(String.valueOf(malformed.getMessage()));
+        HashKeyTable keys = store.keys();
+        if (!numbered.load(encoded, keys, store.floor())) {
+            return new Ruling.Outdated();
         }
         batchNumber++;
         dueThrough = schema.closedThrough(clockMs);
         boolean allValid = checks.allValid(batch);
         long lastTimeMs = clockMs + schema.aheadMs();
-        HashKeyTable keys = store.keys();
+        int[] ids = numbered.ids();
+        // The leader's ids cannot be reused during this batch, but those that are found here can.
+        boolean findsAll = numbered.hasManyStrangers();
         IntArrayList rows = new IntArrayList();
         List<Finding> findings = new ArrayList<>();
-        for (int from = 0; from < batch.size(); from += ids.length) {
-            int count = Math.min(ids.length, batch.size() - from);
-            keys.findAll(batch, from, count, ids);
+        for (int from = 0; from < batch.size(); from += HashKeyTable.LOOKUP_ROWS) {
+            int count = Math.min(HashKeyTable.LOOKUP_ROWS, batch.size() - from);
+            if (findsAll) {
+                keys.findAll(batch, from, count, ids);
+            }
             long reuses = keys.reuses();
             for (int row = from; row < from + count; row++) {
-                int id = ids[row - from];
-                if (id == HashKeyTable.ABSENT || keys.reuses() != reuses) {
+                int id = ids[row];
+                if (id == HashKeyTable.ABSENT || (findsAll && keys.reuses() != reuses)) {
                     id = keys.find(batch, row);
                 }
                 Finding finding = allValid || checks.problem(batch, row) == null
@@ -82,10 +90,13 @@ final class Judge {
                 if (finding != null) {
                     rows.add(row);
                     findings.add(finding);
-                } else if (allValid && keys.reuses() == reuses) {
-                    row = saveFollowing(row, from, from + count, lastTimeMs);
+                } else if (allValid && (!findsAll || keys.reuses() == reuses)) {
+                    row = saveFollowing(row, from + count, lastTimeMs);
                 }
             }
+        }
+        if (!rows.isEmpty()) {
+            numbered.fillKeys(keys);
         }
         int[] unsaved = rows.toIntArray();
         long lastSlide = batch.size() == 0 ? Long.MIN_VALUE : StreamSchema.slideOf(timeOf(batch.size() - 1));
@@ -165,7 +176,7 @@ final class Judge {
      * The fast path, column by column: saves the rows after a saved one for as long as they are in its slide and plainly
      * new, and returns the last row saved.
      */
-    private int saveFollowing(int saved, int firstRow, int end, long lastTimeMs) {
+    private int saveFollowing(int saved, int end, long lastTimeMs) {
         long slide = StreamSchema.slideOf(timeOf(saved));
         Cursor cursor = cursorOf(slide);
         if (cursor.readings == null || slide * 1000 - 1 > lastTimeMs) {
@@ -173,9 +184,9 @@ final class Judge {
         }
         int from = saved + 1;
         int most = (int) Math.min(end - from, Math.min(cursor.room, heapRoomIn(cursor.readings)));
-        int to = store.keys().noteWhileNewest(batch, from, from + most, slide, ids, firstRow);
+        int to = store.keys().noteWhileNewest(batch, from, from + most, slide, numbered.ids());
         if (to > from) {
-            cursor.readings.addAll(batch, from, to, ids, firstRow);
+            cursor.readings.addAll(batch, from, to, numbered.ids());
             cursor.room -= to - from;
             openReadings += to - from;
         }

@@ -4,6 +4,7 @@ import io.surety.consensus.ReplicatedMachine;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.MalformedBytesException;
 import io.surety.storage.SlideLog;
 import io.surety.storage.block.BlockStore;
 import java.util.ArrayList;
@@ -78,6 +79,17 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     /** Key ids must keep their meaning in every block that a resend can be checked against. */
     long safeFloor(long floor) {
         return Math.min(floor, forgottenThrough(clockMs));
+    }
+
+    /**
+     * At the leader, makes the command for a client's bytes. Earlier entries have earlier stamps, so they cannot raise the
+     * floor past what is forgotten by its arrival; one more slide allows for a clock that steps back.
+     *
+     * @throws MalformedBytesException if the bytes are not a batch of this stream
+     */
+    Command.Ingest ingestOf(byte[] sent, long arrivalMs) {
+        long activeAfter = Math.max(store.floor(), forgottenThrough(Math.max(clockMs, arrivalMs)) + 1);
+        return new Command.Ingest(arrivalMs, judge.number(sent, activeAfter));
     }
 
     /** The group is about to be deleted, and the block log may already be closed. */

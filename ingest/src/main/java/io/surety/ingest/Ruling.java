@@ -26,8 +26,8 @@ sealed interface Ruling {
         TOO_MANY_KEYS
     }
 
-    /** The bytes are not a batch, and changed nothing. */
-    record Malformed(String problem) implements Ruling {}
+    /** The floor had moved further than the leader allowed for, so its key ids were not trusted. Nothing changed. */
+    record Outdated() implements Ruling {}
 
     /**
      * The rows that were not saved.

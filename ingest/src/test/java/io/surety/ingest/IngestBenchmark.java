@@ -33,6 +33,8 @@ final class IngestBenchmark implements Partition.Listener {
     private final Trace trace;
     private final String order;
     private long batchBytes;
+    private long logBytes;
+    private long numberingNs;
 
     private IngestBenchmark(Profile profile, String order, int plugs) {
         this.order = order;
@@ -53,13 +55,14 @@ final class IngestBenchmark implements Partition.Listener {
     }
 
     private void run() {
-        double[][] samples = new double[4][SECONDS];
+        double[][] samples = new double[5][SECONDS];
         long readings = 0;
         for (int second = 0; second < SECONDS; second++) {
             ReadingBatch fleet = new ReadingBatch(SCHEMA, trace.plugCount());
             trace.addReadings(START + second, 0, trace.plugCount(), fleet);
             readings += fleet.size();
             samples[0][second] = (double) applyAll(entries(fleet, second)) / fleet.size();
+            samples[4][second] = (double) numberingNs / fleet.size();
             byte[] close =
                     new Entry(List.of(), Room.MOST, List.of(), (START + second + 1) * 1000, Long.MIN_VALUE).encode(0);
             samples[1][second] =
@@ -71,11 +74,13 @@ final class IngestBenchmark implements Partition.Listener {
         }
         long last = START + SECONDS - 10;
         System.out.printf(
-                "judge %.1f ns, close %.1f ns, read %.1f ns, batch %.2f B, block %.2f B a reading; a range %.1f us%n",
+                "number %.1f ns, judge %.1f ns, close %.1f ns, read %.1f ns, batch %.2f B, log %.2f B, block %.2f B a reading; a range %.1f us%n",
+                median(samples[4]),
                 median(samples[0]),
                 median(samples[1]),
                 median(samples[2]),
                 (double) batchBytes / readings,
+                (double) logBytes / readings,
                 logs.stream().mapToDouble(log -> log.get(last).length).sum()
                         / machines.stream()
                                 .mapToInt(machine -> machine.store().read(last).size())
@@ -85,6 +90,7 @@ final class IngestBenchmark implements Partition.Listener {
 
     /** Each round has one entry for each partition, so that they take turns in the caches as they do on a node. */
     private List<List<byte[]>> entries(ReadingBatch fleet, int second) {
+        numberingNs = 0;
         Random random = new Random(second);
         int[] rows = IntStream.range(0, fleet.size()).toArray();
         if (!order.equals("ordered")) {
@@ -98,7 +104,10 @@ final class IngestBenchmark implements Partition.Listener {
             for (ReadingBatch.Part part : fleet.select(some).split(PARTITIONS)) {
                 byte[] batch = part.readings().encode();
                 batchBytes += batch.length;
-                Command ingest = new Command.Ingest((START + second) * 1000, batch);
+                long startNs = THREADS.getCurrentThreadCpuTime();
+                Command.Ingest ingest = machines.get(part.partition()).ingestOf(batch, (START + second) * 1000);
+                numberingNs += THREADS.getCurrentThreadCpuTime() - startNs;
+                logBytes += ingest.batch().length;
                 boolean twice = order.equals("resent") && round == ENTRIES_A_SECOND - 1;
                 entries.add(new Entry(List.of(), Room.MOST, twice ? List.of(ingest, ingest) : List.of(ingest), 0, 0)
                         .encode(0));

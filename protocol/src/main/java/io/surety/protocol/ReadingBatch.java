@@ -66,12 +66,25 @@ public final class ReadingBatch {
     public void addRow(ReadingBatch from, int row) {
         int added = addRow();
         for (int column = 0; column < isText.length; column++) {
-            if (isText[column]) {
-                strings[column][added] = from.strings[column][row];
-            } else {
-                longs[column][added] = from.longs[column][row];
-            }
+            copyCell(added, column, from, row);
         }
+    }
+
+    /** Sets one value to that of another batch's row. */
+    public void copyCell(int row, int column, ReadingBatch from, int fromRow) {
+        if (isText[column]) {
+            strings[column][row] = from.strings[column][fromRow];
+        } else {
+            longs[column][row] = from.longs[column][fromRow];
+        }
+    }
+
+    /** Sets the number of rows, whose columns the caller then sets or reads. */
+    public void resize(int rows) {
+        if (rows > capacity) {
+            grow(Math.max(rows, Math.min(MAX_ROWS, capacity * 2)));
+        }
+        size = Objects.checkIndex(rows, capacity + 1);
     }
 
     /** Drops the rows from {@code size} on. */
@@ -157,7 +170,7 @@ public final class ReadingBatch {
         return selected;
     }
 
-    /** The form in which readings travel to their partition, and are logged there. */
+    /** The form in which readings travel to their partition. */
     public byte[] encode() {
         if (size > MAX_ROWS) {
             throw new IllegalStateException("a batch holds at most " + MAX_ROWS + " readings, not " + size);
@@ -165,45 +178,56 @@ public final class ReadingBatch {
         ByteWriter out = new ByteWriter(64 + size * 5);
         out.putByte(FORMAT_VERSION).putVarint(size).putVarint(isText.length);
         for (int column = 0; column < isText.length; column++) {
-            if (isText[column]) {
-                PackedStrings.write(out, strings[column], size);
-            } else {
-                PackedLongs.write(out, longs[column], 0, size);
-            }
+            writeColumn(out, column);
         }
         return out.toBytes();
+    }
+
+    public void writeColumn(ByteWriter out, int column) {
+        if (isText[column]) {
+            PackedStrings.write(out, strings[column], size);
+        } else {
+            PackedLongs.write(out, longs[column], 0, size);
+        }
+    }
+
+    /** Replaces a column by what {@link #writeColumn} wrote for a batch of this size. */
+    public void readColumn(ByteReader in, int column) {
+        if (isText[column]) {
+            PackedStrings.read(in, strings[column], size);
+        } else {
+            PackedLongs.read(in, longs[column], 0, size);
+        }
     }
 
     /** Throws {@link MalformedBytesException} unless the bytes are a batch of this schema. Values are not checked. */
     public static ReadingBatch decode(StreamSchema schema, byte[] encoded) {
         ReadingBatch batch = new ReadingBatch(schema, 0);
-        batch.load(encoded);
+        batch.load(encoded, new int[schema.columns().size() + 1]);
         return batch;
     }
 
-    /** Like {@link #decode}, but replaces this batch's rows and reuses its arrays. */
-    public void load(byte[] encoded) {
+    /**
+     * Like {@link #decode}, but replaces this batch's rows and reuses its arrays. They mean nothing if it throws.
+     *
+     * @param columnStarts told where each column starts in the bytes, and where the last ends
+     */
+    public void load(byte[] encoded, int[] columnStarts) {
         ByteReader in = new ByteReader(encoded);
         int rows = readRowCount(in);
         long columns = in.getVarint();
         if (columns != isText.length) {
             throw new MalformedBytesException("it has " + columns + " columns, but the stream has " + isText.length);
         }
-        size = 0;
-        if (rows > capacity) {
-            grow(Math.max(rows, Math.min(MAX_ROWS, capacity * 2)));
-        }
+        resize(rows);
         for (int column = 0; column < isText.length; column++) {
-            if (isText[column]) {
-                PackedStrings.read(in, strings[column], rows);
-            } else {
-                PackedLongs.read(in, longs[column], 0, rows);
-            }
+            columnStarts[column] = in.skip(0);
+            readColumn(in, column);
         }
+        columnStarts[isText.length] = in.skip(0);
         if (in.remaining() > 0) {
             throw new MalformedBytesException(in.remaining() + " bytes follow its last column");
         }
-        size = rows;
     }
 
     /** How many readings an encoded batch declares, without decoding them. */

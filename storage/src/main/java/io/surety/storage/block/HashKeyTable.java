@@ -26,6 +26,11 @@ public final class HashKeyTable implements KeyTable {
 
     private static final int SWEEP_IDS_WHEN_FULL = 256;
     private static final int TEXT_BYTES_LIKE_A_KEY = 120;
+
+    // Searching for one row waits for each cache miss in turn, so it pays only between long runs.
+    private static final int FREE_SEARCHES = 4;
+    private static final int ROWS_A_SEARCH = 6;
+
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private final int[] keyColumns;
@@ -43,6 +48,7 @@ public final class HashKeyTable implements KeyTable {
 
     private final String[][] texts;
     private int idLimit;
+    private int expectedId;
     private int sweepHand;
     private long reuses;
     private long textBytes;
@@ -97,11 +103,60 @@ public final class HashKeyTable implements KeyTable {
         return ABSENT;
     }
 
-    /**
-     * Finds rows [from, from + count) into ids[0...]. Each step is a short loop of independent loads, so that their
-     * cache misses overlap. The ids hold until {@link #reuses} changes.
-     */
+    /** Finds rows [from, from + count) into the same places of {@code ids}. They hold until {@link #reuses} changes. */
     public void findAll(ReadingBatch batch, int from, int count, int[] ids) {
+        int end = from + count;
+        int followed = anyText ? from : findInOrder(batch, from, end, ids);
+        findInStages(batch, followed, end - followed, ids);
+    }
+
+    /**
+     * Senders tend to repeat their order, which is that of the ids, so a row's id is mostly the one after the last. Returns
+     * the row at which that has failed too often, or the end.
+     */
+    private int findInOrder(ReadingBatch batch, int from, int end, int[] ids) {
+        int row = from;
+        for (int searches = 0; row < end && searches <= FREE_SEARCHES + (row - from) / ROWS_A_SEARCH; ) {
+            int run = matchingRun(batch, row, Math.min(end - row, idLimit - expectedId));
+            for (int i = 0; i < run; i++) {
+                ids[row + i] = expectedId + i;
+            }
+            row += run;
+            expectedId += run;
+            if (row == end) {
+                break;
+            }
+            int id = expectedId + 1;
+            if (id >= idLimit || !matches(id, batch, row)) {
+                id = find(batch, row);
+                searches++;
+            }
+            ids[row++] = id;
+            // One key out of place does not end a run, but two in a row start another.
+            if (id != ABSENT && (run == 0 || id == expectedId + 1)) {
+                expectedId = id + 1;
+            }
+        }
+        return row;
+    }
+
+    /** How many rows from this one on have the ids from the expected one on, up to a limit. */
+    private int matchingRun(ReadingBatch batch, int row, int limit) {
+        int run = limit;
+        // The last part is the finest, and so finds the run's end soonest.
+        for (int part = parts - 1; part >= 0; part--) {
+            long[] column = batch.longs(keyColumns[part]);
+            int equal = 0;
+            for (int at = expectedId * stride + part; equal < run && records[at] == column[row + equal]; at += stride) {
+                equal++;
+            }
+            run = equal;
+        }
+        return run;
+    }
+
+    /** Each step is a short loop of independent loads, so that their cache misses overlap. */
+    private void findInStages(ReadingBatch batch, int from, int count, int[] ids) {
         Arrays.fill(hashes, 0, count, seed);
         for (int part = 0; part < parts; part++) {
             if (isText[part]) {
@@ -113,18 +168,41 @@ public final class HashKeyTable implements KeyTable {
                 }
             }
         }
-        slots.firstIds(hashes, count, ids);
+        slots.firstIds(hashes, count, ids, from);
         for (int part = 0; part < parts; part++) {
             long[] column = batch.longs(keyColumns[part]);
             String[] text = batch.strings(keyColumns[part]);
             boolean numeric = !isText[part];
             for (int i = 0; i < count; i++) {
-                int id = ids[i];
+                int id = ids[from + i];
                 if (id != ABSENT
                         && (numeric
                                 ? records[id * stride + part] != column[from + i]
                                 : !texts[part][id].equals(text[from + i]))) {
-                    ids[i] = find(batch, from + i);
+                    ids[from + i] = find(batch, from + i);
+                }
+            }
+        }
+    }
+
+    /** Among ids[from, from + count), replaces by ABSENT those whose keys have no reading past a slide. */
+    public void keepActive(int[] ids, int from, int count, long slide) {
+        long firstMs = BlockColumns.startMs(slide + 1);
+        for (int row = from; row < from + count; row++) {
+            if (ids[row] != ABSENT && records[ids[row] * stride + parts] < firstMs) {
+                ids[row] = ABSENT;
+            }
+        }
+    }
+
+    /** Sets the key columns of every row whose id is not ABSENT. */
+    public void copyKeys(int[] ids, ReadingBatch batch) {
+        for (int part = 0; part < parts; part++) {
+            for (int row = 0; row < batch.size(); row++) {
+                if (ids[row] != ABSENT && isText[part]) {
+                    batch.strings(keyColumns[part])[row] = stringPart(ids[row], part);
+                } else if (ids[row] != ABSENT) {
+                    batch.longs(keyColumns[part])[row] = longPart(ids[row], part);
                 }
             }
         }
@@ -179,13 +257,13 @@ public final class HashKeyTable implements KeyTable {
 
     /**
      * Notes rows from {@code from} on for as long as each is in the slide and after its known key's newest reading, and
-     * returns the first that is not. Row r has the id {@code ids[r - firstRow]}.
+     * returns the first that is not.
      */
-    public int noteWhileNewest(ReadingBatch batch, int from, int to, long slide, int[] ids, int firstRow) {
+    public int noteWhileNewest(ReadingBatch batch, int from, int to, long slide, int[] ids) {
         long[] timesMs = batch.longs(batch.schema().timeColumn());
         long startMs = BlockColumns.startMs(slide);
         for (int row = from; row < to; row++) {
-            int id = ids[row - firstRow];
+            int id = ids[row];
             long timeMs = timesMs[row];
             long sequence = sequenced ? batch.sequenceOf(row) : 0;
             if (id == ABSENT || timeMs < startMs || timeMs >= startMs + 1000 || !isAfterNewest(id, timeMs, sequence)) {

@@ -32,18 +32,18 @@ final class KeySlots {
         return (slots[slot] & ID_MASK) - 1;
     }
 
-    /** For each hash, the id in its {@link #first} slot, or ABSENT. */
-    void firstIds(long[] hashes, int count, int[] ids) {
+    /** For each hash, the id in its {@link #first} slot, or ABSENT, into ids[from...]. */
+    void firstIds(long[] hashes, int count, int[] ids, int from) {
         // No branch here waits for a load, so the misses overlap.
         for (int i = 0; i < count; i++) {
-            ids[i] = slots[home(hashes[i])];
+            ids[from + i] = slots[home(hashes[i])];
         }
         for (int i = 0; i < count; i++) {
-            if ((ids[i] & ~ID_MASK) == tag(hashes[i])) {
-                ids[i] = (ids[i] & ID_MASK) - 1;
+            if ((ids[from + i] & ~ID_MASK) == tag(hashes[i])) {
+                ids[from + i] = (ids[from + i] & ID_MASK) - 1;
             } else {
                 int slot = first(hashes[i]);
-                ids[i] = slot == ABSENT ? ABSENT : idAt(slot);
+                ids[from + i] = slot == ABSENT ? ABSENT : idAt(slot);
             }
         }
     }

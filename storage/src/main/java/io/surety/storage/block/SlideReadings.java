@@ -74,14 +74,14 @@ public final class SlideReadings {
         size++;
     }
 
-    /** Like {@link #add}, for rows [from, to). Row r has the id {@code keyIds[r - firstRow]}. */
-    public void addAll(ReadingBatch batch, int from, int to, int[] keyIds, int firstRow) {
+    /** Like {@link #add}, for rows [from, to). */
+    public void addAll(ReadingBatch batch, int from, int to, int[] keyIds) {
         while (size + to - from > stamps.length) {
             grow();
         }
         long[] timesMs = batch.longs(layout.timeColumn());
         for (int row = from; row < to; row++) {
-            stamps[size + row - from] = stampOf(keyIds[row - firstRow], timesMs[row]);
+            stamps[size + row - from] = stampOf(keyIds[row], timesMs[row]);
         }
         for (int position = 0; position < columns.length; position++) {
             System.arraycopy(batch.longs(layout.stored()[position]), from, columns[position], size, to - from);

@@ -1,0 +1,150 @@
+package io.surety.ingest;
+
+import io.surety.protocol.ColumnType;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.MalformedBytesException;
+import io.surety.protocol.bytes.PackedLongs;
+import io.surety.storage.block.HashKeyTable;
+import java.util.Arrays;
+
+/**
+ * A batch as the log holds it: the leader has put ids in place of the keys that it knows, so followers neither receive
+ * those nor look them up. The other rows are strangers, and keep their keys.
+ *
+ * <p>An id passes to another key only when the floor reaches its newest reading. So the leader numbers only keys with a
+ * reading past some slide, and the ids hold wherever the floor has not passed that slide.
+ *
+ * <pre>batch = that slide, rows, strangers, their row numbers, each id's step from the last, columns</pre>
+ *
+ * Key columns have the strangers alone. One object serves batch after batch.
+ */
+final class NumberedBatch {
+    private final ReadingBatch readings;
+    private final ReadingBatch strangers;
+    private final boolean[] isKey;
+    private final int[] columnStarts;
+    private final boolean keysNeedChecks;
+    private int[] ids = {};
+    private long[] steps = {};
+    private long[] strangerRows = {};
+    private boolean keysFilled;
+
+    NumberedBatch(StreamSchema schema) {
+        readings = new ReadingBatch(schema, 0);
+        strangers = new ReadingBatch(schema, 0);
+        isKey = new boolean[schema.columns().size()];
+        schema.keyColumns().forEach(column -> isKey[column] = true);
+        columnStarts = new int[isKey.length + 1];
+        keysNeedChecks = schema.keyColumns().stream()
+                .anyMatch(column -> schema.columns().get(column).type().kind() != ColumnType.Kind.BIGINT);
+    }
+
+    /**
+     * Turns a client's bytes into the log's, numbering the keys that have a reading past a slide.
+     *
+     * @throws MalformedBytesException if they are not a batch of this stream
+     */
+    byte[] encode(byte[] sent, HashKeyTable keys, long activeAfter) {
+        readings.load(sent, columnStarts);
+        int rows = readings.size();
+        reserve(rows);
+        for (int from = 0; from < rows; from += HashKeyTable.LOOKUP_ROWS) {
+            int count = Math.min(HashKeyTable.LOOKUP_ROWS, rows - from);
+            keys.findAll(readings, from, count, ids);
+            keys.keepActive(ids, from, count, activeAfter);
+        }
+        strangers.truncate(0);
+        for (int row = 0, expected = 0; row < rows; row++, expected++) {
+            if (ids[row] == HashKeyTable.ABSENT) {
+                strangerRows[strangers.size()] = row;
+                strangers.addRow(readings, row);
+                steps[row] = 0;
+            } else {
+                steps[row] = (long) ids[row] - expected;
+                expected = ids[row];
+            }
+        }
+        ByteWriter out = new ByteWriter(64 + sent.length / 2);
+        out.putSigned(activeAfter).putVarint(rows).putVarint(strangers.size());
+        PackedLongs.write(out, strangerRows, 0, strangers.size());
+        PackedLongs.write(out, steps, 0, rows);
+        for (int column = 0; column < isKey.length; column++) {
+            if (isKey[column]) {
+                strangers.writeColumn(out, column);
+            } else {
+                out.putRaw(sent, columnStarts[column], columnStarts[column + 1] - columnStarts[column]);
+            }
+        }
+        return out.toBytes();
+    }
+
+    /** Takes in what {@link #encode} wrote, and says whether its ids still hold. If not, it must not be used. */
+    boolean load(byte[] encoded, HashKeyTable keys, long floor) {
+        ByteReader in = new ByteReader(encoded);
+        long activeAfter = in.getSigned();
+        int rows = in.getCount(ReadingBatch.MAX_ROWS);
+        strangers.resize(in.getCount(rows));
+        if (floor > activeAfter && strangers.size() < rows) {
+            return false;
+        }
+        readings.resize(rows);
+        reserve(rows);
+        PackedLongs.read(in, strangerRows, 0, strangers.size());
+        PackedLongs.read(in, steps, 0, rows);
+        for (int row = 0, id = -1; row < rows; row++) {
+            id += (int) steps[row] + 1;
+            ids[row] = id;
+        }
+        for (int column = 0; column < isKey.length; column++) {
+            (isKey[column] ? strangers : readings).readColumn(in, column);
+        }
+        for (int stranger = 0; stranger < strangers.size(); stranger++) {
+            int row = (int) strangerRows[stranger];
+            ids[row] = HashKeyTable.ABSENT;
+            for (int column = 0; column < isKey.length; column++) {
+                if (isKey[column]) {
+                    readings.copyCell(row, column, strangers, stranger);
+                }
+            }
+        }
+        keysFilled = false;
+        if (keysNeedChecks || hasManyStrangers()) {
+            fillKeys(keys);
+        }
+        return true;
+    }
+
+    /** The rows. Only strangers are sure to have their keys before {@link #fillKeys}. */
+    ReadingBatch readings() {
+        return readings;
+    }
+
+    /** Each row's id, or ABSENT for a stranger. */
+    int[] ids() {
+        return ids;
+    }
+
+    /** Whether looking up all rows together is quicker than each stranger alone. All rows then have their keys. */
+    boolean hasManyStrangers() {
+        return strangers.size() > readings.size() / 8;
+    }
+
+    void fillKeys(HashKeyTable keys) {
+        if (!keysFilled) {
+            keys.copyKeys(ids, readings);
+            keysFilled = true;
+        }
+    }
+
+    private void reserve(int rows) {
+        if (rows > ids.length) {
+            int capacity = Math.max(rows, Math.min(ReadingBatch.MAX_ROWS, 2 * ids.length));
+            ids = Arrays.copyOf(ids, capacity);
+            steps = Arrays.copyOf(steps, capacity);
+            strangerRows = Arrays.copyOf(strangerRows, capacity);
+        }
+    }
+}
