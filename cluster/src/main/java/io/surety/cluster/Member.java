@@ -8,6 +8,7 @@ import io.surety.cluster.control.ControlCalls;
 import io.surety.cluster.control.ControlReplica;
 import io.surety.cluster.control.ControlView;
 import io.surety.cluster.dataflow.Dataflow;
+import io.surety.cluster.dataflow.FanIn;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.feed.FeedStore;
 import io.surety.cluster.gateway.ClientRequests;
@@ -18,6 +19,7 @@ import io.surety.cluster.net.Formation;
 import io.surety.cluster.net.Links;
 import io.surety.cluster.net.Messenger;
 import io.surety.cluster.root.Roots;
+import io.surety.cluster.tree.CombiningTree;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
 import io.surety.protocol.SuretyException;
@@ -47,10 +49,9 @@ final class Member {
         this.address = messenger.self();
         Links links = Links.open(platform, messenger, formation, settings);
         ControlView control = new ControlView(links, formation);
-        this.services = new NodeServices(
-                links,
-                control,
-                new FeedStore(links, control, settings.fileSizes().feeds()));
+        FeedStore feeds = new FeedStore(links, control, settings.fileSizes().feeds());
+        FanIn fanIn = new FanIn(links, control, feeds.reader(), new CombiningTree(settings.fanIn()));
+        this.services = new NodeServices(links, control, feeds, fanIn);
         this.dataflow = new Dataflow(services);
         this.requests = new ClientRequests(services);
         links.rpc().serve(NodeLoad.ASK, _ -> dataflow.load(controlReplica));

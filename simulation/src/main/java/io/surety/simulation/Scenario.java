@@ -58,7 +58,8 @@ public final class Scenario {
     private Scenario(long seed) {
         SplittableRandom random = new SplittableRandom(~seed);
         Setup setup = Setup.choose(new Dice(random.split()));
-        SimulatedCluster cluster = new SimulatedCluster(seed, setup.nodes(), setup.fileSizes(), setup.fanOut());
+        SimulatedCluster cluster =
+                new SimulatedCluster(seed, setup.nodes(), setup.fileSizes(), setup.fanOut(), setup.fanIn());
         simulation = cluster.simulation();
         calls = new Calls(cluster);
         calls.tell(setup.toString());

@@ -18,15 +18,17 @@ public final class SimulatedCluster {
     private final Simulation simulation;
     private final FileSizes fileSizes;
     private final int fanOut;
+    private final int fanIn;
     private final List<NodeAddress> addresses = new ArrayList<>();
     private final List<Gateway> gateways = new ArrayList<>();
 
     public SimulatedCluster(long seed, int nodes) {
-        this(seed, nodes, FileSizes.DEFAULT, NodeSettings.FAN_OUT);
+        this(seed, nodes, FileSizes.DEFAULT, NodeSettings.FAN_OUT, NodeSettings.FAN_IN);
     }
 
     /** Starts and forms a cluster, and runs until every node serves. */
-    public SimulatedCluster(long seed, int nodes, FileSizes fileSizes, int fanOut) {
+    public SimulatedCluster(long seed, int nodes, FileSizes fileSizes, int fanOut, int fanIn) {
+        this.fanIn = fanIn;
         this.fanOut = fanOut;
         this.fileSizes = fileSizes;
         simulation = new Simulation(seed);
@@ -97,6 +99,6 @@ public final class SimulatedCluster {
 
     private Gateway boot(int node) {
         List<String> seeds = addresses.stream().map(NodeAddress::peer).toList();
-        return Node.start(machine(node).boot(), new NodeSettings(addresses.get(node), seeds, fileSizes, fanOut));
+        return Node.start(machine(node).boot(), new NodeSettings(addresses.get(node), seeds, fileSizes, fanOut, fanIn));
     }
 }

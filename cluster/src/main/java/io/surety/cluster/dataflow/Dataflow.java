@@ -33,17 +33,19 @@ import org.jspecify.annotations.Nullable;
 public final class Dataflow {
     private static final long HEALTH_PATIENCE_MS = 1_000;
     /** The root gives up on an estimate after this long. */
-    private static final long MAX_LAG_FOR_ESTIMATES_MS = 250;
+    static final long MAX_LAG_FOR_ESTIMATES_MS = 250;
 
     private final NodeServices services;
     private final Map<String, Hosted> hosted = new TreeMap<>();
     private final Set<String> inTransit = new HashSet<>();
     private final LoadMeter meter;
+    private final Combiners combiners;
     private long placedVersion = -1;
 
     public Dataflow(NodeServices services) {
         this.services = services;
         this.meter = new LoadMeter(services.links().platform());
+        this.combiners = new Combiners(services, meter);
         Rpc rpc = services.links().rpc();
         rpc.serve(
                 PartitionCalls.COUNTS,
@@ -94,6 +96,7 @@ public final class Dataflow {
         if (state.map().version() != placedVersion) {
             placedVersion = state.map().version();
             place(state.map());
+            combiners.mapChanged();
         }
         hosted.values().forEach(host -> host.loop().execute(() -> host.update(state)));
     }

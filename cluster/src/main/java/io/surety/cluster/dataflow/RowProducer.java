@@ -6,7 +6,6 @@ import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
-import io.surety.cluster.feed.FeedReader;
 import io.surety.cluster.feed.Mark;
 import io.surety.cluster.load.PartLoop;
 import io.surety.cluster.net.Async;
@@ -278,9 +277,9 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         Async.insist(
                 loop,
                 () -> !deleted && run == current && !finished(),
-                () -> services.feeds()
-                        .reader()
-                        .read(FeedId.globals(task.id()), after, through, FeedReader.PATIENCE_FOR_NEW_MS),
+                () -> services.fanIn()
+                        .globals()
+                        .read(task.id(), after, through, entry.keys().from()),
                 span -> {
                     current.pulling = false;
                     if (current.operators == null) {

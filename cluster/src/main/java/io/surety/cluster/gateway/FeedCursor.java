@@ -1,13 +1,13 @@
 package io.surety.cluster.gateway;
 
 import io.surety.cluster.feed.FeedId;
-import io.surety.cluster.feed.FeedReader;
 import io.surety.platform.Loop;
 import io.surety.storage.Span;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +16,12 @@ final class FeedCursor {
     private static final long RETRY_DELAY_MS = 25;
 
     /** Where cursors read, and whom they tell when a read has ended, well or not. */
-    record Source(FeedReader reader, Loop loop, Runnable onRead) {}
+    record Source(Reader reader, Loop loop, Runnable onRead) {}
+
+    /** Reads at least one slide past {@code after}, or fails. */
+    interface Reader {
+        CompletableFuture<Span> read(FeedId feed, long after, long patienceMs);
+    }
 
     private final Source source;
     private final FeedId feed;
@@ -67,7 +72,7 @@ final class FeedCursor {
                 source.onRead.run();
             };
             source.loop.when(
-                    source.reader.read(feed, through, Long.MAX_VALUE, patienceMs),
+                    source.reader.read(feed, through, patienceMs),
                     span -> {
                         if (span.through() > through) {
                             items.addAll(span.slice(through, span.through()).items());

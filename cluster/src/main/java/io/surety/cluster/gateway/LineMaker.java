@@ -3,7 +3,7 @@ package io.surety.cluster.gateway;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.TaskEntry;
-import io.surety.cluster.feed.FeedReader;
+import io.surety.cluster.dataflow.NodeServices;
 import io.surety.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -41,9 +41,12 @@ final class LineMaker {
     /** The slide that is being gathered, or NOTHING. */
     private long gathering = NOTHING;
 
-    LineMaker(FeedReader reader, Loop loop, TaskEntry task, ResultQuery query) {
+    LineMaker(NodeServices services, Loop loop, TaskEntry task, ResultQuery query) {
         this.assembler = new ResultAssembler(
-                new FeedCursor.Source(reader, loop, () -> List.copyOf(readers).forEach(Runnable::run)), task, query);
+                new TaskFeeds(
+                        services, loop, task.id(), () -> List.copyOf(readers).forEach(Runnable::run)),
+                task,
+                query);
         this.changesOnly = query.rows() == ResultQuery.Rows.CHANGES;
         this.slideSeconds = task.plan().slideSeconds();
     }

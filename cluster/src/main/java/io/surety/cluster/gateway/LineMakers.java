@@ -2,19 +2,19 @@ package io.surety.cluster.gateway;
 
 import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.catalog.TaskEntry;
-import io.surety.cluster.feed.FeedReader;
+import io.surety.cluster.dataflow.NodeServices;
 import io.surety.platform.Loop;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The line makers that some subscribers to one task may share, since they want the same lines. Used on their loop. */
 final class LineMakers {
-    private final FeedReader reader;
+    private final NodeServices services;
     private final Loop loop;
     private final List<LineMaker> makers = new ArrayList<>();
 
-    LineMakers(FeedReader reader, Loop loop) {
-        this.reader = reader;
+    LineMakers(NodeServices services, Loop loop) {
+        this.services = services;
         this.loop = loop;
     }
 
@@ -28,7 +28,7 @@ final class LineMakers {
                 .filter(maker -> maker.suits(previous, windowEnd)
                         || (maker.isResuming(previous) && maker.readers().contains(subscriber)))
                 .findFirst()
-                .orElseGet(() -> new LineMaker(reader, loop, task, query));
+                .orElseGet(() -> new LineMaker(services, loop, task, query));
         if (!chosen.readers().contains(subscriber)) {
             leave(subscriber);
             if (chosen.readers().isEmpty()) {

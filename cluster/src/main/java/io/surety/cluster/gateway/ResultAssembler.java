@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts results together from a task's feeds: the header, the globals and each partition's rows. */
 final class ResultAssembler {
-    private final FeedCursor.Source source;
+    private final TaskFeeds feeds;
     private final TaskEntry task;
     private final ResultQuery query;
 
@@ -37,14 +37,14 @@ final class ResultAssembler {
 
     private record Settled(long windowEnd, ResultHeader header, Globals globals) {}
 
-    ResultAssembler(FeedCursor.Source source, TaskEntry task, ResultQuery query) {
-        this.source = source;
+    ResultAssembler(TaskFeeds feeds, TaskEntry task, ResultQuery query) {
+        this.feeds = feeds;
         this.task = task;
         this.query = query;
 
         this.lines = new ResultLines(task.name(), query.rows());
-        this.headers = new FeedCursor(source, FeedId.results(task.id()), task.start());
-        this.globals = new FeedCursor(source, FeedId.globals(task.id()), task.start());
+        this.headers = feeds.cursor(FeedId.results(task.id()), task.start());
+        this.globals = feeds.cursor(FeedId.globals(task.id()), task.start());
         this.view = new RowView(task.plan(), query.key(), query.share());
         this.needsRows = task.plan().keyed() != null
                 && (query.rows() != ResultQuery.Rows.NONE
@@ -68,13 +68,14 @@ final class ResultAssembler {
         if (!needsRows) {
             return ready;
         }
-        dropAllBut(owners);
+        List<PartitionEntry> wanted = owners.stream()
+                .filter(owner -> owner.keys().overlaps(query.share()))
+                .toList();
+        dropAllBut(wanted);
+        feeds.follow(wanted);
         ResultHeader.Coverage coverage = header().coverage();
-        for (PartitionEntry owner : owners) {
+        for (PartitionEntry owner : wanted) {
             int partition = owner.number();
-            if (!owner.keys().overlaps(query.share())) {
-                continue;
-            }
             if (coverage.withholds(owner.keys())) {
                 forget(partition, Long.MIN_VALUE);
                 continue;
@@ -147,7 +148,7 @@ final class ResultAssembler {
     /** Drops a partition's rows, to withhold them or to replay them from a later base. */
     private FeedCursor forget(int partition, long resumeAfter) {
         view.apply(partition, RowChanges.none(Objects.requireNonNull(task.plan().keyed())));
-        FeedCursor cursor = new FeedCursor(source, FeedId.rows(task.id(), partition), resumeAfter);
+        FeedCursor cursor = feeds.cursor(FeedId.rows(task.id(), partition), resumeAfter);
         rows.put(partition, cursor);
         return cursor;
     }

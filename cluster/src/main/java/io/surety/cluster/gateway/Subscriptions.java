@@ -90,8 +90,8 @@ final class Subscriptions {
             // Shares come in any number. Those in use keep their makers, and only later subscribers miss them.
             shared.clear();
         }
-        Supplier<LineMakers> fresh = () -> new LineMakers(
-                services.feeds().reader(), services.links().platform().subscriberLoop(started++ & Integer.MAX_VALUE));
+        Supplier<LineMakers> fresh = () ->
+                new LineMakers(services, services.links().platform().subscriberLoop(started++ & Integer.MAX_VALUE));
         boolean plain = query.step() == 1 && query.key().isEmpty() && !query.skipEmpty();
         return plain
                 ? shared.computeIfAbsent(new Kind(task.id(), query.rows(), query.share()), _ -> fresh.get())

@@ -6,9 +6,10 @@ import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.control.ResultHeader;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.dataflow.PartitionCalls;
-import io.surety.cluster.feed.FeedId;
-import io.surety.cluster.net.Answer;
 import io.surety.cluster.net.Async;
+import io.surety.cluster.net.Nudge;
+import io.surety.cluster.tree.PartitionPoll;
+import io.surety.cluster.tree.Poller;
 import io.surety.platform.Loop;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,6 +32,7 @@ final class RowProgress {
     private final long taskId;
     private final Runnable onProgress;
     private final NavigableMap<Integer, Followed> partitions = new TreeMap<>();
+    private final Poller<PartitionCalls.RowsReached> poller;
     private List<PartitionEntry> entries = List.of();
     private boolean stopped;
 
@@ -52,11 +54,14 @@ final class RowProgress {
         this.services = services;
         this.loop = loop;
         this.taskId = taskId;
-        this.onProgress = onProgress;
+        // A branch's answers come together, and are looked at together.
+        this.onProgress = new Nudge(loop, onProgress);
+        this.poller = services.fanIn().progress().poller(loop, new PartitionPoll.Topic(taskId, 0));
     }
 
     /** Follows the partitions that hold slides past the decided one. */
     void update(StreamEntry stream, TaskEntry task, long decided) {
+        List<Followed> added = new ArrayList<>();
         if (task.plan().keyed() != null && !stream.partitions().equals(entries)) {
             entries = stream.partitions();
             partitions.keySet().removeIf(number -> stream.partition(number).isEmpty());
@@ -71,11 +76,14 @@ final class RowProgress {
                     // A partition that takes over later starts with rows of its parent.
                     followed.rowCount = from == task.start() ? 0 : UNKNOWN;
                     partitions.put(entry.number(), followed);
-                    follow(followed);
+                    added.add(followed);
                 }
             }
         }
         partitions.values().removeIf(followed -> followed.entry.through() <= decided);
+        poller.follow(
+                partitions.values().stream().map(followed -> followed.entry).toList());
+        added.forEach(this::follow);
     }
 
     /** Takes the row counts of the last decided result. */
@@ -138,8 +146,9 @@ final class RowProgress {
         if (followed.through <= slide) {
             return CompletableFuture.completedFuture(followed.rowCount);
         }
-        CompletableFuture<Long> count =
-                ask(followed.entry.number(), slide - 1, slide).thenApply(PartitionCalls.RowsReached::rowCount);
+        CompletableFuture<Long> count = services.fanIn()
+                .rowsReached(taskId, followed.entry.number(), slide - 1, slide)
+                .thenApply(PartitionCalls.RowsReached::rowCount);
         return Async.orElse(Async.within(loop, COUNT_PATIENCE_MS, "a row count", count), UNKNOWN);
     }
 
@@ -159,7 +168,7 @@ final class RowProgress {
         Async.insist(
                 loop,
                 () -> !stopped && partitions.get(number) == followed,
-                () -> ask(number, followed.through, Long.MAX_VALUE),
+                () -> poller.ask(new PartitionPoll.Ask(number, followed.through)),
                 reached -> {
                     followed.through = reached.through();
                     followed.rowCount = reached.rowCount();
@@ -167,17 +176,5 @@ final class RowProgress {
                     follow(followed);
                     onProgress.run();
                 });
-    }
-
-    private CompletableFuture<PartitionCalls.RowsReached> ask(int partition, long after, long limit) {
-        FeedId rows = FeedId.rows(taskId, partition);
-        long streamId =
-                services.control().map().task(taskId).map(TaskEntry::streamId).orElse(0L);
-        PartitionCalls.RowsRequest request =
-                new PartitionCalls.RowsRequest(FeedId.blocks(streamId, partition), taskId, after, limit);
-        return services.links()
-                .rpc()
-                .askAny(services.control().replicas(rows), 0, PartitionCalls.ROWS_REACHED, request)
-                .thenApply(Answer::value);
     }
 }

@@ -16,6 +16,7 @@ import java.util.Locale;
  * A scenario's cluster and manifest.
  *
  * @param fanOut with 2, a few nodes rely on hearsay and trees as a large cluster does
+ * @param fanIn when small, a few partitions are reached through combiners as many would be
  * @param plugs about this many readings are sent for each second
  * @param tasks those that exist before the first fault; the first is the ledger
  * @param added a task that is applied later
@@ -23,6 +24,7 @@ import java.util.Locale;
 public record Setup(
         int nodes,
         int fanOut,
+        int fanIn,
         FileSizes fileSizes,
         ClockMode clock,
         StreamDefinition stream,
@@ -62,7 +64,8 @@ public record Setup(
         Task added = task(dice, "added", dice.pick(List.of(Shape.OUTLIERS, Shape.FLEET, Shape.QUANTILES)), stream);
         FileSizes fileSizes = fileSizes(dice);
         int fanOut = dice.chance(0.5) ? 2 : NodeSettings.FAN_OUT;
-        return new Setup(nodes, fanOut, fileSizes, clock, stream, plugs, tasks, added);
+        int fanIn = dice.chance(0.5) ? dice.between(2, 4) : NodeSettings.FAN_IN;
+        return new Setup(nodes, fanOut, fanIn, fileSizes, clock, stream, plugs, tasks, added);
     }
 
     public StreamSchema schema() {
