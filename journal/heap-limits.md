@@ -49,3 +49,12 @@ The audit floods one stream of three. I flooded all three at once, from 72 sende
 | as the first, with a median for each key | 765 MB |
 
 No node ended.
+
+## State that ingest cannot limit
+
+The last flood showed a worse case. A median for each key holds every distinct value of its window, so an honest task can outgrow any heap. All
+three replicas would end together, and again after each restart, leaving no node to delete the task.
+
+Refusing readings for one task's sake would harm the stream's other tasks. So the operators now say roughly how large they are, and a
+node gives them a third of its heap. Past that, those above the mean drop their state and wait. The blocks stay on disk, so the
+task yields every slide once there is room. The size of a tree is reckoned from one path to a leaf, whenever a key's log is merged.

@@ -10,6 +10,7 @@ import io.surety.cluster.control.ControlView;
 import io.surety.cluster.dataflow.Dataflow;
 import io.surety.cluster.dataflow.FanIn;
 import io.surety.cluster.dataflow.NodeServices;
+import io.surety.cluster.dataflow.StateBudget;
 import io.surety.cluster.feed.FeedStore;
 import io.surety.cluster.gateway.ClientRequests;
 import io.surety.cluster.gateway.StatusReport;
@@ -51,7 +52,7 @@ final class Member {
         ControlView control = new ControlView(links, formation);
         FeedStore feeds = new FeedStore(links, control, settings.fileSizes().feeds());
         FanIn fanIn = new FanIn(links, control, feeds.reader(), new CombiningTree(settings.fanIn()));
-        this.services = new NodeServices(links, control, feeds, fanIn);
+        this.services = new NodeServices(links, control, feeds, fanIn, new StateBudget(platform.heapBytes()));
         this.dataflow = new Dataflow(services);
         this.requests = new ClientRequests(services);
         links.rpc().serve(NodeLoad.ASK, _ -> dataflow.load(controlReplica));

@@ -5,4 +5,4 @@ import io.surety.cluster.feed.FeedStore;
 import io.surety.cluster.net.Links;
 
 /** What every operator on a node works with. */
-public record NodeServices(Links links, ControlView control, FeedStore feeds, FanIn fanIn) {}
+public record NodeServices(Links links, ControlView control, FeedStore feeds, FanIn fanIn, StateBudget stateBudget) {}

@@ -21,12 +21,17 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs one task's keyed operators at one replica of a partition: blocks and decided globals in, row changes out. Its
  * state is all derived, so when it cannot go on it starts afresh from the slide that peers are known to hold.
  */
 final class RowProducer implements Feed.Owner, RowCopier.Producer {
+    private static final Logger LOG = LoggerFactory.getLogger(RowProducer.class);
+    private static final long HEAP_RETRY_MS = 60_000;
+
     /** A restart then replays about a twentieth of what a load would read. */
     private static final int CHECKPOINTS_PER_WINDOW = 24;
 
@@ -40,10 +45,12 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
     private final Slices slices;
     private final CheckpointFile checkpoints;
     private final long start;
+    private final StateBudget.Claim heap;
     private PartitionEntry entry;
     private final RowCopier copier;
     private int priority;
     private Run run;
+    private boolean shortOfHeap;
     private boolean deleted;
 
     /** The operators between two restarts. Replies to an earlier run are ignored. */
@@ -78,6 +85,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         this.entry = entry;
         this.start = entry.rowsStart(task);
         this.task = task;
+        this.heap = services.stateBudget().new Claim();
         this.windowSeconds = Objects.requireNonNull(task.plan().keyed()).longestWindowSeconds();
         this.rows = services.feeds().open(FeedId.rows(task.id(), entry.number()), loop, this);
         this.run = new Run(resumePoint());
@@ -97,6 +105,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         copier.update(map.overload().lightens(task.id()) && !finished(), entry.placement());
         if (copier.copying()) {
             run = new Run(Math.max(run.position, resumePoint()));
+            heap.release();
         }
         wake();
     }
@@ -169,6 +178,9 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         if (copier.copying()) {
             return rows.waitingFor();
         }
+        if (shortOfHeap) {
+            return heapShortage();
+        }
         Mark decided = services.control().mark(FeedId.globals(task.id()));
         boolean behind = decided != null && run.position < decided.safe();
         run.caughtUp |= finished() || (!behind && run.operators != null && run.position == run.globals.through());
@@ -177,6 +189,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
 
     void delete() {
         deleted = true;
+        heap.release();
         copier.stop();
         checkpoints.delete();
         rows.delete();
@@ -192,12 +205,37 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         return rows.log().heldThrough(mark == null ? start : mark.safe());
     }
 
+    /** Drops the state if it is too large, which delays one task. Keeping it would end every replica's node. */
+    private boolean staysWithinHeap() {
+        if (!heap.hold(run.operators == null ? 0 : run.operators.growingBytes())) {
+            LOG.warn("Stopped {}: {}", rows.id(), heapShortage());
+            dropState();
+            shortOfHeap = true;
+            loop.schedule(HEAP_RETRY_MS, () -> {
+                shortOfHeap = false;
+                wake();
+            });
+        }
+        return !shortOfHeap;
+    }
+
+    private String heapShortage() {
+        return "the keys of " + task.name() + " need more heap than is left for tasks;"
+                + " give the nodes more memory, add nodes, or delete a task";
+    }
+
+    private void dropState() {
+        run = new Run(run.position);
+        heap.release();
+    }
+
     private boolean work() {
-        if (deleted || copier.copying()) {
+        if (deleted || shortOfHeap || copier.copying()) {
             return false;
         }
         if (finished()) {
             run.operators = null;
+            heap.release();
             return false;
         }
         if (inputsAreGone(false)) {
@@ -208,7 +246,8 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
             return false;
         }
         try {
-            return advance(run);
+            boolean more = advance(run);
+            return staysWithinHeap() && more;
         } catch (MissingSlidesException hole) {
             // A hole above the floor is being repaired, and the repair wakes this again.
             if (inputsAreGone(true)) {

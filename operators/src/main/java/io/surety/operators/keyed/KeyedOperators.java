@@ -3,6 +3,7 @@ package io.surety.operators.keyed;
 import io.surety.operators.Globals;
 import io.surety.operators.expression.Failure;
 import io.surety.operators.expression.Scalars;
+import io.surety.operators.keyed.aggregate.Accumulator;
 import io.surety.operators.keyed.aggregate.Slice;
 import io.surety.operators.keyed.threshold.BandLimits;
 import io.surety.operators.rows.PartitionRows;
@@ -128,6 +129,14 @@ public final class KeyedOperators {
             more |= window.prepareThresholds(slice);
         }
         return more;
+    }
+
+    /** About how much heap they take beyond a small amount for each key. */
+    public long growingBytes() {
+        return windows.stream()
+                .flatMap(each -> each.window().accumulators().stream())
+                .mapToLong(Accumulator::growingBytes)
+                .sum();
     }
 
     /** Whether the operators stand at a result, with a window that can be saved. */

@@ -18,6 +18,7 @@ public final class SimulatedMachine {
     private long clockSkewMs;
     private long taskCostUs;
     private long lightTaskCostUs;
+    private long heapBytes = 4L << 30;
     private @Nullable SimulatedProcess process;
 
     SimulatedMachine(String address, EventQueue events, SplittableRandom seeds, SimulatedNetwork network) {
@@ -43,6 +44,15 @@ public final class SimulatedMachine {
         }
         process = new SimulatedProcess(this, events, seeds.split(), network, workerLoops);
         return process;
+    }
+
+    /** What processes booted from now on are told that they have. Nothing enforces it. */
+    public void setHeapBytes(long bytes) {
+        heapBytes = bytes;
+    }
+
+    long heapBytes() {
+        return heapBytes;
     }
 
     public boolean isUp() {

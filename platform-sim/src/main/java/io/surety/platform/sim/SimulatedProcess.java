@@ -21,6 +21,7 @@ final class SimulatedProcess implements Platform, Clock, Cpu, Network {
     private static final int FIRST_WORKER = 3;
 
     private final SimulatedMachine machine;
+    private final long heapBytes;
     private final EventQueue events;
     private final SimulatedNetwork network;
     private final RandomGenerator random;
@@ -40,6 +41,7 @@ final class SimulatedProcess implements Platform, Clock, Cpu, Network {
             SimulatedNetwork network,
             int workers) {
         this.machine = machine;
+        this.heapBytes = machine.heapBytes();
         this.events = events;
         this.network = network;
         this.random = seeds.split();
@@ -158,7 +160,7 @@ final class SimulatedProcess implements Platform, Clock, Cpu, Network {
 
     @Override
     public long heapBytes() {
-        return 4L << 30;
+        return heapBytes;
     }
 
     @Override

@@ -21,6 +21,11 @@ public interface Accumulator {
 
     boolean isEmpty(int group);
 
+    /** About how much heap it takes, if that has no small bound for each group. */
+    default long growingBytes() {
+        return 0;
+    }
+
     /** Adds the touched groups that may differ, in value or emptiness, from the last time this was called. */
     default void findChanged(GroupSet touched, GroupSet changed) {
         changed.addAll(touched);

@@ -14,6 +14,7 @@ final class CandidateQueues {
     private long[][] queues = new long[0][];
     private int[] heads = new int[0];
     private int[] tails = new int[0];
+    private long bytes;
 
     void grow(int groupLimit) {
         int before = queues.length;
@@ -48,6 +49,10 @@ final class CandidateQueues {
         }
     }
 
+    long bytes() {
+        return bytes;
+    }
+
     boolean isEmpty(int group) {
         return heads[group] == tails[group];
     }
@@ -62,6 +67,7 @@ final class CandidateQueues {
         int wanted = length + (length / (4 * ENTRY_LONGS) + 1) * ENTRY_LONGS;
         long[] moved = wanted <= queue.length ? queue : new long[wanted];
         System.arraycopy(queue, heads[group], moved, 0, length);
+        bytes += (long) Long.BYTES * (moved.length - queue.length);
         queues[group] = moved;
         heads[group] = 0;
         return moved;

@@ -77,6 +77,11 @@ public final class Extremes implements Accumulator {
         return whole.isEmpty(group) && oldest.isEmpty(group);
     }
 
+    @Override
+    public long growingBytes() {
+        return whole.bytes() + oldest.bytes();
+    }
+
     public long extreme(int group) {
         return Math.min(whole.least(group), oldest.least(group)) ^ flip;
     }

@@ -76,6 +76,11 @@ final class CountBranch implements CountNode {
     }
 
     @Override
+    public long roughBytes() {
+        return size * children[size / 2].roughBytes();
+    }
+
+    @Override
     public Half split(ByteWriter scratch) {
         int middle = size / 2;
         CountBranch upper = new CountBranch(

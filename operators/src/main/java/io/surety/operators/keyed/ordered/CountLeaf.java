@@ -12,6 +12,9 @@ final class CountLeaf implements CountNode {
     private static final int MAX_BYTES = 112;
     private static final int GROWTH_BYTES = 16;
 
+    /** Two objects' headers, and its place in a branch. */
+    private static final int OVERHEAD_BYTES = 52;
+
     private byte[] bytes = new byte[GROWTH_BYTES];
     private int length;
 
@@ -58,6 +61,11 @@ final class CountLeaf implements CountNode {
     @Override
     public boolean isOverfull() {
         return length > MAX_BYTES;
+    }
+
+    @Override
+    public long roughBytes() {
+        return (long) OVERHEAD_BYTES + bytes.length;
     }
 
     @Override

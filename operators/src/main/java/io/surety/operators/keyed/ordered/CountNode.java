@@ -15,6 +15,9 @@ sealed interface CountNode permits CountBranch, CountLeaf {
 
     boolean isOverfull();
 
+    /** Reckoned from one path to a leaf. */
+    long roughBytes();
+
     /** Gives up the upper half of the values. */
     Half split(ByteWriter scratch);
 }

@@ -27,6 +27,7 @@ final class CountTrees {
     private ByteWriter[] logs = new ByteWriter[0];
     private long[] totals = new long[0];
     private long[] treeTotals = new long[0];
+    private long treeBytes;
 
     void grow(int groupLimit) {
         int before = roots.length;
@@ -37,6 +38,10 @@ final class CountTrees {
         for (int group = before; group < groupLimit; group++) {
             reset(group);
         }
+    }
+
+    long treeBytes() {
+        return treeBytes;
     }
 
     long total(int group) {
@@ -80,7 +85,9 @@ final class CountTrees {
     }
 
     private void reset(int group) {
+        treeBytes -= roots[group] == null ? 0 : roots[group].roughBytes();
         roots[group] = new CountLeaf();
+        treeBytes += roots[group].roughBytes();
         logs[group] = new ByteWriter(FIRST_LOG_BYTES);
     }
 
@@ -94,6 +101,7 @@ final class CountTrees {
         slice.spend((long) WORK_PER_MERGED_CHANGE * entries.size);
         entries.sortAndNet();
         CountNode root = roots[group];
+        treeBytes -= root.roughBytes();
         for (int from = 0; from < entries.size; from += MAX_BATCH) {
             int to = Math.min(entries.size, from + MAX_BATCH);
             root.merge(entries, from, to, scratch);
@@ -107,5 +115,6 @@ final class CountTrees {
             root = branch.firstChild();
         }
         roots[group] = root;
+        treeBytes += root.roughBytes();
     }
 }

@@ -13,6 +13,8 @@ import java.util.function.IntToLongFunction;
 /** How often each value occurs in each group, and the selected quantiles of that. Memory follows the distinct values. */
 public final class OrderedCounts implements Accumulator {
     private static final int WORK_PER_CHANGE = 10;
+    private static final int LOG_BYTES = 500;
+    private static final int BAND_BYTES = 300;
 
     // A group's cells in `waiting`: a value and its count, for each direction.
     private static final int ENTERING = 0;
@@ -106,6 +108,11 @@ public final class OrderedCounts implements Accumulator {
     @Override
     public boolean isEmpty(int group) {
         return !hasAnswers[group];
+    }
+
+    @Override
+    public long growingBytes() {
+        return trees.treeBytes() + (long) stale.length * (LOG_BYTES + BAND_BYTES * quantiles.length);
     }
 
     private void enqueue(GroupedValues readings, int direction) {
