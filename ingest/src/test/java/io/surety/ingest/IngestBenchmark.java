@@ -131,7 +131,7 @@ final class IngestBenchmark implements Partition.Listener {
         long startNs = THREADS.getCurrentThreadCpuTime();
         for (PartitionMachine machine : machines) {
             Block block = machine.store().readBetween(slide, low, high);
-            if (block.keyIds().length != block.column(PlugStream.LOAD).length) {
+            if (block.keyIds().length < block.column(PlugStream.LOAD).length) {
                 throw new IllegalStateException("columns differ in length");
             }
         }

@@ -10,16 +10,16 @@ import io.surety.storage.block.KeyTable;
 import java.util.Arrays;
 import java.util.List;
 
-/** A measure's values over a block, in order, in sorted[0, size). The array may be the block's own. */
+/** A measure's values over a block, in order, in sorted[0, size). */
 record MeasuredValues(long[] sorted, int size, long failures) {
-    static MeasuredValues of(Measure measure, StreamSchema schema, Block block, KeyTable keys) {
+    static boolean isInBlockOrder(Measure measure, StreamSchema schema) {
         List<Integer> valueColumns = schema.valueColumns();
-        boolean inBlockOrder = measure.value() instanceof Expression.Input input
+        return measure.value() instanceof Expression.Input input
                 && !valueColumns.isEmpty()
                 && input.index() == valueColumns.getFirst();
-        if (inBlockOrder && measure.filter() == null) {
-            return new MeasuredValues(block.column(valueColumns.getFirst()), block.size(), 0);
-        }
+    }
+
+    static MeasuredValues of(Measure measure, StreamSchema schema, Block block, KeyTable keys) {
         Vector measured = new Readings(schema, block, keys).measure(measure, null);
         long[] values = new long[block.size()];
         int size = 0;
@@ -31,7 +31,7 @@ record MeasuredValues(long[] sorted, int size, long failures) {
                 failures++;
             }
         }
-        if (!inBlockOrder) {
+        if (!isInBlockOrder(measure, schema)) {
             Arrays.sort(values, 0, size);
         }
         return new MeasuredValues(values, size, failures);

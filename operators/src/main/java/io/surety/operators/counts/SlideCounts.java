@@ -17,6 +17,11 @@ public final class SlideCounts {
         if (measure.equals(Measure.EVERY_READING)) {
             return ofZeros(block.size());
         }
+        if (measure.filter() == null && MeasuredValues.isInBlockOrder(measure, schema)) {
+            RunCounter counter = new RunCounter(block.size(), 0);
+            block.forEachPiece(schema.valueColumns().getFirst(), counter::add);
+            return counter.finish();
+        }
         MeasuredValues measured = MeasuredValues.of(measure, schema, block, keys);
         return ofSorted(measured.sorted(), measured.size(), measured.failures());
     }
@@ -35,47 +40,9 @@ public final class SlideCounts {
 
     /** Counts the first {@code size} values, which are in ascending order. */
     public static byte @Nullable [] ofSorted(long[] values, int size, long failures) {
-        CountsWriter writer = new CountsWriter(64 + size);
-        writer.addFailures(failures);
-        Pairs pairs = new Pairs();
-        int from = 0;
-        while (from < size) {
-            int bucket = Buckets.of(values[from]);
-            int to = Pairs.firstAboveNearby(values, Buckets.highest(bucket), from + 1, size);
-            countRuns(values, from, to, Buckets.lowest(bucket), pairs);
-            writer.drain(bucket, pairs);
-            from = to;
-        }
-        return writer.isEmpty() ? null : writer.toBytes();
-    }
-
-    private static void countRuns(long[] values, int from, int to, long lowest, Pairs pairs) {
-        if (values[from] == values[to - 1]) {
-            pairs.append(values[from] - lowest, to - from);
-            return;
-        }
-        pairs.reserve(to - from);
-        long[] offsets = pairs.offsets;
-        long[] ends = pairs.counts;
-        int last = 0;
-        long previous = values[from];
-        long steps = 0;
-        // Where a run ends cannot be predicted, so every reading overwrites its run's pair, with no branch.
-        for (int i = from; i < to; i++) {
-            long step = previous - values[i];
-            steps |= -step;
-            last += (int) (step >>> 63);
-            previous = values[i];
-            offsets[last] = previous - lowest;
-            ends[last] = i + 1L - from;
-        }
-        if (steps < 0) {
-            throw new IllegalArgumentException("the values to count are not sorted");
-        }
-        for (int i = last; i > 0; i--) {
-            ends[i] -= ends[i - 1];
-        }
-        pairs.size = last + 1;
+        RunCounter counter = new RunCounter(size, failures);
+        counter.add(values, size);
+        return counter.finish();
     }
 
     /** The pairs within a range. Failures go to the lowest range. */

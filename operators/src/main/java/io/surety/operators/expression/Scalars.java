@@ -8,6 +8,7 @@ import io.surety.query.plan.Operator;
 import io.surety.query.plan.WindowAggregate;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** What is the same for every row of a slide: its window_end, in epoch seconds, and the values of its globals. */
@@ -47,19 +48,32 @@ public record Scalars(long windowEnd, List<@Nullable Long> globals) {
             return bound.inclusive() && number > Long.MIN_VALUE ? number - 1 : number;
         }
         // Asking the comparison itself keeps the threshold true to it, whatever rounding it involves.
-        Operator exceeds = bound.inclusive() ? Operator.GREATER_OR_EQUAL : Operator.GREATER;
+        LongPredicate exceeds = value -> exceeds(Literal.of(value, type), limit, bound.inclusive());
+        double estimate = Numbers.isDouble(limit.type())
+                ? Double.longBitsToDouble(number)
+                : Numbers.toDouble(number, limit.type().scale());
+        long near = Math.clamp(
+                Math.round(estimate * (double) Numbers.powerOfTen(type.scale())),
+                Long.MIN_VALUE + 1,
+                Long.MAX_VALUE - 1);
+        boolean nearExceeds = exceeds.test(near);
+        if (nearExceeds != exceeds.test(nearExceeds ? near - 1 : near + 1)) {
+            return nearExceeds ? near - 1 : near;
+        }
         long highest = Long.MIN_VALUE;
         for (int bit = 63; bit >= 0; bit--) {
-            Expression candidate = Literal.of(highest + (1L << bit), type);
-            if (Numbers.isDouble(limit.type())) {
-                candidate = Call.of(Operator.CAST, ColumnType.DOUBLE, candidate);
-            }
-            if (!ONE_ROW.evaluate(Call.of(exceeds, ColumnType.BOOLEAN, candidate, limit))
-                    .isTrue(0)) {
+            if (!exceeds.test(highest + (1L << bit))) {
                 highest += 1L << bit;
             }
         }
         return highest;
+    }
+
+    private static boolean exceeds(Literal value, Literal limit, boolean inclusive) {
+        Expression compared = Numbers.isDouble(limit.type()) ? Call.of(Operator.CAST, ColumnType.DOUBLE, value) : value;
+        Operator operator = inclusive ? Operator.GREATER_OR_EQUAL : Operator.GREATER;
+        return ONE_ROW.evaluate(Call.of(operator, ColumnType.BOOLEAN, compared, limit))
+                .isTrue(0);
     }
 
     private static Expression fold(Call call) {

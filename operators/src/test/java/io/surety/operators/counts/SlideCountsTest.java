@@ -77,6 +77,21 @@ class SlideCountsTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void piecesOfAnySizeGiveTheSameBytes(ValueMix mix) {
+        for (int seed = 0; seed < 30; seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            long[] values = mix.sorted(random, 1 + random.nextInt(3000), 9);
+            RunCounter counter = new RunCounter(0, 0);
+            for (int from = 0, to; from < values.length; from = to) {
+                to = Math.min(values.length, from + random.nextInt(2 << random.nextInt(9)));
+                counter.add(Arrays.copyOfRange(values, from, to + 1), to - from);
+            }
+            assertThat(counter.finish()).as("seed %d", seed).isEqualTo(SlideCounts.ofSorted(values, values.length, 0));
+        }
+    }
+
     @Test
     void countsGoPastThirtyTwoBitsAndStopAtSixtyThree() {
         long[] values = ValueMix.EXTREMES.sorted(new SplittableRandom(1), 64, 0);

@@ -22,6 +22,7 @@ public final class PackedLongs {
     private static final int BITMAP_COST_BITS = PAGE + 32;
 
     private static final int SAMPLES = 8;
+    private static final int REPEAT_SAMPLES = 24;
 
     private PackedLongs() {}
 
@@ -71,7 +72,7 @@ public final class PackedLongs {
     private static void writePage(ByteWriter out, long[] values, int from, int size, long previous) {
         Spread spread = Spread.of(values, from, size);
         int denseBits = size * spread.bestWidth();
-        if (denseBits > BITMAP_COST_BITS) {
+        if (denseBits > BITMAP_COST_BITS && hasRepeats(values, from, size)) {
             long common = commonValue(values, from, size);
             int uncommon = 0;
             int runs = 1;
@@ -89,6 +90,16 @@ public final class PackedLongs {
             }
         }
         writeDense(out, spread, values, from, size, previous);
+    }
+
+    /** Whether any of the first few values equals one of the two before it. If none does, a bitmap is unlikely to pay. */
+    private static boolean hasRepeats(long[] values, int from, int size) {
+        for (int i = from + 2; i < from + Math.min(size, REPEAT_SAMPLES); i++) {
+            if (values[i] == values[i - 1] || values[i] == values[i - 2]) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The most frequent of a few samples, or 0 if none repeats. */

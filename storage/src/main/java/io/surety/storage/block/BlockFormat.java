@@ -25,13 +25,11 @@ final class BlockFormat {
 
     private BlockFormat() {}
 
-    /** Writes the rows in the given order. The block comes back with its key ids and first column already decoded. */
-    static PagedBlock encode(BlockColumns layout, long slide, int[] stamps, long[][] columns, int[] order, int size) {
+    /** Writes the rows in the given order. */
+    static byte[] encode(int[] stamps, long[][] columns, int[] order, int size) {
         int pages = Math.ceilDiv(size, PAGE_ROWS);
         long[] bounds = new long[pages + 1];
         long[] lengths = new long[pages];
-        int[] keyIds = new int[size];
-        long[] firstColumn = new long[columns.length > 0 ? size : 0];
         long[] chunk = new long[Math.min(size, PAGE_ROWS)];
         long[] milliseconds = new long[chunk.length];
         ByteWriter body = new ByteWriter(64 + size * 3);
@@ -41,8 +39,7 @@ final class BlockFormat {
             int start = body.size();
             for (int i = 0; i < rows; i++) {
                 int stamp = stamps[order[from + i]];
-                keyIds[from + i] = stamp >>> SlideReadings.MILLISECOND_BITS;
-                chunk[i] = keyIds[from + i];
+                chunk[i] = Integer.toUnsignedLong(stamp) >>> SlideReadings.MILLISECOND_BITS;
                 milliseconds[i] = stamp & SlideReadings.MILLISECOND_MASK;
             }
             writeChunk(body, chunk, rows);
@@ -50,7 +47,6 @@ final class BlockFormat {
                 gather(columns[position], order, from, rows, chunk);
                 writeChunk(body, chunk, rows);
                 if (position == 0) {
-                    System.arraycopy(chunk, 0, firstColumn, from, rows);
                     bounds[page] = chunk[0];
                     bounds[page + 1] = chunk[rows - 1];
                 }
@@ -61,15 +57,11 @@ final class BlockFormat {
         ByteWriter directory = new ByteWriter();
         PackedLongs.write(directory, bounds, 0, pages + 1);
         PackedLongs.write(directory, lengths, 0, pages);
-        byte[] bytes = new ByteWriter(16 + directory.size() + body.size())
-                .putByte(VERSION)
-                .putVarint(size)
-                .putBytes(directory.toBytes())
+        ByteWriter head = new ByteWriter().putByte(VERSION).putVarint(size).putBytes(directory.toBytes());
+        return new ByteWriter(head.size() + body.size())
+                .putRaw(head.reserve(0), 0, head.size())
                 .putRaw(body.reserve(0), 0, body.size())
-                .toBytes();
-        PagedBlock block = decode(layout, slide, bytes);
-        block.setDecoded(keyIds, columns.length > 0 ? firstColumn : null);
-        return block;
+                .finish();
     }
 
     static PagedBlock decode(BlockColumns layout, long slide, byte[] bytes) {

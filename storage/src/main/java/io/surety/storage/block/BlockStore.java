@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * is given; verdicts are the caller's business. To build blocks from readings, {@link #addAll} and {@link #closeThrough}.
  */
 public final class BlockStore implements BlockSource {
-    private static final int CACHED_SLIDES = 4;
+    private static final int CACHED_BLOCKS = 6;
+    private static final int CACHED_SEARCHES = 4;
 
     /** Larger slides are cached fewer at a time, and the newest always. */
     private static final int CACHED_ROWS = 400_000;
@@ -33,6 +35,7 @@ public final class BlockStore implements BlockSource {
     private final long origin;
     private final long hashSeed;
     private final SpareColumns spares = new SpareColumns();
+    private final SpareIds spareIds = new SpareIds();
     private final RowSorter sorter = new RowSorter();
     private final Long2ObjectSortedMap<SlideReadings> open = new Long2ObjectAVLTreeMap<>();
     private final Long2ObjectLinkedOpenHashMap<PagedBlock> blocks = new Long2ObjectLinkedOpenHashMap<>();
@@ -148,7 +151,7 @@ public final class BlockStore implements BlockSource {
             if (closing > held) {
                 PagedBlock block = readings.seal(sorter);
                 items.add(new Span.Item(closing, block.bytes()));
-                keep(blocks, closing, block, Block::size);
+                cache(closing, block);
             }
             readings.retire();
         }
@@ -181,9 +184,7 @@ public final class BlockStore implements BlockSource {
             return block;
         }
         byte[] bytes = slide <= origin ? null : log.get().get(slide);
-        return bytes == null
-                ? PagedBlock.empty(layout, slide)
-                : keep(blocks, slide, BlockFormat.decode(layout, slide, bytes), Block::size);
+        return bytes == null ? PagedBlock.empty(layout, slide) : cache(slide, BlockFormat.decode(layout, slide, bytes));
     }
 
     @Override
@@ -205,7 +206,13 @@ public final class BlockStore implements BlockSource {
         SlideReadings readings = searches.getAndMoveToLast(slide);
         return readings != null
                 ? readings
-                : keep(searches, slide, SlideReadings.of(layout, slide, read(slide)), SlideReadings::size);
+                : keep(
+                        searches,
+                        slide,
+                        SlideReadings.of(layout, slide, read(slide)),
+                        CACHED_SEARCHES,
+                        SlideReadings::size,
+                        _ -> {});
     }
 
     /** Writes everything but the blocks. */
@@ -235,11 +242,22 @@ public final class BlockStore implements BlockSource {
         }
     }
 
-    private static <T> T keep(Long2ObjectLinkedOpenHashMap<T> cache, long slide, T value, ToIntFunction<T> rows) {
+    private PagedBlock cache(long slide, PagedBlock block) {
+        block.enterCache(spareIds);
+        return keep(blocks, slide, block, CACHED_BLOCKS, Block::size, PagedBlock::leaveCache);
+    }
+
+    private static <T> T keep(
+            Long2ObjectLinkedOpenHashMap<T> cache,
+            long slide,
+            T value,
+            int limit,
+            ToIntFunction<T> rows,
+            Consumer<T> dropped) {
         cache.putAndMoveToLast(slide, value);
-        while (cache.size() > CACHED_SLIDES
+        while (cache.size() > limit
                 || (cache.size() > 1 && cache.values().stream().mapToInt(rows).sum() > CACHED_ROWS)) {
-            cache.removeFirst();
+            dropped.accept(cache.removeFirst());
         }
         return value;
     }

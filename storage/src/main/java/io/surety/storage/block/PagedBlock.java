@@ -3,16 +3,21 @@ package io.surety.storage.block;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.PackedLongs;
 import java.util.function.IntToLongFunction;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A run of pages in {@link BlockFormat}, decoded one column at a time. */
 final class PagedBlock implements Block {
+    /** Fits the processor's first cache. */
+    private static final int PIECE_ROWS = 8 * BlockFormat.PAGE_ROWS;
+
     private final BlockColumns layout;
     private final long slide;
     private final byte[] bytes;
     private final int pagesStart;
     private final int size;
     private final long[] @Nullable [] columns;
+    private @Nullable SpareIds spareIds;
     private int @Nullable [] keyIds;
     private int @Nullable [] pageStarts;
     private long[] @Nullable [] firstColumnPages = {};
@@ -34,9 +39,17 @@ final class PagedBlock implements Block {
         return bytes;
     }
 
-    void setDecoded(int[] keyIds, long @Nullable [] firstColumn) {
-        this.keyIds = keyIds;
-        columns[0] = firstColumn;
+    /** Until {@link #leaveCache}, its key ids are decoded into a spare array. */
+    void enterCache(SpareIds spares) {
+        spareIds = spares;
+    }
+
+    void leaveCache() {
+        if (spareIds != null && keyIds != null) {
+            spareIds.give(keyIds);
+        }
+        spareIds = null;
+        keyIds = null;
     }
 
     @Override
@@ -47,7 +60,7 @@ final class PagedBlock implements Block {
     @Override
     public int[] keyIds() {
         if (keyIds == null) {
-            int[] ids = new int[size];
+            int[] ids = spareIds == null ? new int[size] : spareIds.take(size);
             long[] page = new long[Math.min(size, BlockFormat.PAGE_ROWS)];
             for (int from = 0; from < size; from += BlockFormat.PAGE_ROWS) {
                 int rows = readChunk(from, 0, page, 0);
@@ -79,6 +92,23 @@ final class PagedBlock implements Block {
         }
         columns[position] = values;
         return values;
+    }
+
+    @Override
+    public void forEachPiece(int column, ObjIntConsumer<long[]> valuesAndCount) {
+        int position = layout.positionOf(column);
+        if (column == layout.timeColumn() || columns[position] != null) {
+            Block.super.forEachPiece(column, valuesAndCount);
+            return;
+        }
+        long[] piece = new long[Math.min(size, PIECE_ROWS)];
+        for (int from = 0; from < size; from += PIECE_ROWS) {
+            int rows = Math.min(PIECE_ROWS, size - from);
+            for (int at = 0; at < rows; at += BlockFormat.PAGE_ROWS) {
+                readChunk(from + at, 1 + position, piece, at);
+            }
+            valuesAndCount.accept(piece, rows);
+        }
     }
 
     @Override

@@ -107,14 +107,12 @@ public final class SlideReadings {
 
     /** The readings so far as a block. Sealing again with nothing added reuses the bytes. */
     PagedBlock seal(RowSorter sorter) {
-        if (encoded != null && encodedRows == size) {
-            return BlockFormat.decode(layout, slide, encoded);
+        if (encoded == null || encodedRows != size) {
+            int[] order = sorter.sort(stamps, layout.valueCount() > 0 ? columns[0] : null, size);
+            encoded = BlockFormat.encode(stamps, columns, order, size);
+            encodedRows = size;
         }
-        int[] order = sorter.sort(stamps, layout.valueCount() > 0 ? columns[0] : null, size);
-        PagedBlock block = BlockFormat.encode(layout, slide, stamps, columns, order, size);
-        encoded = block.bytes();
-        encodedRows = size;
-        return block;
+        return BlockFormat.decode(layout, slide, encoded);
     }
 
     /** Hands the arrays on to a later slide. Nothing may use this one afterwards. */

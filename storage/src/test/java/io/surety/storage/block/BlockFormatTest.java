@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class BlockFormatTest {
@@ -65,6 +66,18 @@ class BlockFormatTest {
                         .as("seed %d", seed)
                         .isLessThanOrEqualTo(wanted.length + 2 * BlockFormat.PAGE_ROWS);
             }
+        }
+    }
+
+    @Test
+    void aColumnInPiecesIsTheWholeColumn() {
+        StreamSchema schema = schema(2, false);
+        PagedBlock block = seal(BlockColumns.of(schema), randomReadings(new SplittableRandom(1), schema, 5000));
+        for (int column : new int[] {0, 2, 3}) {
+            LongStream.Builder pieces = LongStream.builder();
+            block.forEachPiece(
+                    column, (values, count) -> Arrays.stream(values, 0, count).forEach(pieces));
+            assertThat(pieces.build().toArray()).isEqualTo(block.column(column));
         }
     }
 
