@@ -7,6 +7,7 @@ import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.control.ControlCalls;
 import io.surety.cluster.control.ControlReplica;
 import io.surety.cluster.control.ControlView;
+import io.surety.cluster.control.NodeReport;
 import io.surety.cluster.dataflow.Dataflow;
 import io.surety.cluster.dataflow.FanIn;
 import io.surety.cluster.dataflow.NodeServices;
@@ -14,7 +15,6 @@ import io.surety.cluster.dataflow.StateBudget;
 import io.surety.cluster.feed.FeedStore;
 import io.surety.cluster.gateway.ClientRequests;
 import io.surety.cluster.gateway.StatusReport;
-import io.surety.cluster.load.NodeLoad;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Formation;
 import io.surety.cluster.net.Links;
@@ -55,7 +55,10 @@ final class Member {
         this.services = new NodeServices(links, control, feeds, fanIn, new StateBudget(platform.heapBytes()));
         this.dataflow = new Dataflow(services);
         this.requests = new ClientRequests(services);
-        links.rpc().serve(NodeLoad.ASK, _ -> dataflow.load(controlReplica));
+        links.rpc()
+                .serve(
+                        NodeReport.ASK,
+                        _ -> NodeReport.make(platform.mainLoop(), dataflow.load(controlReplica), services.feeds()));
         control.onChange(this::followController);
         links.consensus().onWanted(this::answerFor);
         placeControlReplica();

@@ -9,6 +9,7 @@ import io.surety.cluster.api.NodeSettings;
 import io.surety.platform.sim.SimulatedMachine;
 import io.surety.platform.sim.Simulation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** Real nodes on simulated machines. */
@@ -26,15 +27,17 @@ public final class SimulatedCluster {
         this(seed, nodes, FileSizes.DEFAULT, NodeSettings.FAN_OUT, NodeSettings.FAN_IN);
     }
 
-    /** Starts and forms a cluster, and runs until every node serves. */
     public SimulatedCluster(long seed, int nodes, FileSizes fileSizes, int fanOut, int fanIn) {
+        this(seed, Collections.nCopies(nodes, ""), fileSizes, fanOut, fanIn);
+    }
+
+    /** Starts and forms a cluster with a node for each entry of {@code zones}, and runs until every node serves. */
+    public SimulatedCluster(long seed, List<String> zones, FileSizes fileSizes, int fanOut, int fanIn) {
         this.fanIn = fanIn;
         this.fanOut = fanOut;
         this.fileSizes = fileSizes;
         simulation = new Simulation(seed);
-        for (int node = 0; node < nodes; node++) {
-            addNode();
-        }
+        zones.forEach(this::addNode);
         simulation.await(gateway(0).form(List.copyOf(addresses), false));
         awaitServing();
     }

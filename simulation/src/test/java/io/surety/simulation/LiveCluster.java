@@ -55,7 +55,11 @@ final class LiveCluster {
     private int refused;
 
     LiveCluster(long seed, int nodes) {
-        cluster = new SimulatedCluster(seed, nodes);
+        this(new SimulatedCluster(seed, nodes));
+    }
+
+    LiveCluster(SimulatedCluster cluster) {
+        this.cluster = cluster;
         simulation = cluster.simulation();
     }
 

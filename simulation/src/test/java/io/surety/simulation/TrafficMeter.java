@@ -102,7 +102,8 @@ final class TrafficMeter {
             case REQUEST -> {
                 ByteReader body = bodyOf(message);
                 long call = body.getLong();
-                String method = body.getString();
+                String carrier = body.getString();
+                String method = carrier.equals("relay") ? body.getString() : carrier;
                 methodByCall.put(call, method);
                 yield method;
             }

@@ -58,7 +58,7 @@ public final class ControlCalls {
     public static final Method<Long, Long> DECIDED =
             new Method<>("decided", Network.Lane.URGENT, Codec.LONG, Codec.LONG);
 
-    /** Asked of any control replica: its state, once that is newer than the given version. */
+    /** Asked of any control replica, by a control node: its state, once that is newer than the given version. */
     static final Method<Long, ControlState.Update> WATCH =
             new Method<>("control.watch", Network.Lane.URGENT, Codec.LONG, ControlMachine.UPDATE_CODEC);
 

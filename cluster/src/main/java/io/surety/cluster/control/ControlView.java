@@ -5,7 +5,6 @@ import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.feed.FeedDirectory;
 import io.surety.cluster.feed.FeedId;
-import io.surety.cluster.feed.FeedReader;
 import io.surety.cluster.feed.Mark;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Formation;
@@ -37,6 +36,7 @@ public final class ControlView implements FeedDirectory {
     private final Loop loop;
     private final Formation formation;
     private final Waiters waiters;
+    private final StateTree tree;
     private final List<Runnable> listeners = new ArrayList<>();
     private long heardAtMs;
     private volatile ControlState state;
@@ -51,6 +51,7 @@ public final class ControlView implements FeedDirectory {
         this.formation = formation;
         this.waiters = new Waiters(loop);
         this.state = ControlState.founding(formation.identity());
+        this.tree = new StateTree(links, state);
         this.controllers = formation.identity().controllers();
         links.rpc().serve(ControlCalls.CATCH_UP, version -> reached(version).thenApply(_ -> true));
         links.rpc().serve(ControlCalls.PEEK, version -> CompletableFuture.completedFuture(state.since(version)));
@@ -132,18 +133,18 @@ public final class ControlView implements FeedDirectory {
 
     /** Completes once every reachable node acts on a version, so that a client may turn to any of them next. */
     public CompletableFuture<ControlState> spread(long version) {
-        return Async.then(loop, Async.call(loop, () -> reached(version)), current -> {
-            List<CompletableFuture<Boolean>> acks = current.map().nodes().stream()
-                    .map(node -> Async.orElse(
-                            Async.within(
-                                    loop,
-                                    SPREAD_PATIENCE_MS,
-                                    node.id(),
-                                    links.rpc().call(node.id(), ControlCalls.CATCH_UP, version)),
-                            false))
-                    .toList();
-            return Async.all(loop, acks).thenApply(_ -> current);
-        });
+        return Async.then(
+                loop,
+                reached(version),
+                current -> links.relay()
+                        .askAll(
+                                current.map().nodes().stream()
+                                        .map(NodeAddress::id)
+                                        .toList(),
+                                SPREAD_PATIENCE_MS,
+                                ControlCalls.CATCH_UP,
+                                version)
+                        .thenApply(_ -> current));
     }
 
     /** Waits for a state that passes a test. */
@@ -169,10 +170,10 @@ public final class ControlView implements FeedDirectory {
             // Only the majority may give a node up, or the two sides of a partition could each remove the other.
             links.peers().requireMajority();
         }
-        List<CompletableFuture<Boolean>> told = others.stream()
-                .map(node -> Async.orElse(links.rpc().call(node, ControlCalls.DECLARE_LOST, id), false))
-                .toList();
-        return Async.then(loop, Async.all(loop, told), _ -> edit(ControlCalls.REMOVE_NODE, id));
+        return Async.then(
+                loop,
+                links.relay().askAll(others, PATIENCE_MS, ControlCalls.DECLARE_LOST, id),
+                _ -> edit(ControlCalls.REMOVE_NODE, id));
     }
 
     public CompletableFuture<ControlState> reached(long version) {
@@ -200,12 +201,9 @@ public final class ControlView implements FeedDirectory {
 
     private void watch() {
         Async.insist(
-                loop,
-                () -> true,
-                () -> links.rpc().askAny(toAsk(), FeedReader.PATIENCE_FOR_NEW_MS, ControlCalls.WATCH, state.version()),
-                answer -> {
+                loop, () -> true, () -> tree.next(toAsk(), formation.identity().nodes()), update -> {
                     heardAtMs = links.platform().clock().monotonicMs();
-                    adopt(answer.value());
+                    adopt(update);
                     watch();
                 });
     }
@@ -234,6 +232,7 @@ public final class ControlView implements FeedDirectory {
     private void adopt(ControlState.Update update) {
         if (update.version() > state.version()) {
             state = state.apply(update);
+            tree.publish(state);
             changed();
         }
     }

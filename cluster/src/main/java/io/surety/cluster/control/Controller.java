@@ -35,7 +35,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Controller {
     private static final long SURVEY_PERIOD_MS = 2_000;
-    private static final long SURVEY_PATIENCE_MS = 3_000;
+    /** Time for the last survey's marks to reach the nodes, however long that survey took. */
+    private static final long LEAST_SURVEY_GAP_MS = 1_000;
+
     private static final long REBUILD_AFTER_MS = 120_000;
     private static final int MAX_WAITING_EDITS = 4_096;
 
@@ -47,6 +49,7 @@ final class Controller {
     private final Deque<Edit> edits = new ArrayDeque<>();
     private final Map<String, Long> unreachableSinceMs = new TreeMap<>();
     private final Steward steward = new Steward();
+    private final Joiners joiners = new Joiners(this::editMembers);
     private @Nullable Survey survey;
     private long marksVersion;
     private boolean committing;
@@ -120,27 +123,7 @@ final class Controller {
     }
 
     CompletableFuture<Long> join(NodeAddress node) {
-        return editMembers(draft -> {
-            ClusterMap map = draft.map();
-            if (map.removed().contains(node.id())) {
-                throw new SuretyException(
-                        ErrorCode.CONFLICT,
-                        "node " + node.id() + " was removed; start it under a new id, with an empty directory");
-            }
-            if (!map.singleMachine()
-                    && map.nodes().stream()
-                            .anyMatch(other -> !other.id().equals(node.id())
-                                    && other.host().equals(node.host()))) {
-                throw new SuretyException(
-                        ErrorCode.CONFLICT,
-                        "another node is on host " + node.host()
-                                + ", and this cluster keeps its copies on separate machines");
-            }
-            if (map.node(node.id()).isEmpty()) {
-                draft.record("added node " + node.id(), "it asked to join");
-            }
-            draft.put(node);
-        });
+        return joiners.join(node);
     }
 
     CompletableFuture<Long> removeNode(String id) {
@@ -163,10 +146,11 @@ final class Controller {
     /** An operator takes an empty list as leave to retire another node. */
     private List<String> missingReplicas() {
         ClusterMap map = replica.state().map();
-        List<String> missing = new ArrayList<>(Survey.shortOfNodes(map));
         if (survey != null) {
-            missing.addAll(survey.lackingCopies(map));
-        } else if (!map.feeds().isEmpty()) {
+            return survey.missingReplicas(map);
+        }
+        List<String> missing = new ArrayList<>(Survey.shortOfNodes(map));
+        if (!map.feeds().isEmpty()) {
             missing.add("not known yet: the controller has only just taken over");
         }
         return missing;
@@ -240,9 +224,14 @@ final class Controller {
         if (stopped) {
             return;
         }
-        loop.when(Survey.take(links, loop, replica.state().map(), SURVEY_PATIENCE_MS), taken -> {
+        long dueMs = links.platform().clock().monotonicMs() + SURVEY_PERIOD_MS;
+        loop.when(Survey.take(links, replica.state().map()), taken -> {
             survey = taken;
-            Runnable again = () -> loop.schedule(SURVEY_PERIOD_MS, this::survey);
+            Runnable again = () -> loop.schedule(
+                    Math.max(
+                            LEAST_SURVEY_GAP_MS,
+                            dueMs - links.platform().clock().monotonicMs()),
+                    this::survey);
             loop.when(Async.call(loop, () -> edit(draft -> actOn(taken, draft))), _ -> again.run(), _ -> again.run());
         });
     }

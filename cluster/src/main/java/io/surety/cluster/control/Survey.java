@@ -1,16 +1,14 @@
 package io.surety.cluster.control;
 
+import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.Part;
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.feed.FeedId;
-import io.surety.cluster.feed.FeedStore;
 import io.surety.cluster.feed.Holding;
 import io.surety.cluster.load.NodeLoad;
-import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Identity;
 import io.surety.cluster.net.Links;
-import io.surety.platform.Loop;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,48 +20,40 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** What the nodes held at one moment, and how busy they were. Nodes that did not answer hold nothing. */
 final class Survey {
+    /** Leaves time for the reports of the slowest nodes to be passed up. */
+    private static final long PATIENCE_MS = NodeReport.PATIENCE_MS + 500;
+
     private final ClusterMap map;
     private final Map<FeedId, Map<String, Holding>> holdings = new HashMap<>();
 
     private final SortedMap<String, NodeLoad> loads = new TreeMap<>();
     private final Map<String, Double> busy = new TreeMap<>();
-    private boolean closed;
+    private List<String> missing = List.of();
+    private long missingAtVersion = -1;
 
-    private Survey(ClusterMap map) {
+    private Survey(ClusterMap map, Map<String, NodeReport> reports) {
         this.map = map;
+        reports.forEach(this::note);
     }
 
-    static CompletableFuture<Survey> take(Links links, Loop loop, ClusterMap map, long patienceMs) {
-        Survey survey = new Survey(map);
-        List<CompletableFuture<Boolean>> answers = map.nodes().stream()
-                .map(node -> Async.orElse(
-                        Async.within(loop, patienceMs, node.id(), survey.ask(links, loop, node.id())), false))
-                .toList();
-        return Async.map(loop, Async.all(loop, answers), _ -> {
-            survey.closed = true;
-            return survey;
-        });
+    static CompletableFuture<Survey> take(Links links, ClusterMap map) {
+        return links.relay()
+                .askAll(map.nodes().stream().map(NodeAddress::id).toList(), PATIENCE_MS, NodeReport.ASK, true)
+                .thenApply(reports -> new Survey(map, reports));
     }
 
-    /** The load comes first, so that a replica which says that it is whole has then been forced to disk. */
-    private CompletableFuture<Boolean> ask(Links links, Loop loop, String node) {
-        return Async.then(loop, links.rpc().call(node, NodeLoad.ASK, true), load -> {
-            busy.put(node, load.busy());
-            return Async.map(loop, links.rpc().call(node, FeedStore.SECURE, true), held -> note(node, load, held));
-        });
-    }
-
-    private boolean note(String node, NodeLoad load, FeedStore.Holdings held) {
-        if (!closed) {
-            loads.put(node, load);
-            held.feeds()
-                    .forEach(holding -> holdings.computeIfAbsent(holding.feed(), _ -> new HashMap<>())
-                            .put(node, holding));
+    private void note(String node, NodeReport report) {
+        busy.put(node, report.load().busy());
+        if (report.holdings() != null) {
+            loads.put(node, report.load());
+            for (Holding holding : report.holdings()) {
+                holdings.computeIfAbsent(holding.feed(), _ -> new HashMap<>()).put(node, holding);
+            }
         }
-        return true;
     }
 
     /** How busy each node was, even one that was too busy to say more in time. */
@@ -106,6 +96,16 @@ final class Survey {
         return reaches.length < 2 ? Long.MIN_VALUE : reaches[reaches.length - 2];
     }
 
+    /** Worked out once for each map, since every node's status asks for it. */
+    List<String> missingReplicas(ClusterMap current) {
+        if (missingAtVersion != current.version()) {
+            missingAtVersion = current.version();
+            missing = Stream.concat(shortOfNodes(current).stream(), lackingCopies(current).stream())
+                    .toList();
+        }
+        return missing;
+    }
+
     /** A line if some parts have too few nodes. A removed node stays in their placements until the next survey. */
     static List<String> shortOfNodes(ClusterMap map) {
         long parts = Part.allOf(map).stream()
@@ -117,7 +117,7 @@ final class Survey {
     }
 
     /** A line for each node that lacks copies. One that has been given a part since the survey has yet to fill it. */
-    List<String> lackingCopies(ClusterMap current) {
+    private List<String> lackingCopies(ClusterMap current) {
         Set<FeedId> surveyed = new HashSet<>(map.feeds());
         Map<String, List<FeedId>> lacking = new TreeMap<>();
         for (FeedId feed : current.feeds().stream().filter(surveyed::contains).toList()) {

@@ -1,12 +1,9 @@
 package io.surety.cluster.feed;
 
 import io.surety.cluster.net.Async;
-import io.surety.cluster.net.Codec;
 import io.surety.cluster.net.Links;
-import io.surety.cluster.net.Method;
 import io.surety.platform.Disk;
 import io.surety.platform.Loop;
-import io.surety.platform.Network;
 import io.surety.platform.Platform;
 import io.surety.storage.SegmentLimits;
 import io.surety.storage.SlideLog;
@@ -25,13 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** All of this node's feeds. Any loop may call. */
 public final class FeedStore {
-    /** A node's holdings. */
-    public record Holdings(List<Holding> feeds) {}
-
-    /** Makes a node force its feeds and say what it holds. */
-    public static final Method<Boolean, Holdings> SECURE =
-            new Method<>("feed.secure", Network.Lane.URGENT, Codec.BOOLEAN, Codec.json(Holdings.class));
-
     private static final String DIRECTORY = "feeds";
     private static final long MAINTENANCE_PERIOD_MS = 500;
     private static final int READ_BYTES = 256 << 10;
@@ -51,8 +41,6 @@ public final class FeedStore {
         this.reader = new FeedReader(links, directory);
         links.rpc().serve(FeedReader.READ, request -> read(request, READ_BYTES));
         links.rpc().serve(FeedReader.COPY, request -> read(request, COPY_BYTES));
-
-        links.rpc().serve(SECURE, _ -> secure());
         platform.mainLoop().schedule(MAINTENANCE_PERIOD_MS, this::maintain);
     }
 
@@ -117,14 +105,15 @@ public final class FeedStore {
                 : Async.call(feed.loop(), () -> step.apply(feed));
     }
 
-    private CompletableFuture<Holdings> secure() {
+    /** Forces the feeds, and says what this node holds. */
+    public CompletableFuture<List<Holding>> secure() {
         List<CompletableFuture<Optional<Holding>>> parts = new ArrayList<>();
         for (Feed feed : new TreeMap<>(feeds).values()) {
             parts.add(Async.orElse(Async.call(feed.loop(), feed::secure).thenApply(Optional::of), Optional.empty()));
         }
         return Async.all(platform.mainLoop(), parts)
-                .thenApply(holdings ->
-                        new Holdings(holdings.stream().flatMap(Optional::stream).toList()));
+                .thenApply(
+                        holdings -> holdings.stream().flatMap(Optional::stream).toList());
     }
 
     private void maintain() {

@@ -12,10 +12,14 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Gives each replica on this node its loop, and measures what they all use. Used on the main loop. */
 public final class LoadMeter {
     private static final double NANOS_PER_MS = 1e6;
+
+    /** A survey that is repeated round a silent node gets the same figures, as a moment's would be noise. */
+    private static final long LEAST_PERIOD_MS = 750;
 
     private final Platform platform;
     private final List<Worker> workers = new ArrayList<>();
@@ -23,6 +27,7 @@ public final class LoadMeter {
     private final Map<Long, Long> nanosByTask = new ConcurrentHashMap<>();
     private long readAtMs;
     private long processNanos;
+    private @Nullable Usage last;
 
     /** What was used between two readings. Cores are by the name of the part, and by the id of the task. */
     public record Usage(double busy, Map<String, Double> partCores, SortedMap<Long, Double> taskCores) {}
@@ -61,6 +66,9 @@ public final class LoadMeter {
 
     public Usage read() {
         long nowMs = platform.clock().monotonicMs();
+        if (last != null && nowMs - readAtMs < LEAST_PERIOD_MS) {
+            return last;
+        }
         double elapsedMs = (double) Math.max(1, nowMs - readAtMs);
         long usedNanos = platform.cpu().processNanos() - processNanos;
         readAtMs = nowMs;
@@ -74,6 +82,7 @@ public final class LoadMeter {
         for (long task : List.copyOf(nanosByTask.keySet())) {
             usage.taskCores.put(task, Objects.requireNonNull(nanosByTask.remove(task)) / NANOS_PER_MS / elapsedMs);
         }
+        last = usage;
         return usage;
     }
 

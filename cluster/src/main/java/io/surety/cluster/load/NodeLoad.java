@@ -1,8 +1,6 @@
 package io.surety.cluster.load;
 
 import io.surety.cluster.net.Codec;
-import io.surety.cluster.net.Method;
-import io.surety.platform.Network;
 import java.util.List;
 import java.util.SortedMap;
 
@@ -16,8 +14,27 @@ import java.util.SortedMap;
  */
 public record NodeLoad(
         long version, int cores, double busy, SortedMap<String, Replica> replicas, SortedMap<Long, Double> taskCores) {
-    public static final Method<Boolean, NodeLoad> ASK =
-            new Method<>("load", Network.Lane.URGENT, Codec.BOOLEAN, Codec.json(NodeLoad.class));
+    private static final Codec<SortedMap<String, Replica>> REPLICAS = Codec.STRING.mapTo(new Codec<>(
+            (out, replica) -> {
+                Codec.DOUBLE.write(out, replica.cores);
+                Codec.STRING.list().write(out.putBoolean(replica.ready), replica.voters);
+            },
+            in -> new Replica(
+                    Codec.DOUBLE.read(in), in.getBoolean(), Codec.STRING.list().read(in))));
+    private static final Codec<SortedMap<Long, Double>> TASKS = Codec.LONG.mapTo(Codec.DOUBLE);
+
+    public static final Codec<NodeLoad> CODEC = new Codec<>(
+            (out, load) -> {
+                Codec.DOUBLE.write(out.putVarint(load.version).putVarint(load.cores), load.busy);
+                REPLICAS.write(out, load.replicas);
+                TASKS.write(out, load.taskCores);
+            },
+            in -> new NodeLoad(
+                    in.getVarint(),
+                    in.getCount(Integer.MAX_VALUE),
+                    Codec.DOUBLE.read(in),
+                    REPLICAS.read(in),
+                    TASKS.read(in)));
 
     /**
      * One replica.

@@ -6,6 +6,9 @@ import io.surety.query.Json;
 import io.surety.storage.Span;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -13,6 +16,8 @@ import java.util.function.Function;
 public record Codec<T>(BiConsumer<ByteWriter, T> writer, Function<ByteReader, T> reader) {
     public static final Codec<byte[]> BYTES = new Codec<>(ByteWriter::putBytes, ByteReader::getBytes);
     public static final Codec<Long> LONG = new Codec<>(ByteWriter::putSigned, ByteReader::getSigned);
+    public static final Codec<Double> DOUBLE = new Codec<>(
+            (out, value) -> out.putLong(Double.doubleToLongBits(value)), in -> Double.longBitsToDouble(in.getLong()));
     public static final Codec<String> STRING = new Codec<>(ByteWriter::putString, ByteReader::getString);
     public static final Codec<Boolean> BOOLEAN = new Codec<>(ByteWriter::putBoolean, ByteReader::getBoolean);
     public static final Codec<Span> SPAN = new Codec<>((out, span) -> span.write(out), Span::read);
@@ -45,6 +50,22 @@ public record Codec<T>(BiConsumer<ByteWriter, T> writer, Function<ByteReader, T>
                     }
                     return values;
                 });
+    }
+
+    /** For maps with keys of this type, in their natural order. */
+    public <V> Codec<SortedMap<T, V>> mapTo(Codec<V> values) {
+        Codec<List<Map.Entry<T, V>>> entries = new Codec<Map.Entry<T, V>>(
+                        (out, entry) -> {
+                            write(out, entry.getKey());
+                            values.write(out, entry.getValue());
+                        },
+                        in -> Map.entry(read(in), values.read(in)))
+                .list();
+        return new Codec<>((out, map) -> entries.write(out, List.copyOf(map.entrySet())), in -> {
+            SortedMap<T, V> map = new TreeMap<>();
+            entries.read(in).forEach(entry -> map.put(entry.getKey(), entry.getValue()));
+            return map;
+        });
     }
 
     public byte[] encode(T value) {

@@ -8,7 +8,14 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** A formed node's ways of reaching the others. */
-public record Links(Platform platform, Peers peers, Rpc rpc, Leaders leaders, ClusterClock clock, Consensus consensus) {
+public record Links(
+        Platform platform,
+        Peers peers,
+        Rpc rpc,
+        Leaders leaders,
+        Relay relay,
+        ClusterClock clock,
+        Consensus consensus) {
     /** Connects a node that has its identity, and keeps the parts in step with it. Called on the main loop. */
     public static Links open(Platform platform, Messenger messenger, Formation formation, NodeSettings settings) {
         FileSizes fileSizes = settings.fileSizes();
@@ -34,7 +41,14 @@ public record Links(Platform platform, Peers peers, Rpc rpc, Leaders leaders, Cl
         consensus.setMayLead(false);
         peers.onCutOffChange(() -> consensus.setMayLead(!peers.cutOff()));
         peers.start();
-        return new Links(platform, peers, rpc, new Leaders(platform, rpc, peers), clock, consensus);
+        return new Links(
+                platform,
+                peers,
+                rpc,
+                new Leaders(platform, rpc, peers),
+                new Relay(platform, rpc, peers),
+                clock,
+                consensus);
     }
 
     public String self() {

@@ -30,7 +30,11 @@ public final class Rpc {
     private final LinkedHashSet<Long> recentRequests = new LinkedHashSet<>();
     private long nextCallId;
 
-    private record Service<Q, A>(Method<Q, A> method, Function<Q, CompletableFuture<A>> handler) {}
+    private record Service<Q, A>(Method<Q, A> method, Function<Q, CompletableFuture<A>> handler) {
+        CompletableFuture<byte[]> answer(byte[] request) {
+            return handler.apply(method.request().decode(request)).thenApply(method.reply()::encode);
+        }
+    }
 
     private record Call<A>(String node, Codec<A> codec, CompletableFuture<A> result) {
         void complete(ByteReader reply) {
@@ -92,6 +96,12 @@ public final class Rpc {
         int own = order.indexOf(peers.self());
         Collections.rotate(order, own >= 0 ? -own : peers.self().hashCode());
         return order;
+    }
+
+    /** Calls this node with an encoded request. Used on the main loop. */
+    CompletableFuture<byte[]> callHere(String method, byte[] request) {
+        Service<?, ?> service = services.get(method);
+        return service == null ? Async.unavailable("this node is starting") : service.answer(request);
     }
 
     @SuppressWarnings("unchecked") // A name belongs to one method.

@@ -3,47 +3,56 @@ package io.surety.cluster.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.surety.cluster.api.NodeAddress;
 import io.surety.platform.Network;
-import io.surety.platform.Platform;
-import io.surety.platform.sim.Simulation;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RpcTest {
-    private static final Method<Long, byte[]> ZEROS = new Method<>("zeros", Network.Lane.BULK, Codec.LONG, Codec.BYTES);
-
-    private final Simulation simulation = new Simulation(1);
-    private final List<NodeAddress> nodes = Stream.of("a", "b")
-            .map(id -> new NodeAddress(id, "http://" + id + ":7400", id + ":7401", id + ":7402", ""))
-            .toList();
-
     @Test
     void aReplyThatIsTooLargeIsRefusedAndHaltsNobody() {
-        Rpc caller = start(nodes.getFirst());
-        start(nodes.getLast());
-        simulation.runFor(500);
+        Mesh mesh = new Mesh(1, 2);
+        Rpc caller = mesh.node(0).rpc();
 
-        assertThatThrownBy(() -> simulation.await(caller.call("b", ZEROS, (long) Network.MAX_MESSAGE_BYTES)))
+        assertThatThrownBy(() -> mesh.simulation.await(caller.call("n1", Mesh.ZEROS, (long) Network.MAX_MESSAGE_BYTES)))
                 .hasMessageContaining("too large to send");
-        assertThat(simulation.await(caller.call("b", ZEROS, 3L))).hasSize(3);
-        simulation.requireNoHalt();
+        assertThat(mesh.simulation.await(caller.call("n1", Mesh.ZEROS, 3L))).hasSize(3);
+        mesh.simulation.requireNoHalt();
     }
 
-    private Rpc start(NodeAddress self) {
-        Platform platform = simulation.machine(self.peer()).boot();
-        return simulation.await(Async.call(platform.mainLoop(), () -> {
-            Messenger messenger = new Messenger(platform.network(), self);
-            messenger.identify(Identity.founding(1, false, nodes));
-            messenger.listen();
-            Peers peers = new Peers(platform, messenger, new ClusterClock(platform.clock()), 1);
-            peers.setMembers(nodes);
-            peers.start();
-            Rpc rpc = new Rpc(platform, messenger, peers);
-            rpc.serve(ZEROS, size -> CompletableFuture.completedFuture(new byte[Math.toIntExact(size)]));
-            return CompletableFuture.completedFuture(rpc);
-        }));
+    @Test
+    void aWaitingCallFailsSoonAfterItsNodeFallsSilentEvenIfOthersHearIt() {
+        Mesh mesh = new Mesh(2, 60);
+        List<CompletableFuture<String>> calls = mesh.those(node -> node > 0).stream()
+                .map(node -> mesh.node(node).rpc().call("n0", Mesh.NAME, false))
+                .toList();
+        mesh.simulation.runFor(1_000);
+        assertThat(calls).noneMatch(CompletableFuture::isDone);
+
+        mesh.cut(node -> node == 0, node -> node <= 30);
+        mesh.simulation.runFor(380);
+        assertThat(calls.subList(0, 30)).allMatch(CompletableFuture::isCompletedExceptionally);
+        mesh.simulation.runFor(3_000);
+        assertThat(mesh.those(node -> !mesh.node(node).peers().reachable("n0")))
+                .isEqualTo(mesh.those(node -> node > 0 && node <= 30));
+    }
+
+    @Test
+    void aRelayedQuestionGoesRoundSilentNodes() {
+        Mesh mesh = new Mesh(3, 120);
+        List<String> all = mesh.those(_ -> true).stream().map(Mesh::id).toList();
+        // The first of these heads a run, and the second would stand in for it.
+        List<Integer> paused = List.of(1, 2, 60, 119);
+        paused.forEach(node -> mesh.machine(node).pause(10_000));
+
+        SortedMap<String, String> names =
+                mesh.simulation.await(mesh.node(0).relay().askAll(all, 3_000, Mesh.NAME, true));
+
+        assertThat(names.keySet())
+                .containsExactlyInAnyOrderElementsOf(mesh.those(node -> !paused.contains(node)).stream()
+                        .map(Mesh::id)
+                        .toList());
+        assertThat(names).allSatisfy((node, name) -> assertThat(name).isEqualTo(node));
     }
 }

@@ -4,6 +4,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ConnectTimeoutException;
@@ -11,6 +12,8 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
 import io.surety.platform.Network.Lane;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -37,6 +40,9 @@ final class PeerConnection {
 
     /** Well under the second that TCP waits to repeat a lost SYN, and above a round trip between regions. */
     private static final int CONNECT_TIMEOUT_MS = 250;
+
+    /** A node keeps connections only to those that it deals with, however many it has ever called. */
+    private static final int IDLE_SECONDS = 300;
 
     private static final int URGENT_UNACKNOWLEDGED_MS = 500;
     private static final int BULK_UNACKNOWLEDGED_MS = 1_000;
@@ -81,9 +87,24 @@ final class PeerConnection {
                     protected void initChannel(Channel channel) {
                         // The messages of one turn of the loop share a system call.
                         int maxHeld = FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES;
-                        channel.pipeline().addLast(new FlushConsolidationHandler(maxHeld, true), closeOnFailure);
+                        channel.pipeline()
+                                .addLast(
+                                        new FlushConsolidationHandler(maxHeld, true),
+                                        new CloseWhenIdle(),
+                                        closeOnFailure);
                     }
                 });
+    }
+
+    private static final class CloseWhenIdle extends IdleStateHandler {
+        CloseWhenIdle() {
+            super(0, IDLE_SECONDS, 0);
+        }
+
+        @Override
+        protected void channelIdle(ChannelHandlerContext context, IdleStateEvent event) {
+            var unused = context.close();
+        }
     }
 
     void send(byte[] message) {

@@ -1,0 +1,52 @@
+package io.surety.cluster.control;
+
+import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.feed.FeedStore;
+import io.surety.cluster.feed.Holding;
+import io.surety.cluster.load.NodeLoad;
+import io.surety.cluster.net.Async;
+import io.surety.cluster.net.Codec;
+import io.surety.cluster.net.Method;
+import io.surety.platform.Loop;
+import io.surety.platform.Network;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's part of a survey.
+ *
+ * @param holdings null if it could not force its feeds in time
+ */
+public record NodeReport(NodeLoad load, @Nullable List<Holding> holdings) {
+    static final long PATIENCE_MS = 3_000;
+
+    private static final Codec<List<Holding>> HOLDINGS = new Codec<Holding>(
+                    (out, holding) -> holding.feed()
+                            .write(out)
+                            .putSigned(holding.durableThrough())
+                            .putBoolean(holding.whole()),
+                    in -> new Holding(FeedId.read(in), in.getSigned(), in.getBoolean()))
+            .list();
+
+    public static final Method<Boolean, NodeReport> ASK = new Method<>(
+            "survey",
+            Network.Lane.URGENT,
+            Codec.BOOLEAN,
+            new Codec<>(
+                    (out, report) -> {
+                        NodeLoad.CODEC.write(out, report.load);
+                        if (report.holdings != null) {
+                            HOLDINGS.write(out, report.holdings);
+                        }
+                    },
+                    in -> new NodeReport(NodeLoad.CODEC.read(in), in.remaining() == 0 ? null : HOLDINGS.read(in))));
+
+    /** The load comes first, so that a replica which says that it is whole has then been forced to disk. */
+    public static CompletableFuture<NodeReport> make(Loop loop, CompletableFuture<NodeLoad> load, FeedStore feeds) {
+        CompletableFuture<NodeReport> full = Async.then(
+                loop, load, measured -> Async.map(loop, feeds.secure(), held -> new NodeReport(measured, held)));
+        CompletableFuture<NodeReport> inTime = Async.within(loop, PATIENCE_MS, "the feeds", full);
+        return Async.then(loop, load, measured -> Async.orElse(inTime, new NodeReport(measured, null)));
+    }
+}

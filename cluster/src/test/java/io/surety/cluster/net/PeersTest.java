@@ -1,0 +1,89 @@
+package io.surety.cluster.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class PeersTest {
+    private static final int NODES = Integer.getInteger("mesh.nodes", 151);
+    private static final IntPredicate MINORITY = node -> node < (NODES - 1) / 2;
+
+    private final Mesh mesh = new Mesh(1, NODES);
+
+    @AfterEach
+    void nobodyHalted() {
+        mesh.simulation.requireNoHalt();
+    }
+
+    @Test
+    void aLostZoneCostsNobodyElseItsLeaseAndAllLearnWhoIsLeft() {
+        IntPredicate lost = node -> node % 3 == 0;
+        mesh.those(lost).forEach(node -> mesh.machine(node).kill());
+        keepTheirLeases(lost.negate(), 2_000);
+        for (int node : mesh.those(lost.negate())) {
+            assertThat(mesh.those(other -> mesh.node(node).peers().reachable(Mesh.id(other))))
+                    .isEqualTo(mesh.those(lost.negate()));
+        }
+    }
+
+    @Test
+    void theLargestMinorityIsCutOffWithinTwoSecondsAndComesBack() {
+        mesh.cut(MINORITY, MINORITY.negate());
+        mesh.cut(MINORITY.negate(), MINORITY);
+        onlyTheMinorityIsCutOff();
+        mesh.simulation.network().healAll();
+        mesh.simulation.runFor(500);
+        keepTheirLeases(_ -> true, 100);
+    }
+
+    @Test
+    void aMinorityThatOnlyHearsIsCutOff() {
+        mesh.cut(MINORITY, MINORITY.negate());
+        onlyTheMinorityIsCutOff();
+    }
+
+    @Test
+    void aMinorityThatIsOnlyHeardIsCutOff() {
+        mesh.cut(MINORITY.negate(), MINORITY);
+        onlyTheMinorityIsCutOff();
+    }
+
+    @Test
+    void nodesThatKnowDifferentMembersStillVouchForEachOther() {
+        for (int node = 0; node < NODES; node++) {
+            int unknown = (node + 1) % NODES;
+            mesh.node(node)
+                    .peers()
+                    .setMembers(mesh.those(other -> other != unknown).stream()
+                            .map(mesh.addresses::get)
+                            .toList());
+        }
+        keepTheirLeases(_ -> true, 2_000);
+    }
+
+    @Test
+    void oneWrongClockMovesNobodysTime() {
+        mesh.machine(5).skewClock(3_600_000);
+        mesh.simulation.runFor(1_000);
+        assertThat(mesh.those(node -> Math.abs(mesh.node(node).clock().nowMs() - mesh.simulation.nowMs()) > 5))
+                .isEmpty();
+    }
+
+    private void onlyTheMinorityIsCutOff() {
+        mesh.simulation.runFor(2_000);
+        assertThat(mesh.those(node -> mesh.node(node).peers().cutOff())).isEqualTo(mesh.those(MINORITY));
+        keepTheirLeases(MINORITY.negate(), 500);
+    }
+
+    private void keepTheirLeases(IntPredicate nodes, int forMs) {
+        for (int ms = 0; ms < forMs; ms += 10) {
+            mesh.simulation.runFor(10);
+            List<Integer> without =
+                    mesh.those(nodes.and(node -> !mesh.node(node).peers().hasMajority()));
+            assertThat(without).as("after %d ms", ms).isEmpty();
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package io.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.cluster.api.ClusterStatus;
+import io.surety.cluster.api.FileSizes;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Enough nodes, at a fan-out of 2, for hearsay, the state and the survey to take several hops. */
+class LargeClusterTest {
+    private static final int FAN_OUT = 2;
+    private static final int FAN_IN = 8;
+    private static final String TASK = "outliers";
+
+    @Test
+    void pausedNodesDelayNoResult() {
+        LiveCluster live = start(1, 30);
+        // The controller, the other control nodes, and inner nodes of both trees.
+        for (int node : List.of(0, 1, 3, 4, 5, 15, 16, 2)) {
+            live.cluster.machine(node).pause(2_000);
+            live.run(2);
+        }
+        live.run(6);
+        assertThat(live.checkedLabels(TASK)).containsOnly("exact");
+        assertThat(live.refused()).isZero();
+    }
+
+    @Test
+    void aLostZoneStopsNoResultAndComesBack() {
+        LiveCluster live = start(2, 30);
+        List<Integer> zone =
+                IntStream.range(0, 30).filter(node -> node % 3 == 0).boxed().toList();
+        zone.forEach(node -> live.cluster.machine(node).kill());
+        live.run(8);
+        assertThat(live.status().nodes())
+                .filteredOn(node -> node.state().equals("unreachable"))
+                .map(ClusterStatus.NodeStatus::id)
+                .containsExactlyElementsOf(zone.stream().map(live.cluster::id).toList());
+        zone.forEach(live.cluster::restart);
+        live.runUntil(
+                "no copy is missing", 30, () -> live.status().missingReplicas().isEmpty());
+        live.run(6);
+        assertThat(live.checkedLabels(TASK)).containsOnly("exact");
+        assertThat(live.refused()).isZero();
+    }
+
+    @Test
+    void fortyNodesJoinTenAtOnce() {
+        LiveCluster live = start(3, 10);
+        IntStream.range(10, 50).forEach(node -> live.cluster.addNode(zoneOf(node)));
+        live.runUntil(
+                "all are up and surveyed",
+                10,
+                () -> live.status().nodes().stream()
+                                .filter(node -> node.state().equals("up") && node.cpu() != null)
+                                .count()
+                        == 50);
+        live.run(10);
+        assertThat(live.checkedLabels(TASK)).containsOnly("exact");
+        assertThat(live.refused()).isZero();
+    }
+
+    private static LiveCluster start(long seed, int nodes) {
+        List<String> zones =
+                IntStream.range(0, nodes).mapToObj(LargeClusterTest::zoneOf).toList();
+        LiveCluster live = new LiveCluster(new SimulatedCluster(seed, zones, FileSizes.DEFAULT, FAN_OUT, FAN_IN));
+        live.contact = nodes - 2;
+        live.start(TASK + " priority: 0");
+        return live;
+    }
+
+    private static String zoneOf(int node) {
+        return "zone" + node % 3;
+    }
+}
