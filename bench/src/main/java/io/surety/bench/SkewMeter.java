@@ -28,8 +28,15 @@ final class SkewMeter {
     private final List<Double> estimates = new ArrayList<>();
     private final List<Double> meanMsPerSecond = new ArrayList<>();
 
+    /** For each move of the hot range, how many slides later the boundaries last changed. */
+    private final List<String> reactions = new ArrayList<>();
+
     /** Running totals of CPU time, and the estimated cost of a slide. */
-    private record Sample(Map<String, Long> usByNode, Map<String, Long> usByRange, List<Long> estimatesByRange) {}
+    private record Sample(
+            Map<String, Long> usByNode,
+            Map<String, Long> usByRange,
+            List<Long> estimatesByRange,
+            long boundariesFrom) {}
 
     SkewMeter(ClusterApi api) {
         this.api = api;
@@ -43,6 +50,7 @@ final class SkewMeter {
             Sample last = sampleAt(moved + STAY_SECONDS);
             List<Long> used = spent(second.usByNode, last.usByNode);
             soon.add(busiestOverMean(spent(first.usByNode, second.usByNode)));
+            reactions.add(last.boundariesFrom > moved ? Long.toString(last.boundariesFrom - moved) : "-");
             later.add(busiestOverMean(used));
             byRange.add(busiestOverMean(spent(second.usByRange, last.usByRange)));
             estimates.add(busiestOverMean(last.estimatesByRange));
@@ -56,6 +64,7 @@ final class SkewMeter {
         report.put("skew_10s", soon.stream().reduce(0.0, Math::max), 2);
         report.put("skew_10s_each", each(soon));
         report.put("skew_later_each", each(later));
+        report.put("boundary_slides_each", String.join(",", reactions));
         report.put("range_skew_each", each(byRange));
         report.put("estimated_skew_each", each(estimates));
         report.put("range_ms_per_s_each", each(meanMsPerSecond));
@@ -63,8 +72,13 @@ final class SkewMeter {
 
     private Sample sampleAt(long second) throws InterruptedException {
         Thread.sleep(Math.max(0, second * 1000 - System.currentTimeMillis()));
-        Sample sample = new Sample(new TreeMap<>(), new TreeMap<>(), new ArrayList<>());
-        for (JsonNode range : JsonMapper.shared().readTree(api.status()).at("/streams/0/value_ranges")) {
+        JsonNode ranges = JsonMapper.shared().readTree(api.status()).at("/streams/0/value_ranges");
+        long boundariesFrom = ranges.valueStream()
+                .mapToLong(range -> range.path("from_slide").asLong(0))
+                .max()
+                .orElse(0);
+        Sample sample = new Sample(new TreeMap<>(), new TreeMap<>(), new ArrayList<>(), boundariesFrom);
+        for (JsonNode range : ranges) {
             if (range.hasNonNull("load")) {
                 String name = Integer.toString(sample.estimatesByRange.size());
                 sample.estimatesByRange.add(

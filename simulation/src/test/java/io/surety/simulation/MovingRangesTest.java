@@ -71,6 +71,20 @@ class MovingRangesTest {
     }
 
     @Test
+    void boundariesMoveWithinFiveSlidesOfTheLoad() {
+        Run run = new Run(6, 6, "clock: wall");
+        run.goLive();
+        run.simulation.runFor(30_000);
+        int before = run.moves().size();
+        run.simulation.runFor(4 * STAY_SECONDS * 1000L);
+        assertThat(run.moves().stream()
+                        .skip(before)
+                        .map(move -> Long.parseLong(move.action().replaceAll(".* from slide ", "")) % STAY_SECONDS))
+                .filteredOn(slides -> slides <= 5)
+                .hasSize(4);
+    }
+
+    @Test
     void aSteadyLoadIsBalancedOnceAndThenLeftAlone() {
         Run run = new Run(2, 5, "clock: wall");
         run.moving = false;

@@ -44,6 +44,11 @@ public final class BoundaryMoves {
                 && (Placer.rangeCount(map) > count || load.isWorthMoving(counts.boundaries(), load.split(count)));
     }
 
+    /** Whether a move would gain too much to wait for a second look. */
+    public static boolean isUrgent(CountsEntry counts, BucketLoad load) {
+        return load.isUrgent(counts.boundaries(), load.split(counts.ranges().size()));
+    }
+
     /** Fits the boundaries to a load, from the first slide that is not settled. */
     public static void move(Draft draft, long streamId, long countsId, BucketLoad load) {
         ClusterMap map = draft.map();

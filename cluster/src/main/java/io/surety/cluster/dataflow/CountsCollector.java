@@ -46,8 +46,8 @@ final class CountsCollector {
         return lastCollected;
     }
 
-    List<RangeCalls.BucketCost> recentCosts() {
-        return recent.costs(position);
+    List<RangeCalls.BucketCost> recentCosts(int slides) {
+        return recent.costs(position, slides);
     }
 
     /** Takes the boundaries, and the slide up to which they are final, from one control state. */

@@ -42,8 +42,8 @@ public final class RangeCalls {
     /** The estimated cost of one bucket. */
     public record BucketCost(int bucket, long ns) {}
 
-    /** The cost of an owner's newest {@link #SLIDES} slides, and a running total of its CPU time. */
-    public record Load(long through, List<BucketCost> buckets, long cpuNs) {
+    /** The cost of an owner's newest {@link #SLIDES} slides and of the newest alone, and a running total of its CPU time. */
+    public record Load(long through, List<BucketCost> buckets, List<BucketCost> newest, long cpuNs) {
         public static final int SLIDES = 2;
 
         public long estimatedNs() {
@@ -177,9 +177,10 @@ public final class RangeCalls {
             new Codec<>(
                     (out, load) -> {
                         BUCKETS.write(out.putSigned(load.through), load.buckets);
+                        BUCKETS.write(out, load.newest);
                         out.putVarint(load.cpuNs);
                     },
-                    in -> new Load(in.getSigned(), BUCKETS.read(in), in.getVarint())));
+                    in -> new Load(in.getSigned(), BUCKETS.read(in), BUCKETS.read(in), in.getVarint())));
 
     private RangeCalls() {}
 }

@@ -101,7 +101,11 @@ final class RangeHost implements Hosted, Feed.Owner {
     }
 
     RangeCalls.Load load() {
-        return new RangeCalls.Load(collector.position(), collector.recentCosts(), loop.cpuNs());
+        return new RangeCalls.Load(
+                collector.position(),
+                collector.recentCosts(RangeCalls.Load.SLIDES),
+                collector.recentCosts(1),
+                loop.cpuNs());
     }
 
     CompletableFuture<RangeCalls.Overlay> overlay(RangeCalls.Window window, long slide) {

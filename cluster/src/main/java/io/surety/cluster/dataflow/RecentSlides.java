@@ -18,9 +18,9 @@ final class RecentSlides {
         bySlide.headMap(slide - RangeCalls.Load.SLIDES, true).clear();
     }
 
-    List<RangeCalls.BucketCost> costs(long through) {
+    List<RangeCalls.BucketCost> costs(long through, int slides) {
         long[] ns = new long[ValueRange.BUCKETS];
-        bySlide.tailMap(through - RangeCalls.Load.SLIDES, false)
+        bySlide.tailMap(through - slides, false)
                 .values()
                 .forEach(slide -> BucketLoad.addSlide(slide.contributions, slide.merged, ns));
         List<RangeCalls.BucketCost> used = new ArrayList<>();

@@ -11,6 +11,7 @@ import io.surety.cluster.control.ControlReplica;
 import io.surety.cluster.dataflow.RangeCalls;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.net.Async;
+import io.surety.cluster.net.ClusterClock;
 import io.surety.cluster.net.Links;
 import io.surety.operators.counts.BucketLoad;
 import io.surety.operators.counts.ValueRange;
@@ -25,13 +26,18 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
- * Measures the value ranges' load every second, and moves their boundaries when two looks in a row call for it. Its
- * commits also keep the boundaries settled ahead of the clock. Runs on the control group's leader.
+ * Measures the value ranges' load as each slide closes, and moves their boundaries: at once if they are far off, and
+ * otherwise when two looks in a row call for it. Its commits also keep the boundaries settled ahead of the clock. Runs on
+ * the control group's leader.
  */
 final class RangeBalancer {
     private static final long PERIOD_MS = 1_000;
+    /** How long after a whole second it looks, so that the owners have the slide that closed then. */
+    private static final long PHASE_MS = 250;
+
     private static final long PATIENCE_MS = 200;
 
     private final Links links;
@@ -68,7 +74,7 @@ final class RangeBalancer {
         if (stopped) {
             return;
         }
-        loop.schedule(PERIOD_MS, this::look);
+        loop.schedule(untilNextLookMs(), this::look);
         ClusterMap map = control.state().map();
         List<CompletableFuture<Look>> looks = new ArrayList<>();
         for (StreamEntry stream : map.startedStreams()) {
@@ -77,6 +83,14 @@ final class RangeBalancer {
                     .forEach(counts -> looks.add(lookAt(stream, counts)));
         }
         loop.when(Async.all(loop, looks), this::act);
+    }
+
+    /** From half a period to one and a half, so that a timer which fires early does not look twice. */
+    private long untilNextLookMs() {
+        long nowMs = links.clock().nowMs();
+        return nowMs == ClusterClock.UNKNOWN
+                ? PERIOD_MS
+                : PERIOD_MS / 2 + Math.floorMod(PHASE_MS - PERIOD_MS / 2 - nowMs, PERIOD_MS);
     }
 
     private CompletableFuture<Look> lookAt(StreamEntry stream, CountsEntry counts) {
@@ -104,12 +118,14 @@ final class RangeBalancer {
         List<ControlCalls.RangeLoad> seen = new ArrayList<>();
         for (Look look : looks) {
             long id = look.counts.id();
-            Optional<BucketLoad> load = BoundaryMoves.canMove(map, look.stream) ? loadOf(look) : Optional.empty();
-            if (load.isPresent() && BoundaryMoves.isDue(map, look.counts, load.get())) {
-                due.add(id);
-                if (dueAtLastLook.contains(id)) {
-                    moves.add(draft -> BoundaryMoves.move(draft, look.stream.id(), id, load.get()));
-                }
+            if (BoundaryMoves.canMove(map, look.stream)) {
+                Optional<BucketLoad> lasting = loadOf(look, RangeCalls.Load::buckets)
+                        .filter(load -> BoundaryMoves.isDue(map, look.counts, load));
+                lasting.ifPresent(_ -> due.add(id));
+                loadOf(look, RangeCalls.Load::newest)
+                        .filter(load -> BoundaryMoves.isUrgent(look.counts, load))
+                        .or(() -> lasting.filter(_ -> dueAtLastLook.contains(id)))
+                        .ifPresent(load -> moves.add(draft -> BoundaryMoves.move(draft, look.stream.id(), id, load)));
             }
             for (int range = 0; range < look.ranges.size(); range++) {
                 seen.add(new ControlCalls.RangeLoad(id, range, statusOf(look.ranges.get(range))));
@@ -121,14 +137,15 @@ final class RangeBalancer {
     }
 
     /** Empty unless every range has measured slides with the newest boundaries, which also spaces the moves. */
-    private static Optional<BucketLoad> loadOf(Look look) {
+    private static Optional<BucketLoad> loadOf(
+            Look look, Function<RangeCalls.Load, List<RangeCalls.BucketCost>> costs) {
         long[] ns = new long[ValueRange.BUCKETS];
         for (SortedMap<String, RangeCalls.Load> owners : look.ranges) {
             Optional<RangeCalls.Load> load = fullest(owners);
             if (load.isEmpty() || load.get().through() - RangeCalls.Load.SLIDES < look.counts.movedAfter()) {
                 return Optional.empty();
             }
-            load.get().buckets().forEach(bucket -> ns[bucket.bucket()] += bucket.ns());
+            costs.apply(load.get()).forEach(bucket -> ns[bucket.bucket()] += bucket.ns());
         }
         return Optional.of(new BucketLoad(ns));
     }

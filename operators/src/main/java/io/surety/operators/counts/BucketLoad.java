@@ -8,6 +8,8 @@ public final class BucketLoad {
     /** New boundaries must spare the busiest range a fifth of its load. */
     private static final double WORTHWHILE_RATIO = 1.25;
 
+    private static final double URGENT_RATIO = 1.5;
+
     /** A smaller gain could be chance, if every reading reached a node of its own. */
     private static final double NOISE_DEVIATIONS = 4;
 
@@ -53,10 +55,18 @@ public final class BucketLoad {
     }
 
     public boolean isWorthMoving(List<ValueRange> from, List<ValueRange> to) {
+        return gains(from, to, WORTHWHILE_RATIO, NOISE_DEVIATIONS);
+    }
+
+    /** Whether the gain is so large and so sure that it need not be seen twice. */
+    public boolean isUrgent(List<ValueRange> from, List<ValueRange> to) {
+        return gains(from, to, URGENT_RATIO, 2 * NOISE_DEVIATIONS);
+    }
+
+    private boolean gains(List<ValueRange> from, List<ValueRange> to, double ratio, double deviations) {
         long before = busiest(from);
         long after = busiest(to);
-        return before > after * WORTHWHILE_RATIO
-                && before - after > NOISE_DEVIATIONS * StrictMath.sqrt((double) after * REACH_NODE_NS);
+        return before > after * ratio && before - after > deviations * StrictMath.sqrt((double) after * REACH_NODE_NS);
     }
 
     /** Ranges that keep to the lowest possible level. A bucket that is above it on its own has a range to itself. */
