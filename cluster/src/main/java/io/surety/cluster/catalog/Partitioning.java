@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** How a stream's keys are divided among partitions, as changes to a {@link Draft}. */
@@ -26,8 +27,8 @@ public final class Partitioning {
                 .toList();
     }
 
-    /** Adds the children of each partition in a plan. They stay pending until {@link #recordFence}. */
-    public static void split(Draft draft, long streamId, SplitPlan plan) {
+    /** Adds the children of each partition in a plan, off the crowded nodes. They stay pending until {@link #recordFence}. */
+    public static void split(Draft draft, long streamId, SplitPlan plan, Set<String> crowded) {
         StreamEntry stream = draft.map().stream(streamId).orElseThrow();
         long origin = draft.markOf(FeedId.blocks(streamId, 0)).floor();
         long rowsAfter = Math.max(origin, stream.schema().closedThrough(draft.clockMs(stream)));
@@ -37,7 +38,7 @@ public final class Partitioning {
             rowsAfter = safe > task.start() ? Math.max(rowsAfter, safe) : rowsAfter;
         }
         List<PartitionEntry> partitions = new ArrayList<>(stream.partitions());
-        List<Placement> placements = Placer.spread(draft, plan.children());
+        List<Placement> placements = Placer.spread(draft, plan.children(), crowded);
         for (Map.Entry<Integer, Integer> split : plan.pieces().entrySet()) {
             PartitionEntry parent = stream.partition(split.getKey()).orElseThrow();
             for (int piece = 0; piece < split.getValue(); piece++) {

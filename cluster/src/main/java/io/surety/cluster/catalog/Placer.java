@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
@@ -49,7 +50,26 @@ public final class Placer {
 
     /** Consecutive nodes, least loaded first, so that each leads and follows as often as any other. */
     public static List<Placement> spread(Draft draft, int parts) {
-        List<NodeAddress> nodes = nodesFor(draft);
+        return spreadOver(nodesFor(draft), parts);
+    }
+
+    /** Leaves out the crowded nodes, unless that would leave a part with fewer replicas or zones. */
+    static List<Placement> spread(Draft draft, int parts, Set<String> crowded) {
+        List<NodeAddress> all = nodesFor(draft);
+        List<NodeAddress> roomy =
+                all.stream().filter(node -> !crowded.contains(node.id())).toList();
+        return spreadOver(roomy.size() >= Identity.REPLICAS && zones(roomy) == zones(all) ? roomy : all, parts);
+    }
+
+    private static long zones(List<NodeAddress> nodes) {
+        return nodes.stream()
+                .map(NodeAddress::failureDomain)
+                .distinct()
+                .limit(Identity.REPLICAS)
+                .count();
+    }
+
+    private static List<Placement> spreadOver(List<NodeAddress> nodes, int parts) {
         List<Placement> placements = new ArrayList<>();
         for (int part = 0; part < parts; part++) {
             List<NodeAddress> ring = new ArrayList<>(nodes);

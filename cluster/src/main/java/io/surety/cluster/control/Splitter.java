@@ -2,6 +2,7 @@ package io.surety.cluster.control;
 
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.Draft;
+import io.surety.cluster.catalog.Part;
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.Partitioning;
 import io.surety.cluster.catalog.SplitPlan;
@@ -20,8 +21,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,11 +36,17 @@ import org.jspecify.annotations.Nullable;
 final class Splitter {
     private static final long LOOK_PERIOD_MS = 10_000;
     private static final long QUIET_AFTER_SPLIT_MS = 30_000;
+    private static final int LOOKS = 2;
+    /** A split costs CPU and holds up moves, so it lets those go first. But it may be the only cure, so not for ever. */
+    private static final int LOOKS_WHILE_UNSETTLED = 9;
+
     private static final long PATIENCE_MS = 1_000;
     /** Under the wall clock the fence lies ahead, so that every node has heard of it before readings pass it. */
     private static final long NOTICE_SLIDES = 3;
 
     private static final long MAX_TRAILING_SLIDES = 1;
+    private static final double CROWDED_BUSY = 0.4;
+    private static final double CROWDED_OVER_MEAN = 1.25;
 
     private final Links links;
     private final Loop loop;
@@ -76,7 +85,7 @@ final class Splitter {
                 SplitPlan.toReach(
                                 stream.currentPartitions(), stream.definition().partitions())
                         .or(() -> planForLoad(draft.map(), stream, watch))
-                        .ifPresent(plan -> Partitioning.split(draft, stream.id(), plan));
+                        .ifPresent(plan -> Partitioning.split(draft, stream.id(), plan, crowded(survey)));
             }
         }
     }
@@ -85,7 +94,8 @@ final class Splitter {
     private Optional<SplitPlan> planForLoad(ClusterMap map, StreamEntry stream, Watch watch) {
         List<PartitionEntry> current = stream.currentPartitions();
         List<Integer> numbers = current.stream().map(PartitionEntry::number).toList();
-        if (watch.looksInFavour >= 2 && numbers.equals(watch.partitions)) {
+        if (watch.looksInFavour >= (isUnsettled(map) ? LOOKS_WHILE_UNSETTLED : LOOKS)
+                && numbers.equals(watch.partitions)) {
             watch.looksInFavour = 0;
             return Optional.ofNullable(watch.plan);
         }
@@ -117,6 +127,22 @@ final class Splitter {
                     _ -> watch.looksInFavour = 0);
         }
         return Optional.empty();
+    }
+
+    /** Children work beside their parents for a while, so they go where there is room for both. */
+    private static Set<String> crowded(Survey survey) {
+        Map<String, Double> busy = survey.busy();
+        double mean =
+                busy.values().stream().mapToDouble(share -> share).average().orElse(0);
+        return busy.entrySet().stream()
+                .filter(node -> node.getValue() > Math.max(CROWDED_BUSY, CROWDED_OVER_MEAN * mean))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+    }
+
+    private static boolean isUnsettled(ClusterMap map) {
+        return map.overload().declared()
+                || Part.allOf(map).stream().anyMatch(part -> part.placement().move() != null);
     }
 
     private void fenceIfReady(Draft draft, Survey survey, StreamEntry stream, PartitionEntry parent) {

@@ -24,7 +24,10 @@ final class Handover {
     /** An import with a backlog rests for this many times as long as it worked, which leaves room for live traffic. */
     private static final long REST_FACTOR = 2;
 
-    private static final long MAX_REST_MS = 250;
+    /** But not so long that the backlog would grow. */
+    private static final long MAX_REST_MS_PER_SLIDE = 250;
+
+    private static final long MAX_REST_SLIDES = 8;
 
     private enum Step {
         IMPORT,
@@ -137,10 +140,13 @@ final class Handover {
         return Async.then(loop, asked, answer -> {
             DiskSpace.requireRoom(services.links().platform());
             Extract extract = answer.value();
+            long maxRestMs = extract.more()
+                    ? MAX_REST_MS_PER_SLIDE * Math.min(MAX_REST_SLIDES, extract.through() - extract.after())
+                    : 0;
             return Async.then(
                     loop,
                     partition.takeIn(extract),
-                    _ -> rest(extract.more() ? REST_FACTOR * importsHere() * (nowMs() - startedMs) : 0));
+                    _ -> rest(Math.min(maxRestMs, REST_FACTOR * importsHere() * (nowMs() - startedMs))));
         });
     }
 
@@ -157,7 +163,7 @@ final class Handover {
 
     private CompletableFuture<Boolean> rest(long ms) {
         CompletableFuture<Boolean> rested = new CompletableFuture<>();
-        loop.schedule(Math.min(ms, MAX_REST_MS), () -> rested.complete(true));
+        loop.schedule(ms, () -> rested.complete(true));
         return rested;
     }
 

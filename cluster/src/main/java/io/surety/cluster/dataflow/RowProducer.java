@@ -13,7 +13,6 @@ import io.surety.ingest.Partition;
 import io.surety.operators.Globals;
 import io.surety.operators.keyed.KeyedOperators;
 import io.surety.operators.rows.RowChanges;
-import io.surety.platform.Loop;
 import io.surety.protocol.SuretyException;
 import io.surety.storage.MissingSlidesException;
 import io.surety.storage.Span;
@@ -36,7 +35,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
     private static final int CHECKPOINTS_PER_WINDOW = 24;
 
     private final NodeServices services;
-    private final Loop loop;
+    private final PartLoop loop;
     private final Partition partition;
     private final long origin;
     private final TaskEntry task;
@@ -49,6 +48,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
     private PartitionEntry entry;
     private final RowCopier copier;
     private int priority;
+    private boolean restoring;
     private Run run;
     private boolean shortOfHeap;
     private boolean deleted;
@@ -89,7 +89,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         this.windowSeconds = Objects.requireNonNull(task.plan().keyed()).longestWindowSeconds();
         this.rows = services.feeds().open(FeedId.rows(task.id(), entry.number()), loop, this);
         this.run = new Run(resumePoint());
-        this.slices = new Slices(slice -> loop.executeSlice(task.id(), priority, !run.caughtUp, slice), this::work);
+        this.slices = new Slices(this::queue, this::work);
         this.copier = new RowCopier(services, loop, rows.id(), this);
         this.checkpoints = new CheckpointFile(
                 services.links().platform(), loop, rows.sideFile("operators"), windowSeconds / CHECKPOINTS_PER_WINDOW);
@@ -102,6 +102,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
     void update(PartitionEntry newer, ClusterMap map) {
         entry = newer;
         priority = map.task(task.id()).orElse(task).definition().contract().priority();
+        restoring = !map.overload().lightens(task.id()) && (copier.copying() || (restoring && !run.caughtUp));
         copier.update(map.overload().lightens(task.id()) && !finished(), entry.placement());
         if (copier.copying()) {
             run = new Run(Math.max(run.position, resumePoint()));
@@ -193,6 +194,12 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         copier.stop();
         checkpoints.delete();
         rows.delete();
+    }
+
+    /** No result waits for a child that is being prepared, or for a replica that an overload had left idle. */
+    private void queue(Runnable slice) {
+        boolean spare = entry.pending() || (restoring && !run.caughtUp);
+        loop.executeSlice(task.id(), spare ? Integer.MIN_VALUE : priority, spare || !run.caughtUp, slice);
     }
 
     /** Whether the partition was split, and has made all the rows that are its to make. */
