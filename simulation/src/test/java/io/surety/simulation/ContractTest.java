@@ -52,6 +52,7 @@ class ContractTest {
     private final SimulatedCluster cluster = new SimulatedCluster(5, 7);
     private final Simulation simulation = cluster.simulation();
     private final StreamModel model = new StreamModel(3_000);
+    private String manifest = MANIFEST;
     private LongSupplier loads = () -> simulation.random().nextLong(1_000_000);
 
     @Test
@@ -62,6 +63,33 @@ class ContractTest {
             assertThat(label(result)).isEqualTo("approximate");
             assertThat(result.get("slide_readings").asLong()).isEqualTo(240);
         });
+    }
+
+    /** Three open slides may each hold 40 more readings, and a median is off by half of those at worst. */
+    @Test
+    void whileItsWindowFillsAnEarlyAnswerFallsShortOnlyWhereNothingBetterCanBeProven() {
+        long first = startAndFill() - WINDOW_SECONDS - 5;
+        List<JsonNode> results = checked("early", first + 3, first + 40);
+        for (JsonNode result : results) {
+            double provable = 60.0
+                    / model.window(result.get("window_end").asLong(), WINDOW_SECONDS)
+                            .count();
+            assertThat(result.at("/quality/rank_error").asDouble()).isLessThanOrEqualTo(provable * 1.02);
+            assertThat(label(result)).isEqualTo(provable <= 0.02 ? "approximate" : "approximate degraded");
+        }
+        assertThat(results.getFirst().at("/quality/cause").asString()).contains("the best proven rank error was");
+    }
+
+    @Test
+    void withNoMaxRateATaskWaitsForALostPartitionAndSaysWhy() {
+        manifest = MANIFEST.replace("max_rate: 280", "").replace("ceiling: 1s", "ceiling: 4s");
+        long from = startAndFill();
+        cluster.machine(4).pause(8_000);
+        cluster.machine(5).pause(8_000);
+        simulation.runFor(30_000);
+        List<JsonNode> tolerant = checked("tolerant", from, from + 20);
+        assertThat(tolerant.stream().map(ContractTest::label).distinct()).containsExactly("exact delayed", "exact");
+        assertThat(tolerant.getFirst().at("/quality/cause").asString()).contains("no max_rate");
     }
 
     @Test
@@ -118,7 +146,7 @@ class ContractTest {
     /** Returns the next window_end. */
     private long startAndFill() {
         Gateway gateway = cluster.gateway(0);
-        simulation.await(gateway.apply(ManifestCompiler.compile(MANIFEST, new Manifest(List.of(), List.of())), false));
+        simulation.await(gateway.apply(ManifestCompiler.compile(manifest, new Manifest(List.of(), List.of())), false));
         StreamRoute route = simulation.await(gateway.route("readings"));
         simulation.runFor(1_200 - simulation.nowMs() % 1000);
         sendEverySecond(route);

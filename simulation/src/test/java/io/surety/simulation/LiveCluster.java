@@ -49,10 +49,14 @@ final class LiveCluster {
     /** The node that clients talk to. */
     int contact;
 
+    /** How much all loads grow each second. */
+    long risePerSecond;
+
     private final StreamModel model = new StreamModel(3_000);
     private final Set<ClusterStatus.Decision> decisions = new LinkedHashSet<>();
     private long from;
     private int refused;
+    private long leastLoad;
 
     LiveCluster(long seed, int nodes) {
         this(new SimulatedCluster(seed, nodes));
@@ -135,14 +139,19 @@ final class LiveCluster {
 
     /** Checks all of a task's results but the newest few, and returns each one's label. */
     List<String> checkedLabels(String task) {
-        long until = simulation.nowMs() / 1000 - 5;
+        return results(task, from, simulation.nowMs() / 1000 - 5).stream()
+                .map(this::checkedLabel)
+                .toList();
+    }
+
+    List<JsonNode> results(String task, long first, long last) {
         List<JsonNode> results = Results.read(
                 cluster,
                 contact,
                 task,
-                new ResultQuery(from, until, ResultQuery.Rows.ALL, Long.MAX_VALUE, 1, List.of(), false));
-        assertThat(results).hasSize((int) (until - from + 1));
-        return results.stream().map(this::checkedLabel).toList();
+                new ResultQuery(first, last, ResultQuery.Rows.ALL, Long.MAX_VALUE, 1, List.of(), false));
+        assertThat(results).hasSize((int) (last - first + 1));
+        return results;
     }
 
     private String checkedLabel(JsonNode result) {
@@ -173,11 +182,15 @@ final class LiveCluster {
     }
 
     private void sendEverySecond(StreamRoute route) {
+        leastLoad += risePerSecond;
         Map<Integer, List<Reading>> byPartition = new TreeMap<>();
         for (long home = 0; home < HOMES; home++) {
             for (long plug = 0; plug < 2; plug++) {
                 Reading reading = Reading.of(
-                        home, plug, simulation.nowMs(), simulation.random().nextLong(1_000_000));
+                        home,
+                        plug,
+                        simulation.nowMs(),
+                        leastLoad + simulation.random().nextLong(1_000_000));
                 byPartition
                         .computeIfAbsent(
                                 route.split(batchOf(route, List.of(reading)))

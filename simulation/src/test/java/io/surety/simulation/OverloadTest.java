@@ -3,11 +3,11 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.cluster.api.ClusterStatus;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /** Three tasks on machines whose operators are made to cost more than they can afford. */
 class OverloadTest {
@@ -47,7 +47,7 @@ class OverloadTest {
                         "restored background",
                         "ended the overload")
                 .doesNotHaveDuplicates()
-                .noneMatch(action -> action.startsWith("left strict"));
+                .noneMatch(action -> action.matches("left strict.*|moved (strict|background) .*"));
         assertThat(live.checkedLabels("strict")).containsOnly("exact");
         List<String> tolerant = live.checkedLabels("tolerant");
         List<String> background = live.checkedLabels("background");
@@ -59,12 +59,45 @@ class OverloadTest {
                 .contains("exact delayed by overload")
                 .endsWith("exact");
         assertThat(exactAtFirst(background)).isLessThanOrEqualTo(exactAtFirst(tolerant));
-        assertThat(Collections.frequency(background, "exact")).isLessThan(Collections.frequency(tolerant, "exact"));
+        assertThat(onTime(background)).isLessThan(onTime(tolerant));
         for (List<String> labels : List.of(tolerant, background)) {
             assertThat(labels.stream().dropWhile(label -> !label.endsWith("by overload")))
                     .allMatch(label -> label.equals("exact") || label.endsWith("by overload"));
         }
         assertThat(live.refused()).isZero();
+    }
+
+    /** The stream has no max_rate, so only the exact counts can prove these bounds. */
+    @Test
+    void onItsFallbackATaskHoldsItsMedianForAsLongAsThatIsCloseEnough() {
+        setCost(TOO_SLOW_US * 4 / 3);
+        live.runUntil("the fallback", 60, () -> !live.actions("moved tolerant").isEmpty());
+        long from = live.simulation.nowMs() / 1000;
+        live.run(10);
+        live.risePerSecond = 40_000;
+        live.run(20);
+        setCost(0);
+        requireRecovery();
+
+        assertThat(live.actions("").stream().filter(action -> action.matches("(left|moved|returned|restored) .*")))
+                .containsExactly(
+                        "left background to one replica of each partition",
+                        "left tolerant to one replica of each partition",
+                        "moved tolerant to its fallback",
+                        "returned tolerant to its declared quality",
+                        "restored tolerant",
+                        "restored background");
+        List<JsonNode> steady = live.results("tolerant", from, from + 9);
+        assertThat(steady.stream().map(result -> result.at("/globals/fleet")).distinct())
+                .hasSize(1);
+        List<JsonNode> rising = live.results("tolerant", from + 10, from + 26);
+        assertThat(rising.stream().map(result -> result.at("/globals/fleet")).distinct())
+                .hasSizeBetween(2, 4);
+        assertThat(rising.stream()
+                        .mapToDouble(result -> result.at("/quality/rank_error").asDouble())
+                        .max()
+                        .orElseThrow())
+                .isBetween(0.08, 0.1);
     }
 
     @Test
@@ -131,6 +164,10 @@ class OverloadTest {
                     .noneMatch(label -> label.contains("degraded"))
                     .endsWith("exact");
         }
+    }
+
+    private static long onTime(List<String> labels) {
+        return labels.stream().filter(label -> !label.contains("delayed")).count();
     }
 
     private static long exactAtFirst(List<String> labels) {

@@ -243,7 +243,7 @@ final class Controller {
         // A replica's word that it is whole counts only if it knew the marks that it must be whole up to.
         Loads loads = new Loads(taken.loadsSince(marksVersion), taken.busy(), absent(draft, nowMs));
         marksVersion = draft.version();
-        steward.plan(draft, loads, Strain.strainedTasks(draft, replica.machine()), nowMs);
+        steward.plan(draft, loads, Strain.of(draft, replica.machine()), nowMs);
     }
 
     private Set<String> absent(Draft draft, long nowMs) {

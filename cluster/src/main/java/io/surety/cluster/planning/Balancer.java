@@ -82,7 +82,10 @@ final class Balancer {
         }
     }
 
-    /** Takes the heaviest part that fits from the most loaded node that has one. */
+    /**
+     * Takes the heaviest part that fits from the most loaded node that has one. Replicas that compute rows for their
+     * peers go before all others, since that work goes with them.
+     */
     private void fill(Layout layout, List<Part> movable, String to, double leastGap, long nowMs) {
         record Choice(Part part, String from) {}
         movable.stream()
@@ -98,7 +101,8 @@ final class Balancer {
                         .filter(from -> layout.zonesAfter(part, from, to)
                                 >= layout.zones(part.placement().replicas()))
                         .map(from -> new Choice(part, from)))
-                .max(Comparator.comparingDouble(choice -> layout.load(choice.from)))
+                .max(Comparator.comparing((Choice choice) -> layout.computesAlone(choice.part, choice.from))
+                        .thenComparingDouble(choice -> layout.load(choice.from)))
                 .ifPresent(choice -> {
                     movable.remove(choice.part);
                     barredUntilMs.put(choice.part.name() + " on " + choice.from, nowMs + NO_RETURN_MS);
@@ -131,6 +135,8 @@ final class Balancer {
                         part.kind() == Part.Kind.PARTITION && !barredUntilMs.containsKey("leader of " + part.name()))
                 .flatMap(part -> part.placement().replicas().stream()
                         .filter(layout.usable()::contains)
+                        .filter(to -> !layout.computesAlone(part, leaderOf(part))
+                                || layout.loads().busy(to) < layout.loads().busy(leaderOf(part)))
                         .map(to -> new Choice(part, to, led.applyAsDouble(leaderOf(part)) - led.applyAsDouble(to))))
                 .filter(choice -> choice.gap
                         > Math.max(

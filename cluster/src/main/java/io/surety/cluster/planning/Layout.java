@@ -26,12 +26,14 @@ final class Layout {
     private final Map<String, Integer> copiesArriving = new HashMap<>();
     private final List<String> draining;
     private final List<String> usable;
+    private final boolean lightened;
 
     Layout(Draft draft, Loads loads, ToDoubleFunction<Part> weights) {
         ClusterMap map = draft.map();
         this.draft = draft;
         this.loads = loads;
         this.weights = weights;
+        this.lightened = !map.overload().lightened().isEmpty();
         this.draining = map.draining();
         this.usable = map.nodes().stream()
                 .map(NodeAddress::id)
@@ -63,6 +65,13 @@ final class Layout {
 
     boolean draining(String node) {
         return draining.contains(node);
+    }
+
+    /** Whether an overload has left some task's rows to this replica. */
+    boolean computesAlone(Part part, String node) {
+        return lightened
+                && part.kind() == Part.Kind.PARTITION
+                && part.placement().replicas().getFirst().equals(node);
     }
 
     double weight(Part part) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,16 @@ public record Loads(SortedMap<String, NodeLoad> nodes, Map<String, Double> busyB
     /** 0 for a node that said nothing. */
     double busy(String node) {
         return busyByNode.getOrDefault(node, 0.0);
+    }
+
+    /** How many of a node's workers a task's keyed operators occupy. */
+    double taskCores(String node, long taskId) {
+        NodeLoad load = nodes.get(node);
+        return load == null ? 0 : load.taskCores().getOrDefault(taskId, 0.0);
+    }
+
+    double sum(ToDoubleFunction<String> ofNode) {
+        return nodes.keySet().stream().mapToDouble(ofNode).sum();
     }
 
     int cores(String node) {

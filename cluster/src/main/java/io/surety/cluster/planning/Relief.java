@@ -6,6 +6,8 @@ import io.surety.cluster.catalog.Overload;
 import io.surety.cluster.catalog.Part;
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.TaskEntry;
+import io.surety.query.manifest.Contract;
+import io.surety.query.plan.GlobalAggregate;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which tasks give way when CPU is short, and when they come back. It takes one step at a time and then looks
@@ -25,6 +28,9 @@ final class Relief {
 
     private static final double IDLE = 0.5;
     private static final double FITS = 0.7;
+    /** What a task is taken to cost at its declared quality, over its cost on its fallback. */
+    private static final double FULL_QUALITY_COST = 2;
+
     private static final int LEAST_CALM_SURVEYS = 4;
     private static final int MOST_CALM_SURVEYS = 256;
     private static final long RELAPSE_MS = 120_000;
@@ -34,39 +40,30 @@ final class Relief {
             .thenComparing(task -> task.definition().contract().fallback() == null)
             .thenComparing(Comparator.comparingLong(TaskEntry::id).reversed());
 
+    private List<TaskEntry> lateBefore = List.of();
     private int shortSurveys;
     private int surveysGivenToMoves;
     private int calmSurveys;
     private int calmNeeded = LEAST_CALM_SURVEYS;
     private long relapseUntilMs = Long.MIN_VALUE;
 
-    void plan(Draft draft, Loads loads, List<TaskEntry> strained, long nowMs) {
-        ClusterMap map = draft.map();
-        List<Part> parts = Part.allOf(map);
-        List<TaskEntry> lightened = map.tasks().stream()
-                .filter(task -> map.overload().lightens(task.id()))
-                .sorted(WEAKEST_FIRST)
-                .toList();
+    void plan(Draft draft, Loads loads, Shortfall shortfall, long nowMs) {
+        List<Part> parts = Part.allOf(draft.map());
         List<String> shortNodes = shortNodes(parts, loads::busy, Loads.SHORT);
-        if (!shortNodes.isEmpty() && !strained.isEmpty()) {
-            calmSurveys = 0;
-            if (++shortSurveys >= SURVEYS_PER_STEP) {
-                shortSurveys = 0;
-                declare(draft, loads, shortNodes, strained);
-                if (!waitsForMoves(parts, loads)) {
-                    lightenNext(draft, strained, nowMs);
-                }
+        List<TaskEntry> starved = shortNodes.isEmpty() ? List.of() : shortfall.strained();
+        List<TaskEntry> lateTwice =
+                shortfall.late().stream().filter(lateBefore::contains).toList();
+        lateBefore = shortfall.late();
+        shortSurveys = starved.isEmpty() ? 0 : shortSurveys + 1;
+        if (shortSurveys >= SURVEYS_PER_STEP) {
+            shortSurveys = 0;
+            declare(draft, loads, shortNodes, starved);
+            if (!waitsForMoves(parts, loads)) {
+                giveWay(draft, starved, lateTwice, nowMs);
             }
-            return;
         }
-        shortSurveys = 0;
-        boolean fits = lightened.isEmpty()
-                || shortNodes(parts, busyWith(map, loads, lightened.getLast()), FITS)
-                        .isEmpty();
-        calmSurveys = fits && map.overload().declared() ? calmSurveys + 1 : 0;
-        if (calmSurveys >= (lightened.isEmpty() ? LEAST_CALM_SURVEYS : calmNeeded)) {
-            calmSurveys = 0;
-            restoreNext(draft, lightened, nowMs);
+        if (draft.map().overload().declared()) {
+            comeBack(draft, parts, loads, starved, nowMs);
         }
     }
 
@@ -83,14 +80,30 @@ final class Relief {
                 .orElse(List.of());
     }
 
+    /** Whether a task would be on time at its declared quality, given that weaker tasks would give way to it. */
+    private static boolean affordsQuality(
+            ClusterMap map, List<Part> parts, Loads loads, List<TaskEntry> starved, TaskEntry task) {
+        ToDoubleFunction<String> added = node -> (FULL_QUALITY_COST - 1) * loads.taskCores(node, task.id());
+        ToDoubleFunction<String> weaker = node -> map.tasks().stream()
+                .filter(other -> priority(other) < priority(task))
+                .mapToDouble(other -> loads.taskCores(node, other.id()))
+                .sum();
+        // If work that goes after it is on time, then so would it be with that much more.
+        boolean weakerShowRoom = starved.isEmpty() && loads.sum(weaker) > Loads.SHORT * loads.sum(added);
+        return weakerShowRoom
+                || (starved.stream().allMatch(other -> priority(other) < priority(task))
+                        && fits(
+                                parts,
+                                node -> loads.busy(node)
+                                        + (added.applyAsDouble(node) - weaker.applyAsDouble(node))
+                                                / loads.cores(node)));
+    }
+
     /** How busy each node would be if all its replicas computed a task again. */
-    private static ToDoubleFunction<String> busyWith(ClusterMap map, Loads loads, TaskEntry task) {
+    private static ToDoubleFunction<String> busyOnAllReplicas(ClusterMap map, Loads loads, TaskEntry task) {
         List<PartitionEntry> partitions =
                 map.stream(task.streamId()).orElseThrow().currentPartitions();
-        double coresEach = loads.nodes().values().stream()
-                        .mapToDouble(node -> node.taskCores().getOrDefault(task.id(), 0.0))
-                        .sum()
-                / partitions.size();
+        double coresEach = loads.sum(node -> loads.taskCores(node, task.id())) / partitions.size();
         Map<String, Double> added = new HashMap<>();
         partitions.stream()
                 .flatMap(partition -> partition.placement().replicas().stream().skip(1))
@@ -101,7 +114,7 @@ final class Relief {
     private static void declare(Draft draft, Loads loads, List<String> nodes, List<TaskEntry> strained) {
         if (!draft.map().overload().declared()) {
             String cause = "CPU is short on " + String.join(", ", nodes);
-            draft.setOverload(new Overload(cause, List.of()));
+            draft.setOverload(new Overload(cause, List.of(), List.of()));
             draft.record(
                     "declared an overload",
                     cause + " ("
@@ -121,48 +134,97 @@ final class Relief {
         return moving && surveysGivenToMoves <= SURVEYS_FOR_MOVES;
     }
 
-    /** No task gives way to one of lower priority, and one with no fallback only to one of higher priority. */
-    private void lightenNext(Draft draft, List<TaskEntry> strained, long nowMs) {
+    /** The weakest task that has anything left to give first gives up its spare operators, and then its quality. */
+    private void giveWay(Draft draft, List<TaskEntry> starved, List<TaskEntry> late, long nowMs) {
         ClusterMap map = draft.map();
-        int strongest = strained.stream().mapToInt(Relief::priority).max().orElseThrow();
-        map.tasks().stream()
-                .filter(task -> task.first() != null
-                        && task.plan().keyed() != null
-                        && !map.overload().lightens(task.id()))
-                .filter(task -> priority(task) < strongest
-                        || (priority(task) == strongest
-                                && task.definition().contract().fallback() != null))
+        Overload overload = map.overload();
+        TaskEntry task = map.tasks().stream()
+                .filter(each -> each.first() != null && each.plan().keyed() != null)
+                .filter(each -> overload.lightens(each.id())
+                        ? mayDegrade(map, each, late)
+                        : starved.stream().anyMatch(other -> yields(each, other)))
                 .min(WEAKEST_FIRST)
-                .ifPresent(task -> {
-                    calmNeeded = nowMs < relapseUntilMs
-                            ? Math.min(MOST_CALM_SURVEYS, 2 * calmNeeded)
-                            : map.overload().lightened().isEmpty() ? LEAST_CALM_SURVEYS : calmNeeded;
-                    relapseUntilMs = Long.MIN_VALUE;
-                    draft.setOverload(new Overload(
-                            map.overload().cause(),
-                            Stream.concat(map.overload().lightened().stream(), Stream.of(task.id()))
-                                    .toList()));
-                    draft.record(
-                            "left " + task.name() + " to one replica of each partition",
-                            "overload: " + lateTasks(strained));
-                });
+                .orElse(null);
+        if (task == null) {
+            return;
+        }
+        calmSurveys = 0;
+        calmNeeded = nowMs < relapseUntilMs
+                ? Math.min(MOST_CALM_SURVEYS, 2 * calmNeeded)
+                : overload.lightened().isEmpty() ? LEAST_CALM_SURVEYS : calmNeeded;
+        relapseUntilMs = Long.MIN_VALUE;
+        String cause = "overload: " + lateTasks(starved);
+        if (overload.lightens(task.id())) {
+            draft.setOverload(overload.degrading(task.id(), true));
+            draft.record("moved " + task.name() + " to its fallback", cause);
+        } else {
+            draft.setOverload(overload.lightening(task.id(), true));
+            draft.record("left " + task.name() + " to one replica of each partition", cause);
+        }
     }
 
-    private void restoreNext(Draft draft, List<TaskEntry> lightened, long nowMs) {
-        if (lightened.isEmpty()) {
+    /** No task gives way to one of lower priority, and one with no fallback only to one of higher priority. */
+    private static boolean yields(TaskEntry task, TaskEntry other) {
+        return priority(task) < priority(other)
+                || (priority(task) == priority(other)
+                        && task.definition().contract().fallback() != null);
+    }
+
+    /** Only for keyed operators that are really late, since all other work already goes before them. */
+    private static boolean mayDegrade(ClusterMap map, TaskEntry task, List<TaskEntry> late) {
+        Contract.Fallback fallback = task.definition().contract().fallback();
+        return fallback != null
+                && fallback.rankError() > 0
+                && !map.overload().degrades(task.id())
+                && map.stream(task.streamId()).orElseThrow().definition().wallClock()
+                && task.plan().globals().stream().anyMatch(GlobalAggregate::mayBeApproximate)
+                && late.stream().anyMatch(other -> other.plan().keyed() != null && yields(task, other));
+    }
+
+    /** Quality comes back first, and does not wait for weaker tasks to catch up. Spare operators do. */
+    private void comeBack(Draft draft, List<Part> parts, Loads loads, List<TaskEntry> starved, long nowMs) {
+        ClusterMap map = draft.map();
+        Overload overload = map.overload();
+        TaskEntry degraded = strongest(map, overload.onFallback());
+        TaskEntry lightened = strongest(map, overload.lightened());
+        if (degraded != null) {
+            if (staysCalm(affordsQuality(map, parts, loads, starved, degraded), calmNeeded)) {
+                relapseUntilMs = nowMs + RELAPSE_MS;
+                draft.setOverload(overload.degrading(degraded.id(), false));
+                draft.record("returned " + degraded.name() + " to its declared quality", "there is CPU for it again");
+            }
+        } else if (lightened != null) {
+            if (staysCalm(starved.isEmpty() && fits(parts, busyOnAllReplicas(map, loads, lightened)), calmNeeded)) {
+                relapseUntilMs = nowMs + RELAPSE_MS;
+                draft.setOverload(overload.lightening(lightened.id(), false));
+                draft.record("restored " + lightened.name(), "there is CPU for all its replicas again");
+            }
+        } else if (staysCalm(starved.isEmpty(), LEAST_CALM_SURVEYS)) {
             surveysGivenToMoves = 0;
             draft.setOverload(Overload.NONE);
             draft.record("ended the overload", "no task is late for want of CPU");
-        } else {
-            relapseUntilMs = nowMs + RELAPSE_MS;
-            draft.setOverload(new Overload(
-                    draft.map().overload().cause(),
-                    lightened.stream()
-                            .limit(lightened.size() - 1L)
-                            .map(TaskEntry::id)
-                            .toList()));
-            draft.record("restored " + lightened.getLast().name(), "there is CPU for all its replicas again");
         }
+    }
+
+    /** Whether enough surveys in a row have been calm. If so, the count starts again. */
+    private boolean staysCalm(boolean calm, int surveysNeeded) {
+        calmSurveys = calm ? calmSurveys + 1 : 0;
+        if (calmSurveys < surveysNeeded) {
+            return false;
+        }
+        calmSurveys = 0;
+        return true;
+    }
+
+    private static boolean fits(List<Part> parts, ToDoubleFunction<String> busy) {
+        return shortNodes(parts, busy, FITS).isEmpty();
+    }
+
+    private static @Nullable TaskEntry strongest(ClusterMap map, List<Long> ids) {
+        return map.tasks().stream()
+                .filter(task -> ids.contains(task.id()))
+                .max(WEAKEST_FIRST)
+                .orElse(null);
     }
 
     private static String lateTasks(List<TaskEntry> strained) {

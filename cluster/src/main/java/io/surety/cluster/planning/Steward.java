@@ -3,16 +3,13 @@ package io.surety.cluster.planning;
 import io.surety.cluster.catalog.Draft;
 import io.surety.cluster.catalog.Part;
 import io.surety.cluster.catalog.StreamEntry;
-import io.surety.cluster.catalog.TaskEntry;
-import java.util.List;
 
 /** Turns surveys into changes of placement, and then into relief from overload. What it remembers only damps them, so a new controller may start afresh. */
 public final class Steward {
     private final Balancer balancer = new Balancer();
     private final Relief relief = new Relief();
 
-    /** {@code strained} are the tasks whose results come at or past their ceiling. */
-    public void plan(Draft draft, Loads loads, List<TaskEntry> strained, long nowMs) {
+    public void plan(Draft draft, Loads loads, Shortfall shortfall, long nowMs) {
         balancer.observe(Part.allOf(draft.map()), loads, nowMs);
         Layout layout = new Layout(draft, loads, balancer::weight);
         Moves.advance(layout);
@@ -21,6 +18,6 @@ public final class Steward {
             balancer.balance(layout, nowMs);
         }
         layout.save();
-        relief.plan(draft, loads, strained, nowMs);
+        relief.plan(draft, loads, shortfall, nowMs);
     }
 }

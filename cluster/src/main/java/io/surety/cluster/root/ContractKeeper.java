@@ -15,6 +15,7 @@ import io.surety.query.plan.QueryPlan;
 import io.surety.storage.Span;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one task's contract: the one place that decides when a result may be less than exact, and that labels it. It is
- * consulted about the oldest undecided result while the exact answer to that is not in.
+ * consulted about the oldest undecided result while the exact answer to that is not in, and about every exact answer,
+ * which may be more than an overloaded cluster can afford.
  */
 final class ContractKeeper {
     /** Input that moved this recently is catching up, and will soon give the exact answer. */
@@ -39,11 +41,13 @@ final class ContractKeeper {
     private final RowProgress rows;
     private final Runnable wake;
     private final Supplier<Overload> overload;
+    private final HeldQuantiles held;
     private final long startedAtMs;
     private Loop.@Nullable Timer timer;
     private long timerAtMs;
     private boolean asking;
     private long nextAskAtMs;
+    private long exactAtMs;
     private long estimatedSlide = Long.MIN_VALUE;
     private @Nullable Globals bestEstimate;
     private long coveredSlide = Long.MIN_VALUE;
@@ -72,7 +76,20 @@ final class ContractKeeper {
         this.series = series;
         this.rows = rows;
         this.wake = wake;
+        this.held = new HeldQuantiles(series);
         this.startedAtMs = clock.nowMs();
+    }
+
+    /** The globals to decide, given the exact ones. They differ only for a task that was moved to its fallback. */
+    Globals affordable(TaskEntry task, long windowEnd, Globals exact) {
+        exactAtMs = clock.nowMs();
+        Contract.Fallback fallback = task.contractAt(windowEnd).contract().fallback();
+        if (fallback == null || !overload.get().degrades(task.id())) {
+            held.release(task);
+            return exact;
+        }
+        noteOverload(windowEnd);
+        return held.hold(task, windowEnd, exact, fallback.rankError());
     }
 
     /** Globals that the contract allows now, or null. Arranges to wake the root when that may change. */
@@ -104,6 +121,11 @@ final class ContractKeeper {
         Contract.Fallback fallback = contract.fallback();
         double allowed =
                 fallback != null && isTime(deadlines.degradeAtMs()) ? fallback.rankError() : contract.rankError();
+        if (stream.definition().maxRate() == 0) {
+            obstacle += "; with no max_rate, no rank error could be proven";
+        } else if (bestEstimate != null && bestEstimate.rankError() < 1) {
+            obstacle += String.format(Locale.ROOT, "; the best proven rank error was %.2g", bestEstimate.rankError());
+        }
         if (bestEstimate != null && bestEstimate.rankError() <= allowed) {
             return bestEstimate;
         }
@@ -120,7 +142,9 @@ final class ContractKeeper {
                 Deadlines.of(windowEnd, stream.schema().latenessMs(), contract).withholdAtMs())) {
             return null;
         }
-        noteObstacle(stream, rows.waitingFor(windowEnd), windowEnd);
+        // Rows that follow hard on late globals are not what held the result up.
+        boolean globalsWereLate = windowEnd <= obstacleThrough && clock.nowMs() - exactAtMs < OVERDUE_RETRY_MS;
+        noteObstacle(stream, globalsWereLate ? obstacle : rows.waitingFor(windowEnd), windowEnd);
         Contract.Fallback fallback = contract.fallback();
         if (fallback == null || !mayWithhold(task, contract)) {
             return null;

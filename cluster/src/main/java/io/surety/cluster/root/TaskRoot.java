@@ -166,7 +166,8 @@ final class TaskRoot {
             Globals globals = WindowSummary.globalsOf(
                     task.plan(),
                     window -> Objects.requireNonNull(series.get(window)).at(slide));
-            items.add(new Span.Item(slide, globals.encode()));
+            items.add(
+                    new Span.Item(slide, keeper.affordable(task, slide, globals).encode()));
             if (items.size() == MAX_GLOBALS_PER_DECISION) {
                 return new Span(after, slide, items);
             }

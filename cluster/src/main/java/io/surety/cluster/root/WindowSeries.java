@@ -40,6 +40,7 @@ final class WindowSeries {
     private final List<BigDecimal> quantiles;
     private final Runnable onProgress;
     private final WindowEstimator estimator;
+    private final WatchedValues watched = new WatchedValues();
 
     /** Each holds from its slide until the next one's. */
     private final NavigableMap<Long, WindowSummary> summaries = new TreeMap<>();
@@ -77,6 +78,10 @@ final class WindowSeries {
 
     WindowEstimator estimator() {
         return estimator;
+    }
+
+    WatchedValues watched() {
+        return watched;
     }
 
     long progressedAtMs() {
@@ -171,11 +176,13 @@ final class WindowSeries {
             Arrays.setAll(totals, range -> Objects.requireNonNullElse(changed[range], totals[range]));
             batch.summaries.put(slide, summarize(slide, totals, counts.isOrdered(slide, seconds), searches));
         });
-        return RankSearch.run(
+        RankSearch.Owners owners =
+                (range, questions) -> ask(ranges.get(range), answers.get(range).node(), questions);
+        return Async.all(
                         loop,
-                        searches,
-                        (range, questions) ->
-                                ask(ranges.get(range), answers.get(range).node(), questions))
+                        List.of(
+                                RankSearch.run(loop, searches, owners),
+                                watched.rank(loop, batch.summaries, ranges.size(), owners)))
                 .thenApply(_ -> batch);
     }
 
@@ -198,7 +205,7 @@ final class WindowSeries {
             failures += total.failures();
             sum = sum.add(total.sum());
         }
-        WindowSummary summary = new WindowSummary(count, sum, failures, new TreeMap<>());
+        WindowSummary summary = new WindowSummary(count, sum, failures, new TreeMap<>(), new TreeMap<>());
         for (BigDecimal quantile : count == 0 ? List.<BigDecimal>of() : quantiles) {
             searches.add(new RankSearch(
                     slide,

@@ -17,8 +17,14 @@ import org.jspecify.annotations.Nullable;
  * What a whole window holds, over all value ranges.
  *
  * @param quantiles empty while the window is
+ * @param watched where the values stand that tasks hold in place of quantiles
  */
-record WindowSummary(long count, BigInteger sum, long failures, SortedMap<BigDecimal, RankEvidence> quantiles) {
+record WindowSummary(
+        long count,
+        BigInteger sum,
+        long failures,
+        SortedMap<BigDecimal, RankEvidence> quantiles,
+        SortedMap<Long, RankEvidence> watched) {
     boolean isEmpty() {
         return count == 0 && failures == 0;
     }

@@ -42,10 +42,12 @@ public final class KeyedBenchmark {
     private static final int WINDOW = 3600;
     private static final int TIMED_SLIDES = 600;
     private static final int CHECKPOINT_AGE = 90;
+    private static final double HELD_ERROR = 0.001;
     private static final int LAST = WINDOW + TIMED_SLIDES;
 
     private final BlockStore blocks;
     private final long[] medians = new long[LAST + 1];
+    private final long[] heldMedians = new long[LAST + 1];
     private final long[] readingsThrough = new long[LAST + 1];
     private final long[] histogram = new long[Trace.MAX_LOAD + 1];
     private long longestCallNs;
@@ -68,17 +70,16 @@ public final class KeyedBenchmark {
     }
 
     private String run(String name) throws IOException {
-        QueryPlan outliers =
-                ManifestCompiler.compile(Files.readString(MANIFEST), new Manifest(List.of(), List.of()))
-                        .tasks()
-                        .stream()
-                        .filter(task -> task.name().equals("outliers_1h"))
-                        .findFirst()
-                        .orElseThrow()
-                        .plan();
+        String manifest = Files.readString(MANIFEST);
+        QueryPlan outliers = outliersOf(manifest);
+        // Written so, the comparison cannot be planned as a threshold, and every plug's median is kept.
+        QueryPlan kept = outliersOf(manifest.replace("plug_median > fleet_median", "plug_median - fleet_median > 0"));
         return switch (name) {
             case "decode" -> timeDecoding();
             case "median" -> time(outliers, slide -> medians[slide]);
+            case "held" -> time(outliers, slide -> heldMedians[slide]);
+            case "kept" -> time(kept, slide -> medians[slide]);
+            case "kept-held" -> time(kept, slide -> heldMedians[slide]);
             // A median's rank moves by at most one slide's readings in a slide.
             case "drift" -> time(outliers, slide -> valueAt(0.6 + (slide - WINDOW) / (double) WINDOW));
             case "creep" -> time(outliers, slide -> valueAt(0.6 + 0.1 * (slide - WINDOW) / WINDOW));
@@ -87,6 +88,14 @@ public final class KeyedBenchmark {
             case "earliest" -> time(plan(Kind.MIN, PlugStream.TIME), _ -> 0);
             default -> time(plan(Kind.valueOf(name), PlugStream.LOAD), _ -> 0);
         };
+    }
+
+    private static QueryPlan outliersOf(String manifest) {
+        return ManifestCompiler.compile(manifest, new Manifest(List.of(), List.of())).tasks().stream()
+                .filter(task -> task.name().equals("outliers_1h"))
+                .findFirst()
+                .orElseThrow()
+                .plan();
     }
 
     /** An aggregate for each plug, summed by home. */
@@ -118,6 +127,10 @@ public final class KeyedBenchmark {
                 below += histogram[median++];
             }
             medians[slide] = median;
+            int held = (int) heldMedians[slide - 1];
+            long between = Arrays.stream(histogram, Math.min(held, median), Math.max(held, median) + 1)
+                    .sum();
+            heldMedians[slide] = between <= HELD_ERROR * 2 * rank ? held : median;
         }
         Arrays.parallelPrefix(histogram, Long::sum);
     }

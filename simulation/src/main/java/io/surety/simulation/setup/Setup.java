@@ -79,7 +79,7 @@ public record Setup(
     /** A contract that the shape and the stream allow. */
     public static Contract contract(Dice dice, Shape shape, StreamDefinition stream) {
         long afterCloseMs = stream.schema().latenessMs() + dice.pick(List.of(500, 1_000));
-        if (stream.maxRate() == 0 || shape == Shape.FLEET) {
+        if (shape == Shape.FLEET || (stream.maxRate() == 0 && shape != Shape.OUTLIERS)) {
             return new Contract(0, afterCloseMs, null, 0);
         }
         double coverage = shape == Shape.OUTLIERS ? dice.pick(List.of(1.0, 0.75, 0.25, 0.25)) : 1;

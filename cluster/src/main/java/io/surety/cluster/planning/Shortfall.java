@@ -1,0 +1,12 @@
+package io.surety.cluster.planning;
+
+import io.surety.cluster.catalog.TaskEntry;
+import java.util.List;
+
+/**
+ * The live tasks that are short of time.
+ *
+ * @param strained their results come near their ceiling, or later
+ * @param late those of them whose results do not make it whole
+ */
+public record Shortfall(List<TaskEntry> strained, List<TaskEntry> late) {}
