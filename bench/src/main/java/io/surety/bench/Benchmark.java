@@ -31,8 +31,10 @@ public final class Benchmark {
 
     public static Report run(Settings settings, Site site, Consumer<String> progress)
             throws IOException, InterruptedException {
-        if (settings.faults() > 0 && site.localCluster().isEmpty()) {
-            throw new IllegalArgumentException("faults need a cluster that the benchmark has started itself");
+        if ((settings.faults() > 0 || settings.scenario() == Scenario.RESIZE)
+                && site.localCluster().isEmpty()) {
+            throw new IllegalArgumentException(
+                    "faults and resize need a cluster that the benchmark has started itself");
         }
         return settings.scenario() == Scenario.RAMP
                 ? Ramp.run(settings, site, progress)
@@ -95,6 +97,9 @@ public final class Benchmark {
             if (settings.scenario() == Scenario.RECONNECT) {
                 report.put("reconnect_ms", session.reconnectHomes());
             }
+            if (settings.scenario() == Scenario.RESIZE) {
+                new Resizing(site.localCluster().orElseThrow(), api, progress).run(report);
+            }
             if (settings.scenario().measuresSkew()) {
                 SkewMeter skew = new SkewMeter(api);
                 skew.watch(from, settings.seconds(), progress);
@@ -108,7 +113,10 @@ public final class Benchmark {
             long lastEnd = until - latenessSeconds;
             // The load goes on until the last timed result is in.
             session.awaitResults(lastEnd);
-            stopwatch.addRates(report);
+            // The nodes that it meters are not those of a resized cluster.
+            if (settings.scenario() != Scenario.RESIZE) {
+                stopwatch.addRates(report);
+            }
             session.finish(lastEnd);
             stopwatch.addAcknowledgements(report);
             ResultFigures figures = new ResultFigures(session, from - latenessSeconds + 1, lastEnd);

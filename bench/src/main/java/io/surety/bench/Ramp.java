@@ -28,7 +28,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Raises the load on three tasks until the middle one falls short even in its cheaper mode, holds it there, adds nodes,
+ * Raises the load on three tasks until the middle one is on its fallback and the lowest is falling behind, holds it there, adds nodes,
  * and waits until all are exact and on time again. The first nodes share one core and the new ones share three more, so
  * that a small machine can play both parts.
  */
@@ -41,6 +41,7 @@ final class Ramp {
     private static final int FIRST_STEP = 2;
     private static final int SECONDS_PER_STEP = 5;
     private static final int WARM_UP_SECONDS = 40;
+    private static final int CLEARLY_BEHIND_SECONDS = 4;
     private static final int RECOVERED_SECONDS = 20;
     private static final int PATIENCE_SECONDS = 300;
     private static final double FALLBACK_ERROR = 0.05;
@@ -53,16 +54,16 @@ final class Ramp {
                 key: [home, plug]
                 lateness: 5s
             tasks:
-              strict: {sql: SQL, contract: {quality: exact, ceiling: 6s, priority: 2}}
-              tolerant: {sql: SQL, contract: {quality: exact, ceiling: 6s, priority: 1, fallback: {rank_error: %s, min_coverage: %s}}}
-              background: {sql: SQL, contract: {quality: exact, ceiling: 6s, priority: 0}}
+              strict: {sql: CHEAP, contract: {quality: exact, ceiling: 6s, priority: 2}}
+              tolerant: {sql: COSTLY, contract: {quality: exact, ceiling: 6s, priority: 1, fallback: {rank_error: %s, min_coverage: %s}}}
+              background: {sql: COSTLY, contract: {quality: exact, ceiling: 6s, priority: 0}}
             """.formatted(FALLBACK_ERROR, MIN_COVERAGE);
-    /** Voltline's outliers, written so that every plug's median is really kept: the tasks then cost more than ingest. */
+    /** Voltline's outliers. Its comparison can be written so that every plug's median is really kept, which costs more than ingest. */
     private static final String SQL = """
             WITH plugs AS (SELECT window_end, home, plug, MEDIAN(load) AS plug_median FROM HOP GROUP BY window_end, home, plug),
             fleet AS (SELECT window_end, MEDIAN(load) AS fleet_median FROM HOP GROUP BY window_end)
-            SELECT home, COUNT(*) FILTER (WHERE plug_median - fleet_median > 0) AS above, COUNT(*) AS plugs,
-            CAST(COUNT(*) FILTER (WHERE plug_median - fleet_median > 0) AS DOUBLE) / COUNT(*) AS share
+            SELECT home, COUNT(*) FILTER (WHERE ABOVE) AS above, COUNT(*) AS plugs,
+            CAST(COUNT(*) FILTER (WHERE ABOVE) AS DOUBLE) / COUNT(*) AS share
             FROM plugs JOIN fleet USING (window_end) GROUP BY window_end, home
             """;
 
@@ -75,6 +76,7 @@ final class Ramp {
     private final List<Subscriber> subscribers = new ArrayList<>();
     private final List<TaskRecord> records = new ArrayList<>();
     private final Findings findings = new Findings();
+    private long addedAtSecond;
 
     private Ramp(Settings settings, ClusterApi api, Consumer<String> progress) {
         this.settings = settings;
@@ -95,7 +97,11 @@ final class Ramp {
         progress.accept("seed=" + settings.seed());
         String hop = "HOP(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '" + settings.windowSeconds()
                 + "' SECOND(9))";
-        api.apply(MANIFEST.replace("SQL", JsonMapper.shared().writeValueAsString(SQL.replace("HOP", hop))), false);
+        String sql = JsonMapper.shared().writeValueAsString(SQL.replace("HOP", hop));
+        api.apply(
+                MANIFEST.replace("CHEAP", sql.replace("ABOVE", "plug_median > fleet_median"))
+                        .replace("COSTLY", sql.replace("ABOVE", "plug_median - fleet_median > 0")),
+                false);
         Trace trace = Trace.of(
                 new TraceSpec(settings.seed(), settings.profile(), settings.homes(), settings.plugs(), startSecond));
         Ledger ledger = new Ledger(trace, this::plugsAt);
@@ -144,8 +150,7 @@ final class Ramp {
         pass(WARM_UP_SECONDS);
         // Cold code and a filling window can pass for overload, so the rise starts from a calm cluster.
         awaitCalm(1);
-        long riseFrom = Session.nowSecond();
-        for (int step = FIRST_STEP + 1; !timeline.fellShortWhenLightened("tolerant", riseFrom); step++) {
+        for (int step = FIRST_STEP + 1; !timeline.onFallback() || secondsBehind() < CLEARLY_BEHIND_SECONDS; step++) {
             if (step > STEPS) {
                 throw new IOException("the cluster carried all " + settings.plugs() + " plugs; raise --plugs");
             }
@@ -155,6 +160,7 @@ final class Ramp {
         pass(settings.seconds());
         int added = api.urls().size();
         timeline.note(System.currentTimeMillis(), "started " + added + " more nodes", "the benchmark", progress);
+        addedAtSecond = Session.nowSecond();
         cluster.addNodes(added, FIRST_CORES, ADDED_CORES);
         awaitCalm(RECOVERED_SECONDS);
     }
@@ -201,7 +207,7 @@ final class Ramp {
         report.put("window_s", settings.windowSeconds());
         report.put("peak_plugs", plugsAt(lastEnd));
         report.put("seconds", lastEnd - startSecond);
-        timeline.addFigures(lastEnd, report);
+        timeline.addFigures(addedAtSecond, lastEnd, report);
         report.put("refused", tally.refused().values().stream().reduce(0L, Long::sum));
         report.put("wrong", findings.wrong());
         report.setPlot(new RampPlot(timeline, lastEnd).svg());

@@ -91,7 +91,8 @@ final class RampPlot {
     /** Numbers the events on the panels and lists them below. Returns the height that is then needed. */
     private int events(int bottom) {
         List<Timeline.Event> shown = timeline.events().stream()
-                .filter(event -> event.action().matches("(declared|ended|left|restored|started) .*"))
+                .filter(event ->
+                        event.action().matches("(declared|ended|left|restored|returned|started) .*|.* fallback"))
                 .toList();
         for (int index = 0; index < shown.size(); index++) {
             double second = shown.get(index).atMs() / 1000.0 - timeline.startSecond();

@@ -22,6 +22,8 @@ public enum Scenario {
     REPLAY(90_000, 0),
     /** Live from an empty stream: the load rises past capacity and stays there for a while, and then nodes are added. */
     RAMP(30, 0),
+    /** Live, while as many nodes again join, and then one is drained, stopped and removed. */
+    RESIZE(60, 0),
     /** As FLAT_OUT, but for each task of the examples alone, at several sizes, and unchecked. */
     EXAMPLES(300, 0);
 

@@ -46,7 +46,9 @@ public record Settings(
         require(seconds >= 0 && faults >= 0 && (seconds > 0 || faults > 0), "there must be seconds or faults to time");
         require(protocol != Protocol.MQTT || scenario.live(), scenario + " is not live, so it cannot use mqtt");
         require(protocol == Protocol.MQTT || scenario != Scenario.RECONNECT, scenario + " needs mqtt");
-        require(faults == 0 || (scenario.live() && scenario != Scenario.RAMP), scenario + " takes no faults");
+        require(
+                faults == 0 || (scenario.live() && scenario != Scenario.RAMP && scenario != Scenario.RESIZE),
+                scenario + " takes no faults");
         require(
                 batchPlugs >= 1 && subscribers >= 1 && connections >= 1 && checkedHomes >= 1,
                 "the batch, subscribers, connections and checked homes must each be at least 1");

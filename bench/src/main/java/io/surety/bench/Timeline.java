@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
+import java.util.stream.IntStream;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
@@ -38,6 +39,7 @@ final class Timeline {
     private final Map<String, List<Point>> points = new LinkedHashMap<>();
     private final Set<Event> events = new LinkedHashSet<>();
     private boolean overloaded;
+    private boolean onFallback;
 
     Timeline(long startSecond, int latenessSeconds, LongToIntFunction plugs) {
         this.startSecond = startSecond;
@@ -65,6 +67,7 @@ final class Timeline {
     synchronized void note(long atMs, String action, String cause, Consumer<String> progress) {
         if (events.add(new Event(atMs, action))) {
             overloaded = action.equals("declared an overload") || (overloaded && !action.equals("ended the overload"));
+            onFallback = action.endsWith("to its fallback") || (onFallback && !action.endsWith("declared quality"));
             progress.accept("%4d s  %s (%s)".formatted(atMs / 1000 - startSecond, action, cause));
         }
     }
@@ -73,12 +76,8 @@ final class Timeline {
         return overloaded;
     }
 
-    /** Whether a task has a degraded or delayed result, even though it had been left to one replica after a second. */
-    synchronized boolean fellShortWhenLightened(String task, long second) {
-        return events.stream()
-                .filter(event -> event.atMs >= second * 1000 && event.action.startsWith("left " + task))
-                .flatMap(event -> points.getOrDefault(task, List.of()).stream().skip(event.atMs / 1000 - startSecond))
-                .anyMatch(point -> point.degraded || point.delayed);
+    synchronized boolean onFallback() {
+        return onFallback;
     }
 
     synchronized String describe(long windowEnd) {
@@ -98,7 +97,7 @@ final class Timeline {
         return line.toString();
     }
 
-    synchronized void addFigures(long lastEnd, Report report) {
+    synchronized void addFigures(long addedAtSecond, long lastEnd, Report report) {
         points(lastEnd).forEach((task, all) -> {
             report.put(task + "_degraded", all.stream().filter(Point::degraded).count());
             report.put(task + "_delayed", all.stream().filter(Point::delayed).count());
@@ -109,7 +108,17 @@ final class Timeline {
                     task + "_max_ms",
                     1000 * all.stream().mapToDouble(Point::delaySeconds).max().orElse(0),
                     0);
+            report.put(task + "_recovered_s", Math.max(0, lastShortfallSecond(all) - addedAtSecond), 0);
         });
+    }
+
+    /** When the last result that was degraded or delayed was decided. */
+    private double lastShortfallSecond(List<Point> all) {
+        return IntStream.range(0, all.size())
+                .filter(index -> all.get(index).degraded || all.get(index).delayed)
+                .mapToDouble(index -> startSecond + index + 1 + latenessSeconds + all.get(index).delaySeconds)
+                .max()
+                .orElse(0);
     }
 
     synchronized Map<String, List<Point>> points(long lastEnd) {

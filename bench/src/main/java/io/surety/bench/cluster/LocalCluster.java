@@ -34,6 +34,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private final Path dir;
     private final List<String> upCommand;
+    private final int nodeCores;
     private final List<List<String>> pinning = new ArrayList<>();
     private final Thread exitHook = new Thread(this::killForGood, "local-cluster-exit");
     private final List<Process> children = new ArrayList<>();
@@ -41,10 +42,13 @@ public final class LocalCluster implements AutoCloseable {
     private List<Node> nodes = List.of();
     private boolean closed;
 
-    private LocalCluster(Path dir, List<String> upCommand, List<List<String>> pinning) {
+    private LocalCluster(Path dir, List<String> upCommand, int nodeCount, int nodeCores) throws IOException {
         this.dir = dir;
         this.upCommand = upCommand;
-        this.pinning.addAll(pinning);
+        this.nodeCores = nodeCores;
+        if (nodeCores > 0) {
+            pinning.addAll(Cores.pinningCommands(nodeCount, nodeCores));
+        }
     }
 
     /**
@@ -60,8 +64,7 @@ public final class LocalCluster implements AutoCloseable {
         if (tls) {
             up.add("--tls");
         }
-        LocalCluster cluster =
-                new LocalCluster(dir, up, nodeCores == 0 ? List.of() : Cores.pinningCommands(nodeCount, nodeCores));
+        LocalCluster cluster = new LocalCluster(dir, up, nodeCount, nodeCores);
         Runtime.getRuntime().addShutdownHook(cluster.exitHook);
         try {
             cluster.resume();
@@ -129,26 +132,23 @@ public final class LocalCluster implements AutoCloseable {
     /** Starts nodes that join the cluster, and that share some cores. */
     public synchronized void addNodes(int count, int firstCore, int cores) throws IOException {
         for (int added = 0; added < count; added++) {
-            Node last = nodes.getLast();
-            URI url = URI.create(last.url());
-            String id = "node" + (nodes.size() + 1);
-            int port = url.getPort() + PORTS_PER_NODE;
-            List<String> command = new ArrayList<>(last.command());
-            command.set(command.indexOf("--id") + 1, id);
-            command.set(command.indexOf("--dir") + 1, dir.resolve(id).toString());
-            command.set(command.indexOf("--port") + 1, Integer.toString(port));
             pinning.add(Cores.pinningCommand(firstCore, cores));
-            Process process = spawn(
-                    Stream.concat(pinning.getLast().stream(), command.stream()).toList(), dir.resolve(id + ".log"));
-            running.add(process.toHandle());
-            Node node = new Node(
-                    id,
-                    url.getScheme() + "://" + url.getHost() + ":" + port,
-                    process.pid(),
-                    dir.resolve(id).toString(),
-                    command);
-            nodes = Stream.concat(nodes.stream(), Stream.of(node)).toList();
+            addNode();
         }
+    }
+
+    /** Starts nodes that join the cluster, each with as many cores of its own as the first ones have. */
+    public synchronized void addNodes(int count) throws IOException {
+        for (int added = 0; added < count; added++) {
+            if (nodeCores > 0) {
+                pinning.add(Cores.pinningCommand(nodes.size() * nodeCores, nodeCores));
+            }
+            addNode();
+        }
+    }
+
+    public synchronized int indexOf(String id) {
+        return nodes.stream().map(Node::id).toList().indexOf(id);
     }
 
     /** Freezes a node for a time, as a long collection or a stalled machine would. */
@@ -217,6 +217,28 @@ public final class LocalCluster implements AutoCloseable {
     private synchronized void killForGood() {
         closed = true;
         killAll();
+    }
+
+    private synchronized void addNode() throws IOException {
+        Node last = nodes.getLast();
+        URI url = URI.create(last.url());
+        String id = "node" + (nodes.size() + 1);
+        int port = url.getPort() + PORTS_PER_NODE;
+        List<String> command = new ArrayList<>(last.command());
+        command.set(command.indexOf("--id") + 1, id);
+        command.set(command.indexOf("--dir") + 1, dir.resolve(id).toString());
+        command.set(command.indexOf("--port") + 1, Integer.toString(port));
+        List<String> pinned = new ArrayList<>(pinning.isEmpty() ? List.of() : pinning.getLast());
+        pinned.addAll(command);
+        Process process = spawn(pinned, dir.resolve(id + ".log"));
+        running.add(process.toHandle());
+        Node node = new Node(
+                id,
+                url.getScheme() + "://" + url.getHost() + ":" + port,
+                process.pid(),
+                dir.resolve(id).toString(),
+                command);
+        nodes = Stream.concat(nodes.stream(), Stream.of(node)).toList();
     }
 
     private synchronized void adopt(Description description) throws IOException {
