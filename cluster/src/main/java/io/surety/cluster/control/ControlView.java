@@ -31,6 +31,7 @@ public final class ControlView implements FeedDirectory {
     public static final long PATIENCE_MS = 5_000;
     private static final long SPREAD_PATIENCE_MS = 1_000;
     private static final long PEEK_PERIOD_MS = 1_000;
+    private static final long JOIN_GAP_PER_NODE_MS = 3;
 
     private final Links links;
     private final Loop loop;
@@ -67,7 +68,7 @@ public final class ControlView implements FeedDirectory {
     }
 
     public void start(NodeAddress self) {
-        join(self);
+        loop.schedule(links.platform().random().nextLong(joinGapMs()), () -> join(self));
         watch();
         heardAtMs = links.platform().clock().monotonicMs();
         peekIfUnheard();
@@ -181,8 +182,7 @@ public final class ControlView implements FeedDirectory {
     }
 
     private void join(NodeAddress self) {
-        // When all nodes start at once, the control nodes get about one attempt a millisecond.
-        long gapMs = formation.identity().nodes().size();
+        long gapMs = joinGapMs();
         loop.when(
                 links.leaders().call(ControlCalls.GROUP, toAsk(), PATIENCE_MS, gapMs, ControlCalls.JOIN, self),
                 version -> {
@@ -197,6 +197,11 @@ public final class ControlView implements FeedDirectory {
                     joinObstacle = "waiting for the controller: " + refusal.detail();
                     loop.schedule(refusal.code().retryable() ? Math.max(50, gapMs) : PATIENCE_MS, () -> join(self));
                 });
+    }
+
+    /** When all nodes start at once, this spreads their attempts, and the connections that those open. */
+    private long joinGapMs() {
+        return JOIN_GAP_PER_NODE_MS * Math.max(1, formation.identity().nodes().size());
     }
 
     private void watch() {

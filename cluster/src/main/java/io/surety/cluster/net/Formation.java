@@ -34,7 +34,7 @@ public final class Formation {
     private static final long ASK_PERIOD_MS = 200;
     private static final int SEEDS_A_PERIOD = 3;
     private static final long FORM_TIMEOUT_MS = 5_000;
-    private static final long FORM_TIMEOUT_PER_NODE_MS = 10;
+    private static final long FORM_TIMEOUT_PER_NODE_MS = 8;
 
     private final Platform platform;
     private final Messenger messenger;

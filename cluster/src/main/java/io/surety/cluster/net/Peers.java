@@ -39,6 +39,8 @@ public final class Peers {
     /** How long a silent node is watched after it was last needed. */
     private static final long PROBE_MS = 10_000;
 
+    private static final long PROBE_GAP_MS = 450;
+
     /** With its spares, a node has this many times as many neighbours. */
     private static final int SPARE_FACTOR = 4;
 
@@ -52,6 +54,7 @@ public final class Peers {
     private final int fanOut;
     private final List<Consumer<String>> unreachableListeners = new ArrayList<>();
     private final List<Runnable> cutOffListeners = new ArrayList<>();
+    private final Map<String, Long> pingedAtMs = new HashMap<>();
     private final Map<String, Long> answeredPingAtMs = new HashMap<>();
     private final Map<String, Long> probeUntilMs = new TreeMap<>();
     /** The watched nodes, each with the time at which it will have been silent for too long. */
@@ -166,7 +169,10 @@ public final class Peers {
         hearsay.acceptOnlyFirstHand(watched);
         for (String node : watched) {
             silentAtMs.putIfAbsent(node, reachable(node) ? nowMs - PING_PERIOD_MS + REACHABLE_MS : Hearsay.NEVER);
-            pings.send(node, hearsay.roster(), neighbours.contains(node) && watched.size() < hearsay.others());
+            if (neighbours.contains(node) || reachable(node) || mayProbe(node, nowMs)) {
+                pingedAtMs.put(node, nowMs);
+                pings.send(node, hearsay.roster(), neighbours.contains(node) && watched.size() < hearsay.others());
+            }
         }
         clusterClock.update(self(), neighbours);
         setPingsWithoutMajority(hasMajority() ? 0 : Math.min(GRACE_PINGS, pingsWithoutMajority + 1));
@@ -187,6 +193,12 @@ public final class Peers {
     /** Watches a node until it answers. */
     private void probe(String node) {
         probeUntilMs.put(node, platform.clock().monotonicMs() + PROBE_MS);
+    }
+
+    /** A node may be silent because hundreds are calling it, so they wait for its answer before they add to its work. */
+    private boolean mayProbe(String node, long nowMs) {
+        long lastMs = pingedAtMs.getOrDefault(node, Hearsay.NEVER);
+        return answeredPingAtMs.getOrDefault(node, Hearsay.NEVER) >= lastMs || nowMs - lastMs >= PROBE_GAP_MS;
     }
 
     private boolean isPeer(String node) {

@@ -28,6 +28,9 @@ final class Balancer {
     private static final double GAP_IN_PARTS = 1.5;
     private static final int SURVEYS_BEFORE_BALANCING = 4;
     private static final int LEADER_CHANGES_PER_SURVEY = 2;
+    /** Where nothing fits the lightest nodes of a zone, trying every part on all the rest would hold up results. */
+    private static final int MISSES_PER_ZONE = 8;
+
     private static final long NO_RETURN_MS = 600_000;
     private static final long LEADER_REST_MS = 60_000;
 
@@ -68,11 +71,16 @@ final class Balancer {
                 .toList());
         double leastGap = GAP_OF_MEAN
                 * layout.usable().stream().mapToDouble(layout::load).average().orElse(0);
+        Map<String, Integer> missesByZone = new HashMap<>();
         for (String to : layout.usable().stream()
                 .sorted(Comparator.comparingDouble(layout::load))
                 .toList()) {
-            if (!layout.receiving(to) && layout.loads().busy(to) < Loads.SHORT) {
+            if (!layout.receiving(to)
+                    && layout.loads().busy(to) < Loads.SHORT
+                    && missesByZone.getOrDefault(layout.zoneOf(to), 0) < MISSES_PER_ZONE) {
+                int before = movable.size();
                 fill(layout, movable, to, leastGap, nowMs);
+                missesByZone.merge(layout.zoneOf(to), movable.size() < before ? 0 : 1, Integer::sum);
             }
         }
         if (layout.parts().stream().allMatch(part -> part.placement().move() == null)) {

@@ -22,6 +22,7 @@ final class Layout {
     private final ToDoubleFunction<Part> weights;
     private final Map<String, Part> parts = new LinkedHashMap<>();
     private final Map<String, String> domains = new HashMap<>();
+    private final Map<String, String> zoneByNode = new HashMap<>();
     private final Map<String, Double> carried = new HashMap<>();
     private final Map<String, Integer> copiesArriving = new HashMap<>();
     private final List<String> draining;
@@ -40,6 +41,7 @@ final class Layout {
                 .filter(node -> loads.answered(node) && !draining.contains(node))
                 .toList();
         map.nodes().forEach(node -> domains.put(node.id(), node.failureDomain()));
+        map.nodes().forEach(node -> zoneByNode.put(node.id(), node.zone()));
         for (Part part : Part.allOf(map)) {
             parts.put(part.name(), part);
             count(part, 1);
@@ -86,6 +88,11 @@ final class Layout {
     /** The rate limit: a node fills one new copy at a time. */
     boolean receiving(String node) {
         return copiesArriving.getOrDefault(node, 0) > 0;
+    }
+
+    /** Empty for a node that declares none. */
+    String zoneOf(String node) {
+        return zoneByNode.getOrDefault(node, "");
     }
 
     long zones(List<String> nodes) {
