@@ -11,6 +11,7 @@ import io.surety.cluster.api.Subscription;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
+import io.surety.query.Json;
 import io.surety.query.manifest.Manifest;
 import io.surety.sql.ManifestCompiler;
 import io.surety.workload.PlugStream;
@@ -29,12 +30,15 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs real nodes in the simulation under a light load, and prints their messages and bytes for each slide, by cause.
  * Each partition's leader gets one batch a second, and the last node has a subscriber to outliers_1h. Arguments: the
- * path of Voltline's manifest, then one or more cluster sizes.
+ * path of Voltline's manifest, then one or more cluster sizes. With -Dscale.pauses=N it goes on to pause N nodes for 2 s,
+ * one after another, and then to kill a zone of three, and prints the results' delays.
  */
 public final class ScaleBenchmark {
     private static final int PLUGS = 20_000;
     private static final int WARM_UP_SLIDES = 9;
     private static final int SLIDES = 6;
+    private static final int PAUSES = Integer.getInteger("scale.pauses", 0);
+    private static final int ZONES = 3;
 
     private final Simulation simulation = new Simulation(1);
     private final Trace trace =
@@ -42,13 +46,14 @@ public final class ScaleBenchmark {
     private final List<NodeAddress> addresses;
     private final List<Gateway> gateways = new ArrayList<>();
     private final TrafficMeter meter;
+    private final List<Long> delaysMs = new ArrayList<>();
+    private long latenessMs;
     private long saved;
     private long results;
 
     private ScaleBenchmark(int nodes) {
         addresses = IntStream.rangeClosed(1, nodes)
-                .mapToObj(number -> "n" + number)
-                .map(id -> new NodeAddress(id, "http://" + id + ":7400", id + ":7401", id + ":7402", ""))
+                .mapToObj(ScaleBenchmark::addressOf)
                 .toList();
         List<String> peers = addresses.stream().map(NodeAddress::peer).toList();
         meter = new TrafficMeter(peers);
@@ -69,10 +74,17 @@ public final class ScaleBenchmark {
         }
     }
 
+    private static NodeAddress addressOf(int number) {
+        String id = "n" + number;
+        return new NodeAddress(
+                id, "http://" + id + ":7400", id + ":7401", id + ":7402", PAUSES == 0 ? "" : "z" + number % ZONES);
+    }
+
     private void run(Manifest manifest) {
         Gateway contact = gateways.getLast();
         simulation.await(contact.form(addresses, false));
-        simulation.runFor(2_000);
+        simulation.runFor(2_000 + 3L * addresses.size());
+        latenessMs = manifest.streams().getFirst().schema().latenessMs();
         meter.reset();
         simulation.await(contact.apply(manifest, false));
         System.out.printf("%n%d nodes, applying the manifest (totals)%n", addresses.size());
@@ -98,6 +110,37 @@ public final class ScaleBenchmark {
                 "%n%d nodes, %d partitions: %d of %d readings saved and %d results delivered in %d slides%n",
                 addresses.size(), route.partitionCount(), saved, SLIDES * PLUGS, results, SLIDES);
         meter.print(SLIDES);
+        if (PAUSES > 0) {
+            strike(route);
+        }
+    }
+
+    /** The subscriber's node is spared. Control nodes are paused first, and one's zone is the one that is lost. */
+    private void strike(StreamRoute route) {
+        int last = addresses.size() - 1;
+        delaysMs.clear();
+        for (int pause = 0; pause < PAUSES; pause++) {
+            String victim = addresses
+                    .get(pause < ZONES ? pause : simulation.random().nextInt(last))
+                    .peer();
+            simulation.schedule(
+                    simulation.random().nextInt(1_000),
+                    () -> simulation.machine(victim).pause(2_000));
+            sendFor(pause < ZONES ? 4 : 2, route);
+        }
+        sendFor(4, route);
+        printDelays("pauses");
+        String zone = addresses.get((last + 1) % ZONES).zone();
+        addresses.stream()
+                .filter(node -> node.zone().equals(zone))
+                .forEach(node -> simulation.machine(node.peer()).kill());
+        sendFor(8, route);
+        printDelays("a lost zone");
+    }
+
+    private void printDelays(String faults) {
+        System.out.printf("%d results through %s, with delays in ms of %s%n", delaysMs.size(), faults, delaysMs);
+        delaysMs.clear();
     }
 
     private void sendFor(int seconds, StreamRoute route) {
@@ -121,7 +164,12 @@ public final class ScaleBenchmark {
 
     private void follow(Subscription subscription) {
         var _ = subscription.next().thenAccept(lines -> {
-            results += new String(lines, StandardCharsets.UTF_8).lines().count();
+            new String(lines, StandardCharsets.UTF_8).lines().forEach(line -> {
+                results++;
+                delaysMs.add(simulation.nowMs()
+                        - Json.MAPPER.readTree(line).get("window_end").asLong() * 1000
+                        - latenessMs);
+            });
             simulation.schedule(0, () -> follow(subscription));
         });
     }
