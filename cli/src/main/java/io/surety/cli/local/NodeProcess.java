@@ -70,11 +70,9 @@ final class NodeProcess {
     static List<String> javaCommand() throws IOException {
         List<String> java = new ArrayList<>();
         java.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        try (InputStream options = Objects.requireNonNull(NodeProcess.class.getResourceAsStream("node-jvm.options"))) {
-            new String(options.readAllBytes(), UTF_8)
-                    .lines()
-                    .filter(line -> line.startsWith("-"))
-                    .forEach(java::add);
+        java.addAll(optionsIn("node-jvm.options"));
+        if (System.getProperty("os.name").equals("Linux")) {
+            java.addAll(optionsIn("node-jvm-linux.options"));
         }
         Stream.of(System.getenv().getOrDefault("SURETY_JAVA_OPTS", "").split("\\s+", -1))
                 .filter(option -> !option.isEmpty())
@@ -84,6 +82,15 @@ final class NodeProcess {
                 .collect(Collectors.joining(File.pathSeparator));
         java.addAll(List.of("-cp", classPath, Main.class.getName()));
         return java;
+    }
+
+    private static List<String> optionsIn(String resource) throws IOException {
+        try (InputStream options = Objects.requireNonNull(NodeProcess.class.getResourceAsStream(resource))) {
+            return new String(options.readAllBytes(), UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith("-"))
+                    .toList();
+        }
     }
 
     NodeAddress address() {

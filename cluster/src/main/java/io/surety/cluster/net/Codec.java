@@ -71,7 +71,7 @@ public record Codec<T>(BiConsumer<ByteWriter, T> writer, Function<ByteReader, T>
     public byte[] encode(T value) {
         ByteWriter out = new ByteWriter();
         write(out, value);
-        return out.toBytes();
+        return out.finish();
     }
 
     public T decode(byte[] bytes) {

@@ -28,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 final class HostDisk implements Disk {
     private static final String SCRATCH = ".scratch";
 
+    private static final long FREE_SPACE_KEPT_NANOS = 50_000_000;
+
+    private record FreeSpace(long bytes, long atNanos) {}
+
+    private volatile @Nullable FreeSpace freeSpace;
     private final Path root;
     private final Path scratch;
     private final Executor blockingCalls;
@@ -137,7 +142,13 @@ final class HostDisk implements Disk {
 
     @Override
     public long freeBytes() {
-        return root.toFile().getUsableSpace();
+        // It is asked for every batch, and the system call costs more than a small batch does.
+        FreeSpace known = freeSpace;
+        if (known == null || System.nanoTime() - known.atNanos > FREE_SPACE_KEPT_NANOS) {
+            known = new FreeSpace(root.toFile().getUsableSpace(), System.nanoTime());
+            freeSpace = known;
+        }
+        return known.bytes;
     }
 
     void close() {

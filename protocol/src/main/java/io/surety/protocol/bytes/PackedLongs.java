@@ -232,17 +232,17 @@ public final class PackedLongs {
             }
             int frameWidth = BitPacking.widthOf(max - min);
             // A few steps are usually enough to show that steps are no narrower.
-            Spread sampled = withSteps(min, frameWidth, values, from, Math.min(size, SAMPLES));
-            return sampled.deltaWidth >= frameWidth ? sampled : withSteps(min, frameWidth, values, from, size);
-        }
-
-        private static Spread withSteps(long min, int frameWidth, long[] values, int from, int size) {
             long minDelta = Long.MAX_VALUE;
             long maxDelta = Long.MIN_VALUE;
-            for (int i = from + 1; i < from + size; i++) {
-                long delta = values[i] - values[i - 1];
-                minDelta = Math.min(minDelta, delta);
-                maxDelta = Math.max(maxDelta, delta);
+            int sampled = from + Math.min(size, SAMPLES);
+            for (int i = from + 1; i < sampled; i++) {
+                minDelta = Math.min(minDelta, values[i] - values[i - 1]);
+                maxDelta = Math.max(maxDelta, values[i] - values[i - 1]);
+            }
+            int end = BitPacking.widthOf(maxDelta - minDelta) >= frameWidth ? sampled : from + size;
+            for (int i = sampled; i < end; i++) {
+                minDelta = Math.min(minDelta, values[i] - values[i - 1]);
+                maxDelta = Math.max(maxDelta, values[i] - values[i - 1]);
             }
             return new Spread(min, frameWidth, minDelta, BitPacking.widthOf(maxDelta - minDelta));
         }

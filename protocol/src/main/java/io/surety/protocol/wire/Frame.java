@@ -61,7 +61,7 @@ public record Frame(long requestId, Message message) {
             case Message.Failure failure ->
                 out.putByte(FAILURE).putString(failure.code().wireName()).putString(failure.detail());
         }
-        byte[] bytes = out.toBytes();
+        byte[] bytes = out.finish();
         ByteBuffer.wrap(bytes).putInt(bytes.length - LENGTH_BYTES);
         return bytes;
     }

@@ -40,7 +40,7 @@ record ReadingsCall(MeteredGateway gateway, Merger merger, Executor parsers) {
             "auto_sequence");
 
     /** A request with fewer rows shares its batches with others. */
-    private static final int MERGED_ROWS = 1000;
+    private static final int MERGED_ROWS = 4096;
 
     CompletableFuture<Reply> post(Request request) {
         TextReader.Format format = format(request);

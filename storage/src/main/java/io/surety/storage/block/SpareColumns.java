@@ -11,10 +11,14 @@ final class SpareColumns {
     /** A manual clock closes several slides at once. */
     private static final int MAX_KEPT = 12;
 
+    /** Arrays that have lain unused for so many closes are given up, one at each close. */
+    private static final int MAX_IDLE_CLOSES = 32;
+
     record Columns(int[] stamps, long[][] values) {}
 
     private final Deque<Columns> kept = new ArrayDeque<>();
     private int expectedRows;
+    private int closesSinceEmpty;
 
     /** A little more than the last closed slide held. */
     int expectedRows() {
@@ -23,9 +27,10 @@ final class SpareColumns {
 
     void give(Columns columns, int usedRows) {
         expectedRows = usedRows + usedRows / 32;
+        closesSinceEmpty = kept.isEmpty() ? 0 : Math.min(closesSinceEmpty + 1, MAX_IDLE_CLOSES);
         kept.add(columns);
         kept.removeIf(spare -> spare.stamps.length < expectedRows || spare.stamps.length / 2 > expectedRows);
-        if (kept.size() > MAX_KEPT) {
+        if (kept.size() > MAX_KEPT || (closesSinceEmpty == MAX_IDLE_CLOSES && kept.size() > 2)) {
             kept.remove();
         }
     }
