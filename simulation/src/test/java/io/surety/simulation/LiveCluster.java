@@ -3,8 +3,11 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.cluster.api.ClusterStatus;
+import io.surety.cluster.api.FileSizes;
 import io.surety.cluster.api.Gateway;
+import io.surety.cluster.api.NodeSettings;
 import io.surety.cluster.api.ResultQuery;
+import io.surety.cluster.api.Subscription;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
@@ -13,6 +16,7 @@ import io.surety.reference.Reading;
 import io.surety.reference.StreamModel;
 import io.surety.reference.Window;
 import io.surety.sql.ManifestCompiler;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -59,7 +63,11 @@ final class LiveCluster {
     private long leastLoad;
 
     LiveCluster(long seed, int nodes) {
-        this(new SimulatedCluster(seed, nodes));
+        this(seed, nodes, NodeSettings.FAN_IN);
+    }
+
+    LiveCluster(long seed, int nodes, int fanIn) {
+        this(new SimulatedCluster(seed, nodes, FileSizes.DEFAULT, NodeSettings.FAN_OUT, fanIn));
     }
 
     LiveCluster(SimulatedCluster cluster) {
@@ -131,6 +139,33 @@ final class LiveCluster {
                     .isLessThan(seconds);
             run(1);
         }
+    }
+
+    /** Keeps some node but the contact paused, 2 s at a time, and returns how long after its close each result arrived. */
+    List<Long> delaysMsUnderPauses(String task, int pauses) {
+        List<Long> delaysMs = new ArrayList<>();
+        long first = simulation.nowMs() / 1000 - 2;
+        Subscription subscription = simulation.await(cluster.gateway(contact)
+                .subscribe(
+                        task,
+                        new ResultQuery(first, null, ResultQuery.Rows.CHANGES, Long.MAX_VALUE, 1, List.of(), false)));
+        follow(subscription, () -> delaysMs.add(simulation.nowMs() - (first + delaysMs.size() + 3) * 1000));
+        for (int pause = 0; pause < pauses; pause++) {
+            cluster.machine((contact + 1 + simulation.random().nextInt(cluster.size() - 1)) % cluster.size())
+                    .pause(2_000);
+            simulation.runFor(2_000 + simulation.random().nextInt(100));
+            simulation.requireNoHalt();
+        }
+        run(2);
+        subscription.close();
+        return delaysMs;
+    }
+
+    private void follow(Subscription subscription, Runnable onLine) {
+        var _ = subscription.next().thenAccept(lines -> {
+            new String(lines, StandardCharsets.UTF_8).lines().forEach(_ -> onLine.run());
+            simulation.schedule(0, () -> follow(subscription, onLine));
+        });
     }
 
     int refused() {
