@@ -40,6 +40,7 @@ final class LiveCluster {
                 time: ts
                 key: [home, plug]
                 lateness: 3s
+                %s
             tasks:
             """;
     private static final String OUTLIERS =
@@ -55,6 +56,9 @@ final class LiveCluster {
 
     /** How much all loads grow each second. */
     long risePerSecond;
+
+    /** One more line of the stream's definition. */
+    String streamField = "";
 
     private final StreamModel model = new StreamModel(3_000);
     private final Set<ClusterStatus.Decision> decisions = new LinkedHashSet<>();
@@ -77,7 +81,7 @@ final class LiveCluster {
 
     /** Each task is given as its name and the rest of its contract. */
     void start(String... tasks) {
-        StringBuilder manifest = new StringBuilder(STREAM);
+        StringBuilder manifest = new StringBuilder(STREAM.formatted(streamField));
         for (String task : tasks) {
             String[] words = task.split(" ", 2);
             manifest.append("  %s:\n    sql: %s\n    contract: {quality: exact, ceiling: 4s, %s}\n"
@@ -166,6 +170,11 @@ final class LiveCluster {
             new String(lines, StandardCharsets.UTF_8).lines().forEach(_ -> onLine.run());
             simulation.schedule(0, () -> follow(subscription, onLine));
         });
+    }
+
+    /** Leaves the results of the slides that have closed so far unchecked. */
+    void forgetClosedSlides() {
+        from = simulation.nowMs() / 1000 - 2;
     }
 
     int refused() {

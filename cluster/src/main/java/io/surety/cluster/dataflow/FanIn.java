@@ -35,7 +35,7 @@ public final class FanIn {
                         "tree.rows-reached",
                         PartitionCalls.ROWS_REACHED.reply(),
                         _ -> 2 * Long.BYTES,
-                        (topic, ask) -> rowsReached(topic.taskId(), ask.partition(), ask.after(), Long.MAX_VALUE)));
+                        this::rowsReached));
         this.rows = new PartitionPoll<>(
                 links,
                 control,
@@ -49,7 +49,7 @@ public final class FanIn {
                         (topic, ask) -> reader.read(
                                 FeedId.rows(topic.taskId(), ask.partition()),
                                 ask.after(),
-                                Long.MAX_VALUE,
+                                topic.limit(),
                                 topic.patienceMs())));
     }
 
@@ -71,14 +71,15 @@ public final class FanIn {
         return rows;
     }
 
-    /** Asks one partition's replicas directly how far past {@code after} their rows reach, up to a limit. */
-    public CompletableFuture<PartitionCalls.RowsReached> rowsReached(
-            long taskId, int partition, long after, long limit) {
-        long streamId = control.map().task(taskId).map(TaskEntry::streamId).orElse(0L);
+    private CompletableFuture<PartitionCalls.RowsReached> rowsReached(
+            PartitionPoll.Topic topic, PartitionPoll.Ask ask) {
+        long streamId =
+                control.map().task(topic.taskId()).map(TaskEntry::streamId).orElse(0L);
+        FeedId blocks = FeedId.blocks(streamId, ask.partition());
         PartitionCalls.RowsRequest request =
-                new PartitionCalls.RowsRequest(FeedId.blocks(streamId, partition), taskId, after, limit);
+                new PartitionCalls.RowsRequest(blocks, topic.taskId(), ask.after(), topic.limit());
         return links.rpc()
-                .askAny(control.replicas(FeedId.rows(taskId, partition)), 0, PartitionCalls.ROWS_REACHED, request)
+                .askAny(control.replicas(blocks), topic.patienceMs(), PartitionCalls.ROWS_REACHED, request)
                 .thenApply(Answer::value);
     }
 }

@@ -27,7 +27,8 @@ final class TaskFeeds {
         this.source = new FeedCursor.Source(this::read, loop, new Nudge(loop, onInput));
         for (long patienceMs : List.of(FeedReader.PATIENCE_FOR_NEW_MS, FeedReader.PATIENCE_FOR_KNOWN_MS)) {
             rowsByPatience.put(
-                    patienceMs, services.fanIn().rows().poller(loop, new PartitionPoll.Topic(taskId, patienceMs)));
+                    patienceMs,
+                    services.fanIn().rows().poller(loop, new PartitionPoll.Topic(taskId, Long.MAX_VALUE, patienceMs)));
         }
     }
 

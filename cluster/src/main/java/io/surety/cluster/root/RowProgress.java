@@ -56,7 +56,7 @@ final class RowProgress {
         this.taskId = taskId;
         // A branch's answers come together, and are looked at together.
         this.onProgress = new Nudge(loop, onProgress);
-        this.poller = services.fanIn().progress().poller(loop, new PartitionPoll.Topic(taskId, 0));
+        this.poller = pollerUpTo(Long.MAX_VALUE);
     }
 
     /** Follows the partitions that hold slides past the decided one. */
@@ -81,8 +81,7 @@ final class RowProgress {
             }
         }
         partitions.values().removeIf(followed -> followed.entry.through() <= decided);
-        poller.follow(
-                partitions.values().stream().map(followed -> followed.entry).toList());
+        poller.follow(followedEntries());
         added.forEach(this::follow);
     }
 
@@ -129,7 +128,12 @@ final class RowProgress {
         List<ResultHeader.Withheld> withheld = laggards(slide)
                 .map(followed -> new ResultHeader.Withheld(followed.entry.number(), followed.entry.keys()))
                 .toList();
-        return Async.all(loop, byNumber(followed -> rowCountAt(followed, slide), CompletableFuture.completedFuture(0L)))
+        Poller<PartitionCalls.RowsReached> counts = pollerUpTo(slide);
+        counts.follow(followedEntries());
+        return Async.all(
+                        loop,
+                        byNumber(
+                                followed -> rowCountAt(counts, followed, slide), CompletableFuture.completedFuture(0L)))
                 .thenApply(all -> all.contains(UNKNOWN)
                         ? Optional.empty()
                         : Optional.of(new ResultHeader.Coverage(withheld, all)));
@@ -139,17 +143,25 @@ final class RowProgress {
         stopped = true;
     }
 
-    private CompletableFuture<Long> rowCountAt(Followed followed, long slide) {
+    private CompletableFuture<Long> rowCountAt(
+            Poller<PartitionCalls.RowsReached> counts, Followed followed, long slide) {
         if (!followed.entry.owns(slide)) {
             return CompletableFuture.completedFuture(0L);
         }
         if (followed.through <= slide) {
             return CompletableFuture.completedFuture(followed.rowCount);
         }
-        CompletableFuture<Long> count = services.fanIn()
-                .rowsReached(taskId, followed.entry.number(), slide - 1, slide)
+        CompletableFuture<Long> count = counts.ask(new PartitionPoll.Ask(followed.entry.number(), slide - 1))
                 .thenApply(PartitionCalls.RowsReached::rowCount);
         return Async.orElse(Async.within(loop, COUNT_PATIENCE_MS, "a row count", count), UNKNOWN);
+    }
+
+    private Poller<PartitionCalls.RowsReached> pollerUpTo(long limit) {
+        return services.fanIn().progress().poller(loop, new PartitionPoll.Topic(taskId, limit, 0));
+    }
+
+    private List<PartitionEntry> followedEntries() {
+        return partitions.values().stream().map(followed -> followed.entry).toList();
     }
 
     private <T> List<T> byNumber(Function<Followed, T> valueOf, T absent) {

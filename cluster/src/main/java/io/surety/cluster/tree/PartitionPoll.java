@@ -31,8 +31,8 @@ public final class PartitionPoll<T> {
     /** When all replicas are to be asked at once, so are this many combiners, which lets one be paused. */
     private static final int COMBINERS_AT_ONCE = 2;
 
-    /** Whose rows are asked about, and how long a replica may be silent before the next is asked. */
-    public record Topic(long taskId, long patienceMs) {}
+    /** Whose rows are asked about, up to which slide, and how long a replica may be silent before the next is asked. */
+    public record Topic(long taskId, long limit, long patienceMs) {}
 
     /** The question to one partition. */
     public record Ask(int partition, long after) {}
@@ -49,9 +49,12 @@ public final class PartitionPoll<T> {
                     in -> new Ask(in.getCount(Integer.MAX_VALUE), in.getSigned()))
             .list();
     private static final Codec<Request> REQUEST = new Codec<>(
-            (out, request) ->
-                    ASKS.write(out.putVarint(request.topic.taskId).putVarint(request.topic.patienceMs), request.asks),
-            in -> new Request(new Topic(in.getVarint(), in.getVarint()), ASKS.read(in)));
+            (out, request) -> ASKS.write(
+                    out.putVarint(request.topic.taskId)
+                            .putSigned(request.topic.limit)
+                            .putVarint(request.topic.patienceMs),
+                    request.asks),
+            in -> new Request(new Topic(in.getVarint(), in.getSigned(), in.getVarint()), ASKS.read(in)));
 
     private final Links links;
     private final ControlView control;
