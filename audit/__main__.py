@@ -7,7 +7,8 @@ import sys
 import time
 from pathlib import Path
 
-from audit.faults.schedule import KINDS
+from audit.faults.schedule import KINDS, usual_kinds
+from audit.load import mqtt
 from audit.load.clients import Clients
 from audit.report import Report, check, summarise
 from audit.rig.sandbox import why_unavailable
@@ -28,10 +29,11 @@ def faults(options: argparse.Namespace) -> list[Report]:
             seed=seed,
             size=options.size or (5 if seed % 4 == 0 else 3),
             seconds=options.seconds,
-            kinds=options.only or [kind for kind in KINDS if kind not in options.without],
+            kinds=options.only or [kind for kind in usual_kinds(options.wide) if kind not in options.without],
             bulk_plugs=options.bulk_plugs,
             heap=options.heap,
             out=str(options.out.resolve() / f"seed-{seed}"),
+            wide=options.wide,
         )
         for seed in seeds
     ]
@@ -41,7 +43,8 @@ def faults(options: argparse.Namespace) -> list[Report]:
 def drive(options: argparse.Namespace) -> list[Report]:
     print(f"seed {options.seed}, with the record in {options.out}", flush=True)
     options.out.mkdir(parents=True, exist_ok=True)
-    clients = Clients(options.nodes.split(","), options.out, options.seed, options.seconds, options.bulk_plugs)
+    urls = options.nodes.split(",")
+    clients = Clients(urls, options.out, options.seed, options.seconds, options.bulk_plugs, options.wide)
     print(f"loading for {options.seconds} s: inject faults now", flush=True)
     time.sleep(options.seconds)
     print("waiting for every node to serve", flush=True)
@@ -64,6 +67,7 @@ def parser() -> argparse.ArgumentParser:
     loading.add_argument("--seed", type=int, default=random.randrange(10**6))
     loading.add_argument("--seconds", type=int, default=300, help="of load, in each run")
     loading.add_argument("--bulk-plugs", type=int, default=20_000, help="for `surety generate`; 0 for none")
+    loading.add_argument("--wide", action="store_true", help="add MQTT, more SQL, shares, task changes and rebalancing")
     loading.add_argument("--out", type=Path, default=Path("target/audit") / time.strftime("%Y%m%d-%H%M%S"))
     top = argparse.ArgumentParser(prog="python3 -m audit", description="Checks Surety's promises under faults.")
     commands = top.add_subparsers(required=True)
@@ -90,4 +94,6 @@ def parser() -> argparse.ArgumentParser:
 
 if __name__ == "__main__":
     arguments = parser().parse_args()
+    if getattr(arguments, "wide", False) and mqtt.WHY_UNAVAILABLE:
+        sys.exit(mqtt.WHY_UNAVAILABLE)
     sys.exit(0 if summarise(arguments.action(arguments)) else 1)

@@ -1,10 +1,13 @@
 """The streams and tasks under audit. Windows are short, so that slides expire all through a run."""
 
 import json
+from collections.abc import Iterable
 from dataclasses import dataclass
-from typing import Literal
 
-CHECKED = "checked"
+from audit.record import CHECKED as CHECKED
+from audit.shapes import SHAPES
+
+NAMED = "named"  # Keyed by text, with a sequence column.
 BULK = "readings"  # The stream that `surety generate` sends to.
 FLOOD = "flood"
 
@@ -13,20 +16,34 @@ AHEAD_S = 10
 MAX_RATE = 3000
 HOMES = 300
 PLUG_WINDOW_S = 6
+# The named stream's `remember` and its tasks' `retain`. Within a run, keys are freed and split partitions deleted.
+NAMED_MEMORY_S = 120
 
 
 @dataclass(frozen=True)
 class Task:
     name: str
     stream: str
-    shape: Literal["ledger", "median", "outliers"]
+    shape: str  # "ledger", "median", "outliers", or one of SHAPES.
     window_s: int
-    ceiling_s: int = LATENESS_S + 1
+    ceiling_s: float = LATENESS_S + 1
     rank_error: float = 0
     fallback_error: float | None = None
     min_coverage: float = 1
+    slide_s: int = 1
+
+    @property
+    def key_length(self) -> int:
+        return SHAPES[self.shape].key_length if self.shape in SHAPES else int(self.shape == "outliers")
+
+    def slide_from(self, second: int) -> int:
+        return second + -second % self.slide_s
 
     def sql(self) -> str:
+        if self.shape in SHAPES:
+            tumble = f"TUMBLE(TABLE {self.stream}, DESCRIPTOR(ts), INTERVAL '{self.window_s}' SECOND)"
+            window = tumble if self.window_s == self.slide_s else self._hop(self.window_s)
+            return SHAPES[self.shape].sql.format(window=window)
         if self.shape == "ledger":
             return f"SELECT COUNT(*) AS n, SUM(load) AS total FROM {self._hop(self.window_s)} GROUP BY window_end"
         fleet = f"MEDIAN(load) AS fleet_median FROM {self._hop(self.window_s)} GROUP BY window_end"
@@ -48,8 +65,12 @@ class Task:
             contract["fallback"] = {"rank_error": self.fallback_error, **coverage}
         return contract
 
+    def retain(self) -> str:
+        return f"{NAMED_MEMORY_S}s" if self.stream == NAMED else "24h"
+
     def _hop(self, seconds: int) -> str:
-        return f"HOP(TABLE {self.stream}, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '{seconds}' SECOND)"
+        slide = f"INTERVAL '{self.slide_s}' SECOND"
+        return f"HOP(TABLE {self.stream}, DESCRIPTOR(ts), {slide}, INTERVAL '{seconds}' SECOND)"
 
 
 TASKS = {
@@ -64,17 +85,49 @@ TASKS = {
         Task("flood_median", FLOOD, "median", 5),
     ]
 }
+SHAPED_TASKS = {
+    shape: Task(shape, stream, shape, window_s, slide_s=slide_s)
+    for shape, stream, window_s, slide_s in [
+        ("home_stats", CHECKED, 7, 2),
+        ("top_homes", CHECKED, 10, 1),
+        ("quiet_plugs", CHECKED, 6, 1),
+        ("typical_plug", CHECKED, 5, 1),
+        ("home_sizes", CHECKED, 2, 2),
+        ("spread_while_on", CHECKED, 9, 1),
+        ("site_quantiles", NAMED, 25, 1),
+        ("site_totals", NAMED, 3, 3),
+        ("meter_medians", NAMED, 8, 1),
+        ("busy_sites", NAMED, 2, 1),
+    ]
+}
+BULK_SAMPLED = Task("bulk_sampled", BULK, "outliers", 10)
+WIDE_TASKS = SHAPED_TASKS | {BULK_SAMPLED.name: BULK_SAMPLED}
+STANDING_TASKS = TASKS | WIDE_TASKS
+SHARES = {"outliers": 2, "outliers_lenient": 5, "site_quantiles": 3}
+
+_PLUGS: dict[str, object] = {
+    "columns": {"ts": "TIMESTAMP", "home": "BIGINT", "plug": "BIGINT", "load": "DECIMAL(9,3)"},
+    "time": "ts",
+    "key": ["home", "plug"],
+    "lateness": f"{LATENESS_S}s",
+    "ahead": f"{AHEAD_S}s",
+    "clock": "wall",
+}
+_CHECKED = _PLUGS | {"max_rate": MAX_RATE, "remember": "1h"}
+_SITES: dict[str, object] = {
+    "columns": {"ts": "TIMESTAMP", "site": "VARCHAR", "meter": "BIGINT", "seq": "BIGINT", "load": "DECIMAL(9,3)"},
+    "key": ["site", "meter"],
+    "sequence": "seq",
+    "remember": f"{NAMED_MEMORY_S}s",
+}
+STREAMS = {CHECKED: _CHECKED, BULK: _PLUGS, FLOOD: _PLUGS, NAMED: _CHECKED | _SITES}
 
 
-def manifest() -> bytes:
-    stream = {
-        "columns": {"ts": "TIMESTAMP", "home": "BIGINT", "plug": "BIGINT", "load": "DECIMAL(9,3)"},
-        "time": "ts",
-        "key": ["home", "plug"],
-        "lateness": f"{LATENESS_S}s",
-        "ahead": f"{AHEAD_S}s",
-        "clock": "wall",
-    }
-    streams = {CHECKED: {**stream, "max_rate": MAX_RATE, "remember": "1h"}, BULK: stream, FLOOD: stream}
-    tasks = {task.name: {"sql": task.sql(), "contract": task.contract(), "retain": "24h"} for task in TASKS.values()}
-    return json.dumps({"streams": streams, "tasks": tasks}).encode()
+def manifest(wide: bool) -> bytes:
+    tasks = (STANDING_TASKS if wide else TASKS).values()
+    return manifest_of({task.stream: STREAMS[task.stream] for task in tasks}, tasks)
+
+
+def manifest_of(streams: dict[str, dict[str, object]], tasks: Iterable[Task]) -> bytes:
+    declared = {task.name: {"sql": task.sql(), "contract": task.contract(), "retain": task.retain()} for task in tasks}
+    return json.dumps({part: each for part, each in [("streams", streams), ("tasks", declared)] if each}).encode()

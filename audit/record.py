@@ -4,7 +4,9 @@ import json
 import threading
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import NamedTuple, get_args
+from typing import Any, NamedTuple, get_args
+
+CHECKED = "checked"
 
 
 class Reading(NamedTuple):
@@ -26,6 +28,7 @@ class Reading(NamedTuple):
 class Batch:
     id: int
     readings: list[Reading]
+    stream: str = CHECKED
 
 
 @dataclass
@@ -42,6 +45,24 @@ class Call:
 @dataclass
 class Send(Call):
     batch: int
+    stream: str = CHECKED
+
+
+@dataclass
+class Publish(Send):
+    """A send over MQTT. The status is 200 for a PUBACK, and the body is the rejection before it, if one came."""
+
+    version: int = 5
+    code: int = 0
+    out_of_order: bool = False
+
+
+@dataclass
+class Order(Call):
+    """An operator's request, with the statuses that are right for it."""
+
+    request: str
+    right: list[int]
 
 
 @dataclass
@@ -61,6 +82,12 @@ class Subscription:
     status: int = 0
     error: str = ""
     lines: list[tuple[float, str]] = field(default_factory=list)
+    share: str = ""
+
+    @property
+    def oldest(self) -> int:
+        """The oldest result still retained, if it was told that earlier ones are gone."""
+        return int(json.loads(self.error)["oldest"]) if '"gone"' in self.error else 0
 
 
 @dataclass
@@ -70,6 +97,43 @@ class Span:
     first: int
     last: int
     urls: list[str]
+    wide: bool = False
+
+
+@dataclass
+class Owed:
+    """Subscriptions opened since then must between them give every result of this task or share, up to `last`."""
+
+    task: str
+    share: str
+    last: int
+    since: float
+
+
+@dataclass
+class Sample:
+    """One of the bulk stream's results as a node gave it, beside the median and rows that the trace gives."""
+
+    slide: int
+    given: str
+    median: str
+    rows: list[list[int]]
+
+
+@dataclass
+class Decision:
+    at_ms: int
+    action: str
+    cause: str
+
+
+@dataclass
+class Split:
+    """How many partitions were asked for, and how many there were in the end."""
+
+    stream: str
+    wanted: int
+    current: int
 
 
 @dataclass
@@ -119,6 +183,31 @@ class Recovery(Period):
 
 
 @dataclass
+class Applied(Period):
+    """A task was added or given a new contract. No slide is named if the reply that named it was lost."""
+
+    task: dict[str, Any]
+    from_slide: int | None
+    at_first_try: bool
+
+
+@dataclass
+class Deleted(Period):
+    """It is not for good if an unanswered apply could add the task again."""
+
+    task: str
+    for_good: bool
+
+
+@dataclass
+class Move(Period):
+    """A wait for a new node to be given replicas, or for a draining one to hold none."""
+
+    what: str
+    done: bool
+
+
+@dataclass
 class Exit:
     """A node stopped by itself. That is excused on a full disk."""
 
@@ -128,7 +217,8 @@ class Exit:
     log: str
 
 
-Event = (
+WideEvent = Publish | Order | Owed | Sample | Decision | Split | Applied | Deleted | Move
+Event = WideEvent | (
     Batch | Send | Status | Subscription | Span | Generated | Fault | CutOff | Survivable | OldDisk | Recovery | Exit
 )
 

@@ -6,12 +6,13 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from statistics import median
 
-from audit.checks import CHECKS
+from audit.checks import CHECKS, WIDE_CHECKS
 from audit.checks.evidence import Evidence
 from audit.job import LATENESS_S
-from audit.record import Exit, Fault, Recovery, read_record
+from audit.record import Applied, Decision, Exit, Fault, Publish, Recovery, Sample, read_record
 
 BREACHES_SHOWN = 3
+DECISIONS_COUNTED = {"replica moves": "began to move", "splits": "began to split", "boundary moves": "boundaries"}
 
 
 @dataclass
@@ -27,7 +28,7 @@ def check(record: Path, clock_error_s: float) -> Report:
     gc.disable()  # A record is millions of small objects with no cycles, so collecting only costs time.
     evidence = Evidence(read_record(record), clock_error_s)
     report = Report(seen=_seen(evidence), delays_s=_delays(evidence))
-    for promise in CHECKS:
+    for promise in CHECKS + (WIDE_CHECKS if evidence.wide else []):
         breaches = list(promise(evidence))
         report.passed += not breaches
         report.failed += bool(breaches)
@@ -47,6 +48,18 @@ def _seen(evidence: Evidence) -> Counter[str]:
         seen["results delayed"] += quality["delayed"]
         seen["results incomplete"] += not quality["complete"]
     seen["exits on a full disk"] = sum(halt.excused for halt in evidence.all(Exit))
+    return seen + (_seen_wide(evidence) if evidence.wide else Counter())
+
+
+def _seen_wide(evidence: Evidence) -> Counter[str]:
+    seen = Counter(f"PUBACKs in version {each.version}" for each in evidence.all(Publish) if each.status == 200)
+    seen["rows with text keys"] = len(evidence.named.answers)
+    seen["shares of results"] = sum(len(results) for each, results in evidence.deliveries if each.share)
+    seen["bulk windows recomputed"] = len(evidence.all(Sample))
+    seen["tasks added"] = len(evidence.guests)
+    seen["contracts changed"] = len(evidence.all(Applied)) - len(evidence.guests)
+    for what, words in DECISIONS_COUNTED.items():
+        seen[what] = sum(words in decision.action for decision in evidence.all(Decision))
     return seen
 
 

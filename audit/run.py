@@ -27,6 +27,7 @@ class Plan:
     bulk_plugs: int
     heap: str
     out: str
+    wide: bool
 
 
 def run(plan: Plan) -> None:
@@ -40,7 +41,7 @@ def run(plan: Plan) -> None:
     urls = [node.url for node in nodes]
     wait_until(lambda: all(call(url, "/v1/status", 5).status for url in urls))
     sandbox.shell(SURETY, "init", *urls)
-    clients = Clients(urls, Path(plan.out), plan.seed, plan.seconds, plan.bulk_plugs)
+    clients = Clients(urls, Path(plan.out), plan.seed, plan.seconds, plan.bulk_plugs, plan.wide)
     recovered = _inject(Stage(nodes, clients, plan.seed, plan.heap), plan)
     clients.finish(PATIENCE_S if recovered else 5)
 

@@ -32,10 +32,9 @@ def _run_and_check(plan: Plan, clock_error_s: float) -> Report:
     out = Path(plan.out)
     out.mkdir(parents=True)
     command = [*UNSHARE, sys.executable, "-m", "audit.run", json.dumps(vars(plan))]
+    limit_s = plan.seconds + OVERTIME_S * (2 if plan.wide else 1)
     with (out / "faults.log").open("w") as log:
-        run = subprocess.run(
-            ["timeout", "--foreground", "-sKILL", str(plan.seconds + OVERTIME_S), *command], stdout=log, stderr=log
-        )
+        run = subprocess.run(["timeout", "--foreground", "-sKILL", str(limit_s), *command], stdout=log, stderr=log)
     if run.returncode:
         return Report(failed=1, lines=[f"FAILED to finish: {out}", *(out / "faults.log").read_text().splitlines()[-8:]])
     return check(out / "record.jsonl", clock_error_s)

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from audit.checks.evidence import Evidence
-from audit.job import TASKS
+from audit.job import NAMED
 from audit.record import CutOff, Exit, OldDisk, Recovery, Send, Status, Subscription, Survivable
 
 STOP_WITHIN_S = 2
@@ -44,7 +44,7 @@ def majority_carries_on(evidence: Evidence) -> Iterator[str]:
     for period in evidence.all(Survivable):
         where = f"from {period.start:.3f} to {period.end:.3f}"
         fresh = [each for each in evidence.results if each.slide >= period.start + 1 and each.received <= period.end]
-        if stalled := TASKS.keys() - {result.task.name for result in fresh}:
+        if stalled := evidence.standing_tasks.keys() - {result.task.name for result in fresh}:
             yield f"{where}, no new result of {sorted(stalled)}"
         sends = (send for send in evidence.all(Send) if period.start < send.sent and send.received < period.end)
         if not any(send.status == 200 for send in sends):
@@ -70,5 +70,8 @@ def errors_say_send_again(evidence: Evidence) -> Iterator[str]:
         if call.status not in (0, 200, 429, 503):
             yield str(call)
     for each in evidence.all(Subscription):
+        task = evidence.task(each.task)
+        if (task.name in evidence.guests and '"not_found"' in each.error) or (task.stream == NAMED and each.oldest):
+            continue  # A wide run has other checks for these.
         if each.error and '"unavailable"' not in each.error and '"overloaded"' not in each.error:
             yield f"{each.task} from {each.first} at {each.url}, {each.ended:.3f}: {each.status} {each.error}"

@@ -8,11 +8,14 @@ from decimal import Decimal
 from functools import cached_property
 from typing import Any, NamedTuple, TypeVar
 
-from audit.checks.truth import Row, Truth
-from audit.job import CHECKED, TASKS, Task
-from audit.record import Batch, Event, Reading, Send, Subscription
+from audit.checks.truth import Truth
+from audit.job import CHECKED, NAMED, STANDING_TASKS, TASKS, Task
+from audit.record import Applied, Batch, Event, Reading, Send, Span, Subscription
+from audit.shapes import SHAPES, Row
 
 ACKNOWLEDGED = ("saved", "duplicate", "saved or duplicate")
+# How far from its request a change of contract is taken to lie, when the reply that named its slide was lost.
+UNNAMED_CHANGE_S = 15
 Kind = TypeVar("Kind")
 
 
@@ -38,6 +41,7 @@ class Result:
     received: float
     header: dict[str, Any]
     rows: frozenset[Row] | None
+    contract_known: bool = True
 
     @property
     def quality(self) -> dict[str, Any]:
@@ -53,8 +57,9 @@ class Result:
 
 
 class Evidence:
-    def __init__(self, events: list[Event], clock_error_s: float = 0.5) -> None:
-        """`clock_error_s` is how far the cluster's clock may be from the auditor's."""
+    def __init__(self, events: list[Event], clock_error_s: float = 0.5, stream: str = CHECKED) -> None:
+        """`clock_error_s` is how far the cluster's clock may be from the auditor's. Verdicts are those of `stream`."""
+        self.stream = stream
         self.events = events
         self.clock_error_s = clock_error_s
 
@@ -62,12 +67,48 @@ class Evidence:
         return [event for event in self.events if isinstance(event, kind)]
 
     @cached_property
+    def named(self) -> "Evidence":
+        return Evidence(self.events, self.clock_error_s, NAMED)
+
+    @cached_property
+    def wide(self) -> bool:
+        return any(span.wide for span in self.all(Span))
+
+    @property
+    def standing_tasks(self) -> dict[str, Task]:
+        return STANDING_TASKS if self.wide else TASKS
+
+    @cached_property
+    def guests(self) -> dict[str, list[Applied]]:
+        """The tasks that were added during the run, each with its contracts in order."""
+        guests = defaultdict(list)
+        for applied in self.all(Applied):
+            guests[applied.task["name"]].append(applied)
+        return dict(guests)
+
+    def task(self, name: str) -> Task:
+        return STANDING_TASKS.get(name) or Task(**self.guests[name][0].task)
+
+    @cached_property
+    def first_slides(self) -> dict[str, int]:
+        """Where a guest's was never named, the earliest that anyone was given."""
+        firsts = {name: task.slide_from(self.all(Span)[0].first) for name, task in STANDING_TASKS.items()}
+        for name, (added, *_) in self.guests.items():
+            given = (result.slide for result in self.results if result.task.name == name)
+            firsts[name] = added.from_slide or min(given, default=self.task(name).slide_from(int(added.end)))
+        return firsts
+
+    @cached_property
+    def sends(self) -> list[Send]:
+        return [send for send in self.all(Send) if send.stream == self.stream]
+
+    @cached_property
     def batches(self) -> dict[int, list[Reading]]:
-        return {batch.id: batch.readings for batch in self.all(Batch)}
+        return {batch.id: batch.readings for batch in self.all(Batch) if batch.stream == self.stream}
 
     @cached_property
     def answers(self) -> list[Answer]:
-        return [answer for send in self.all(Send) if send.status == 200 for answer in self._answers(send)]
+        return [answer for send in self.sends if send.status == 200 for answer in self._answers(send)]
 
     @cached_property
     def by_identity(self) -> dict[tuple[int, int, int], list[Answer]]:
@@ -86,31 +127,41 @@ class Evidence:
 
     @cached_property
     def deliveries(self) -> list[tuple[Subscription, list[Result]]]:
-        return [(subscription, list(_results(subscription))) for subscription in self.all(Subscription)]
+        return [(subscription, list(self._results(subscription))) for subscription in self.all(Subscription)]
 
     @cached_property
     def results(self) -> list[Result]:
         """Each different result, as it was first received."""
         distinct: dict[object, Result] = {}
-        received = (result for _, results in self.deliveries for result in results)
+        received = (result for subscription, results in self.deliveries if not subscription.share for result in results)
         for result in sorted(received, key=lambda result: result.received):
             distinct.setdefault((result.task.name, repr(result.header), result.rows), result)
         return list(distinct.values())
 
     @cached_property
     def checked_results(self) -> list[Result]:
-        return [result for result in self.results if result.task.stream == CHECKED]
+        """Those of the checked stream's ledger, medians and outliers."""
+        return [result for result in self.results if result.task.stream == CHECKED and result.task.shape not in SHAPES]
 
     def _answers(self, send: Send) -> Iterator[Answer]:
-        reply = json.loads(send.body)
+        # A PUBACK with no rejection says only that every row is saved or a duplicate.
+        reply = json.loads(send.body or '{"saved": true, "duplicate": true, "rejections": []}')
         reasons = {row: run["reason"] for run in reply["rejections"] for row in range(run["first"], run["last"] + 1)}
         accepted = "duplicate" if not reply["saved"] else "saved" if not reply["duplicate"] else "saved or duplicate"
         for row, reading in enumerate(self.batches[send.batch], start=1):
             yield Answer(reading, reasons.get(row, accepted), send)
 
+    def _results(self, subscription: Subscription) -> Iterator[Result]:
+        for result in _parse(subscription, self.task(subscription.task)):
+            for change in self.guests.get(subscription.task, [])[1:]:
+                if result.slide >= (change.from_slide or change.end + UNNAMED_CHANGE_S):
+                    result.task = Task(**change.task)
+                elif not change.from_slide and result.slide >= change.start - UNNAMED_CHANGE_S:
+                    result.contract_known = False
+            yield result
 
-def _results(subscription: Subscription) -> Iterator[Result]:
-    task = TASKS[subscription.task]
+
+def _parse(subscription: Subscription, task: Task) -> Iterator[Result]:
     rows: set[Row] = set()
     for received, line in subscription.lines:
         header = json.loads(line, parse_float=Decimal)
@@ -118,7 +169,7 @@ def _results(subscription: Subscription) -> Iterator[Result]:
         removed = header.pop("removed", [])
         header.pop("columns", None)
         if subscription.rows == "changes":
-            key_length = 1 if task.shape == "outliers" else 0
+            key_length = task.key_length
             replaced = {row[:key_length] for row in sent} | {tuple(key) for key in removed}
             sent += [row for row in rows if row[:key_length] not in replaced]
         rows = set(sent)

@@ -1,5 +1,6 @@
 """What subscribers were given."""
 
+import itertools
 import re
 from collections import defaultdict
 from collections.abc import Iterator
@@ -42,22 +43,25 @@ def in_order_without_gaps(evidence: Evidence) -> Iterator[str]:
     seen = defaultdict(set)
     for subscription, results in evidence.deliveries:
         slides = [result.slide for result in results]
-        seen[subscription.url, subscription.task].update(slides)
-        for expected, slide in enumerate(slides, start=max(subscription.first, span.first)):
+        if not subscription.share:
+            seen[subscription.url, subscription.task].update(slides)
+        task = evidence.task(subscription.task)
+        first = max(task.slide_from(subscription.first), evidence.first_slides[task.name])
+        for expected, slide in zip(itertools.count(first, task.slide_s), slides):
             if slide != expected:
                 yield f"{subscription.task} from {subscription.url} gave {slide} in place of {expected}"
                 break
     for url in span.urls:
-        for task in TASKS:
-            if missing := set(range(span.first, span.last + 1)) - seen[url, task]:
-                yield f"{url} never gave {len(missing)} results of {task}, from {min(missing)} on"
+        for name in TASKS:
+            if missing := set(range(span.first, span.last + 1)) - seen[url, name]:
+                yield f"{url} never gave {len(missing)} results of {name}, from {min(missing)} on"
 
 
 def exact_results_are_true(evidence: Evidence) -> Iterator[str]:
     counts = evidence.truth.counts()
     for result in evidence.checked_results:
         task, saw = result.task, result.header["slide_readings"]
-        may_be_early = task.fallback_error is not None
+        may_be_early = task.fallback_error is not None or not result.contract_known
         if saw > counts[result.slide] or (saw < counts[result.slide] and not may_be_early):
             yield f"{result} saw {saw} readings in a slide of {counts[result.slide]}"
         if result.quality["level"] != "exact" or task.shape == "ledger":

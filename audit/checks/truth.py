@@ -8,8 +8,7 @@ from itertools import chain
 
 from audit.job import PLUG_WINDOW_S, Task
 from audit.record import Reading
-
-Row = tuple[int | Decimal | str, ...]
+from audit.shapes import Row
 
 
 def median(ordered: list[int]) -> int | None:
@@ -18,10 +17,15 @@ def median(ordered: list[int]) -> int | None:
 
 class Truth:
     def __init__(self, readings: Iterable[Reading]) -> None:
-        self._slides: dict[int, list[tuple[int, int, int]]] = defaultdict(list)
+        self._slides: dict[int, list[Reading]] = defaultdict(list)
         for reading in readings:
-            self._slides[reading.slide].append((reading.milliwatts or 0, reading.home, reading.plug))
-        self._loads = {end: array("q", sorted(load for load, _, _ in slide)) for end, slide in self._slides.items()}
+            self._slides[reading.slide].append(reading)
+        self._loads = {
+            end: array("q", sorted(each.milliwatts or 0 for each in slide)) for end, slide in self._slides.items()
+        }
+
+    def window(self, slide: int, window_s: int) -> list[Reading]:
+        return list(chain(*(self._slides.get(slide - age, ()) for age in range(window_s))))
 
     def counts(self) -> Counter[int]:
         return Counter({slide: len(readings) for slide, readings in self._slides.items()})
@@ -39,8 +43,8 @@ class Truth:
         if task.shape == "median":
             return frozenset([(Decimal(fleet_median) / 1000,)])
         plugs = defaultdict(list)
-        for load, home, plug in chain(*(self._slides.get(slide - age, ()) for age in range(PLUG_WINDOW_S))):
-            plugs[home, plug].append(load)
+        for _, home, plug, load in self.window(slide, PLUG_WINDOW_S):
+            plugs[home, plug].append(load or 0)
         above = defaultdict(list)
         for (home, _), loads in plugs.items():
             above[home].append((median(sorted(loads)) or 0) > fleet_median)

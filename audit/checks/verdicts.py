@@ -6,18 +6,18 @@ from collections.abc import Iterator
 
 from audit.checks.evidence import ACKNOWLEDGED, Evidence
 from audit.job import AHEAD_S, LATENESS_S, MAX_RATE
-from audit.record import Reading, Send
+from audit.record import Reading
 
 FOR_GOOD = ("late", "conflict")
 
 
 def every_reading_gets_a_certain_verdict(evidence: Evidence) -> Iterator[str]:
-    last = {send.batch: send for send in sorted(evidence.all(Send), key=lambda send: send.sent)}
+    last = {send.batch: send for send in sorted(evidence.sends, key=lambda send: send.sent)}
     for batch in evidence.batches:
         if batch not in last or last[batch].status != 200:
             yield f"batch {batch} was never settled: {last.get(batch)}"
-    for send in evidence.all(Send):
-        if send.status == 200:
+    for send in evidence.sends:
+        if send.status == 200 and send.body:
             reply = json.loads(send.body)
             refused = sum(run["last"] - run["first"] + 1 for run in reply["rejections"])
             accepted = reply["saved"] + reply["duplicate"]
@@ -56,7 +56,7 @@ def refused_never_counts(evidence: Evidence) -> Iterator[str]:
 def duplicates_and_conflicts_have_a_cause(evidence: Evidence) -> Iterator[str]:
     unanswered_since: dict[Reading, float] = {}
     unanswered = defaultdict(list)
-    for send in evidence.all(Send):
+    for send in evidence.sends:
         if send.status != 200:
             unanswered[send.batch].append(send.sent)
     for batch, times in sorted(unanswered.items(), key=lambda item: -min(item[1])):

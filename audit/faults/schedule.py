@@ -4,7 +4,7 @@ import itertools
 import random
 from collections.abc import Callable, Iterator
 
-from audit.faults import clients, cuts, disks, processes
+from audit.faults import clients, cuts, disks, moves, processes
 from audit.faults.stage import Stage
 
 Injection = Callable[[Stage], str]
@@ -41,13 +41,18 @@ WEIGHTS: dict[Injection, int] = {
     clients.overload_http: 1,
     clients.overload_binary: 1,
 }
-KINDS = {injection.__name__: injection for injection in WEIGHTS}
+WIDE_WEIGHTS: dict[Injection, int] = {moves.node_added_and_one_drained: 3}
+KINDS = {injection.__name__: injection for injection in WEIGHTS | WIDE_WEIGHTS}
 ONLY_WITH_NODES: dict[Injection, int] = {cuts.cut_two: 5, disks.old_disk_peer_down: 3}
+
+
+def usual_kinds(wide: bool) -> list[str]:
+    return [kind for kind, injection in KINDS.items() if wide or injection in WEIGHTS]
 
 
 def schedule(seed: int, nodes: int, kinds: list[str]) -> Iterator[Injection]:
     """Deals from a shuffled deck, so that a long run meets every kind."""
     fitting = [KINDS[kind] for kind in kinds if ONLY_WITH_NODES.get(KINDS[kind], nodes) == nodes]
-    deck = [injection for injection in fitting for _ in range(WEIGHTS[injection])]
+    deck = [injection for injection in fitting for _ in range((WEIGHTS | WIDE_WEIGHTS)[injection])]
     random.Random(seed).shuffle(deck)
     return itertools.cycle(deck)

@@ -39,12 +39,19 @@ class Stage:
             node.start(self.nodes)
 
     def replace(self, lost: Node) -> Node:
-        self._numbers_used += 1
-        slot = self.nodes.index(lost)
-        node = self.nodes[slot] = Node(self._numbers_used, self.clients.out, self._heap)
-        self.clients.urls[slot] = node.url
+        node = self.new_node()
+        self.swap(lost, node)
         self.start(node)
         return node
+
+    def new_node(self) -> Node:
+        self._numbers_used += 1
+        return Node(self._numbers_used, self.clients.out, self._heap)
+
+    def swap(self, old: Node, new: Node) -> None:
+        slot = self.nodes.index(old)
+        self.nodes[slot] = new
+        self.clients.urls[slot] = new.url
 
     def sleep(self, least_s: float, most_s: float) -> None:
         time.sleep(self.random.uniform(least_s, most_s))

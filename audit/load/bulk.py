@@ -11,11 +11,11 @@ SURETY = str(Path(__file__).resolve().parents[2] / "surety")
 
 
 class Generator:
-    def __init__(self, urls: list[str], plugs: int, seconds: int, seed: int, log: Path) -> None:
+    def __init__(self, urls: list[str], plugs: int, seconds: int, seed: int, log: Path, *options: str) -> None:
         command = [SURETY, "generate", f"--url={','.join(urls)}", f"--plugs={plugs}", f"--seconds={seconds}"]
         with log.open("a") as errors:
             self._process = subprocess.Popen(
-                [*command, f"--seed={seed}"],
+                [*command, f"--seed={seed}", *options],
                 stdout=subprocess.PIPE,
                 stderr=errors,
                 text=True,

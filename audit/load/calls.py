@@ -7,18 +7,21 @@ from urllib.parse import urlsplit
 from audit.record import Call
 
 NO_REPLY = (OSError, HTTPException)
+SEND_AGAIN = (0, 429, 503)
 
 
 def connect(url: str, timeout_s: float) -> HTTPConnection:
     return HTTPConnection(urlsplit(url).netloc, timeout=timeout_s)
 
 
-def call(url: str, path: str, timeout_s: float, body: bytes | None = None, content_type: str = "text/csv") -> Call:
+def call(
+    url: str, path: str, timeout_s: float, body: bytes | None = None, content_type: str = "text/csv", method: str = ""
+) -> Call:
     connection = connect(url, timeout_s)
     sent = time.time()
     try:
         if body is None:
-            connection.request("GET", path)
+            connection.request(method or "GET", path)
         else:
             connection.request("POST", path, body, {"Content-Type": content_type})
         reply = connection.getresponse()

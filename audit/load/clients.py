@@ -1,39 +1,51 @@
 """All the clients of one run, from applying the manifest to reading every result again."""
 
+import itertools
 import threading
 import time
 from pathlib import Path
 
-from audit.job import LATENESS_S, TASKS, manifest
+from audit.job import CHECKED, LATENESS_S, NAMED, SHARES, STANDING_TASKS, TASKS, WIDE_TASKS, manifest
 from audit.load.bulk import Generator
-from audit.load.calls import call
-from audit.load.fleet import TICKS_A_SECOND, Fleet
+from audit.load.calls import SEND_AGAIN, call
+from audit.load.fleet import TICKS_A_SECOND, Fleet, HotFleet, SiteFleet
+from audit.load.mqtt import Publisher
+from audit.load.operator import Operator
 from audit.load.sender import Sender
 from audit.load.subscriber import Subscriber
+from audit.load.trace import Trace, samples
 from audit.load.watcher import Watcher
-from audit.record import Recorder, Recovery, Span
+from audit.record import Owed, Recorder, Recovery, Span
 from audit.waiting import PATIENCE_S, wait_until
 
 
 class Clients:
     """A node that takes another's place takes its slot in `urls`, which every client shares."""
 
-    def __init__(self, urls: list[str], out: Path, seed: int, seconds: int, bulk_plugs: int) -> None:
+    def __init__(self, urls: list[str], out: Path, seed: int, seconds: int, bulk_plugs: int, wide: bool) -> None:
         self.urls = urls
+        self._wide = wide
         self.out = out
         self.recorder = Recorder(out / "record.jsonl")
         self.watchers = [Watcher(urls, slot, self.recorder) for slot in range(len(urls))]
         self._first_slide = self._apply()
         self._subscribers = self._subscribe()
-        self._sender = Sender(urls, self.recorder, seed)
-        self._generator = Generator(urls, bulk_plugs, seconds, seed, out / "generate.log") if bulk_plugs else None
+        self._mqtt = Publisher() if wide else None
+        fleets = {CHECKED: HotFleet(seed), NAMED: SiteFleet(seed + 1)} if wide else {CHECKED: Fleet(seed)}
+        self._senders = {fleets[stream]: Sender(urls, self.recorder, seed, stream, self._mqtt) for stream in fleets}
+        self._trace = Trace(bulk_plugs, seed, int(time.time()) + 2) if wide and bulk_plugs else None
+        options = self._trace.options() if self._trace else []
+        log = out / "generate.log"
+        self._generator = Generator(urls, bulk_plugs, seconds, seed, log, *options) if bulk_plugs else None
         self._sending = True
-        self._ticker = threading.Thread(target=self._tick, args=[Fleet(seed)], daemon=True)
+        self._ticker = threading.Thread(target=self._tick, daemon=True)
         self._ticker.start()
+        self.operator = Operator(urls, self.watchers, self.recorder, seed) if wide else None
 
     def tasks_before(self, slide: float) -> list[str]:
         """The tasks that no node has delivered up to this slide."""
-        return sorted(TASKS.keys() - {each.task.name for each in self._subscribers if each.newest >= slide})
+        whole = [each for each in self._subscribers if not each.share]
+        return sorted({each.task.name for each in whole} - {each.task.name for each in whole if each.newest >= slide})
 
     def complaints(self, since: float) -> str:
         """Empty once every node serves, and every task has reached the slides that had closed by then."""
@@ -46,22 +58,32 @@ class Clients:
         start = time.time()
         wait_until(lambda: not self.complaints(start), limit_s)
         self.recorder.add(Recovery(start, time.time(), self.complaints(start)))
+        if self.operator:
+            self.operator.finish(limit_s)
         self._sending = False
         self._ticker.join()
         if self._generator:
             self.recorder.add(self._generator.finish(limit_s))
-        wait_until(lambda: not self._sender.unsettled, limit_s)
-        self._sender.stop()
-        last = int(time.time()) + 1
-        again = self._subscribe()
+        wait_until(lambda: not any(sender.unsettled for sender in self._senders.values()), limit_s)
+        for sender in self._senders.values():
+            sender.stop()
+        if self._mqtt:
+            self._mqtt.close()
+        since = time.time()
+        last = int(since) + 1
+        again = self._subscribe(first_slot=2)
         wait_until(lambda: all(subscriber.newest >= last for subscriber in again), limit_s)
-        self.recorder.add(Span(self._first_slide, last, list(self.urls)))
+        self.recorder.add(Span(self._first_slide, last, list(self.urls), self._wide))
+        for task, share in {(each.task.name, each.share) for each in again if self._wide}:
+            self.recorder.add(Owed(task, share, last, since))
         for subscriber in self._subscribers + again:
             subscriber.stop()
         for subscriber in self._subscribers + again:
             subscriber.join()
         for watcher in self.watchers:
             watcher.stop()
+        for sample in samples(self._trace, self.urls, last) if self._trace else ():
+            self.recorder.add(sample)
 
     def _apply(self) -> int:
         """Returns the first slide, which all the tasks share."""
@@ -70,20 +92,26 @@ class Clients:
         if watcher.view.get("streams"):
             raise SystemExit("the audit needs a cluster that has no streams")
         for _ in range(PATIENCE_S):
-            reply = call(self.urls[0], "/v1/apply", PATIENCE_S, manifest(), "application/json")
-            if reply.status not in (0, 429, 503):
+            reply = call(self.urls[0], "/v1/apply", PATIENCE_S, manifest(self._wide), "application/json")
+            if reply.status not in SEND_AGAIN:
                 break
             time.sleep(1)
         if reply.status != 200 or not wait_until(lambda: watcher.view.get("tasks")):
             raise SystemExit(f"could not apply the manifest: {reply.status} {reply.body}")
         return int(min(task["first"] for task in watcher.view["tasks"]))
 
-    def _subscribe(self) -> list[Subscriber]:
-        slots = range(len(self.urls))
-        return [Subscriber(self.urls, slot, task, self.recorder) for slot in slots for task in TASKS.values()]
+    def _subscribe(self, first_slot: int = 0) -> list[Subscriber]:
+        """To keep the record small, a wide run's further tasks are followed on two nodes, and each share on one."""
+        follows = [(slot, task, "") for slot in range(len(self.urls)) for task in TASKS.values()]
+        if self._wide:
+            slots = (slot % len(self.urls) for slot in itertools.count(first_slot))
+            follows += [(next(slots), task, "") for task in WIDE_TASKS.values() for _ in range(2)]
+            follows += [(next(slots), STANDING_TASKS[name], f"{i}/{n}") for name, n in SHARES.items() for i in range(n)]
+        return [Subscriber(self.urls, slot, task, self.recorder, share=share) for slot, task, share in follows]
 
-    def _tick(self, fleet: Fleet) -> None:
+    def _tick(self) -> None:
         while self._sending:
-            for readings in fleet.tick(int(time.time() * 1000)):
-                self._sender.send(readings)
+            for fleet, sender in self._senders.items():
+                for readings in fleet.tick(int(time.time() * 1000)):
+                    sender.send(readings)
             time.sleep(1 / TICKS_A_SECOND - time.time() % (1 / TICKS_A_SECOND))

@@ -9,6 +9,8 @@ from audit.record import Reading
 TICKS_A_SECOND = 10
 PLUGS = 2000
 HOUR_MS = 3_600_000
+HOT_TICKS = 250
+SITES = 45
 
 
 class Fleet:
@@ -63,3 +65,30 @@ class Fleet:
         return [
             Reading(second_ms + row // len(plugs), *plugs[row % len(plugs)][:2], milliwatts) for row in range(MAX_RATE)
         ]
+
+
+class HotFleet(Fleet):
+    """70% of readings lie in a narrow range, which moves. Now and then the range is a single value."""
+
+    def _reading(self, plug: tuple[int, int, float], time_ms: int) -> Reading:
+        reading = super()._reading(plug, time_ms)
+        if self._random.random() < 0.3:
+            return reading
+        spell = self._ticks // HOT_TICKS
+        low = [40, 900_000, 3000, 60_000, 200][spell % 5]
+        return reading._replace(milliwatts=low + (0 if spell % 4 == 3 else self._random.randrange(low)))
+
+
+class SiteFleet(Fleet):
+    """Few keys, and few times a second, so that many readings differ only in their sequence. Sites come and go."""
+
+    def __init__(self, seed: int) -> None:
+        super().__init__(seed)
+        self._plugs = [(self._random.randrange(SITES), plug, rating) for _, plug, rating in self._plugs[:500]]
+
+    def _reading(self, plug: tuple[int, int, float], time_ms: int) -> Reading:
+        reading = super()._reading(plug, time_ms // 250 * 250)
+        return reading._replace(home=reading.home + self._ticks // TICKS_A_SECOND // 3)
+
+    def _burst(self, second_ms: int) -> list[Reading]:
+        return [Reading(second_ms, 0, 2**62 + sequence, sequence) for sequence in range(300)]

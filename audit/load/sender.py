@@ -8,6 +8,8 @@ from dataclasses import dataclass, field
 
 from audit.job import CHECKED, LATENESS_S
 from audit.load.calls import call
+from audit.load.mqtt import Publisher
+from audit.load.text import as_csv
 from audit.record import Batch, Reading, Recorder, Send
 
 THREADS = 48
@@ -17,6 +19,7 @@ THREADS = 48
 class Pending:
     due: float
     batch: int
+    readings: list[Reading] = field(compare=False)
     csv: bytes = field(compare=False)
     closed: float = field(compare=False)
     # An unanswered send may still be on its way, so only a verdict after the close is the last word.
@@ -24,16 +27,13 @@ class Pending:
     failures: int = field(default=0, compare=False)
 
 
-def as_csv(readings: list[Reading]) -> bytes:
-    rows = (
-        f"{ms // 1000}.{ms % 1000:03},{home},{plug},{'NaN' if load is None else f'{load / 1000:.3f}'}\n"
-        for ms, home, plug, load in readings
-    )
-    return ("ts,home,plug,load\n" + "".join(rows)).encode()
-
-
 class Sender:
-    def __init__(self, urls: list[str], recorder: Recorder, seed: int) -> None:
+    def __init__(
+        self, urls: list[str], recorder: Recorder, seed: int, stream: str = CHECKED, mqtt: Publisher | None = None
+    ) -> None:
+        """With `mqtt`, half of all attempts go that way, so a batch is often sent again by the other protocol."""
+        self._stream = stream
+        self._mqtt = mqtt
         self._urls = urls
         self._recorder = recorder
         self._random = random.Random(seed)
@@ -49,9 +49,10 @@ class Sender:
     def send(self, readings: list[Reading]) -> None:
         now = time.time()
         self._batches += 1
-        self._recorder.add(Batch(self._batches, readings))
+        self._recorder.add(Batch(self._batches, readings, self._stream))
         closed = max(reading.slide for reading in readings if reading.slide < now + 60) + LATENESS_S + 1
-        pending = Pending(now, self._batches, as_csv(readings), closed, self._random.random() < 0.15)
+        csv = as_csv(self._stream, readings)
+        pending = Pending(now, self._batches, readings, csv, closed, self._random.random() < 0.15)
         with self._lock:
             self.unsettled += 1
             heapq.heappush(self._queue, pending)
@@ -71,10 +72,15 @@ class Sender:
             else:
                 time.sleep(self._random.uniform(0.05, 0.3))
 
+    def _exchange(self, url: str, pending: Pending, timeout_s: float) -> Send:
+        if self._mqtt and self._random.random() < 0.5:
+            return self._mqtt.publish(url, self._stream, pending.batch, pending.readings, timeout_s)
+        reply = call(url, f"/v1/streams/{self._stream}/readings", timeout_s, pending.csv)
+        return Send(**vars(reply), batch=pending.batch, stream=self._stream)
+
     def _attempt(self, pending: Pending) -> None:
-        timeout_s = min(1 + pending.failures, 10)
-        reply = call(self._random.choice(self._urls), f"/v1/streams/{CHECKED}/readings", timeout_s, pending.csv)
-        self._recorder.add(Send(**vars(reply), batch=pending.batch))
+        reply = self._exchange(self._random.choice(self._urls), pending, timeout_s=min(1 + pending.failures, 10))
+        self._recorder.add(reply)
         with self._lock:
             if reply.status != 200:
                 pending.failures += 1

@@ -5,7 +5,7 @@ import random
 import threading
 import time
 
-from audit.job import CHECKED, Task
+from audit.job import CHECKED, NAMED, Task
 from audit.load.calls import NO_REPLY, connect
 from audit.record import Recorder, Subscription
 
@@ -15,8 +15,11 @@ SILENCE_S = 10
 class Subscriber:
     """Resumes a little before where it broke off, so that results are read again after each fault."""
 
-    def __init__(self, urls: list[str], slot: int, task: Task, recorder: Recorder, slow: bool = False) -> None:
+    def __init__(
+        self, urls: list[str], slot: int, task: Task, recorder: Recorder, slow: bool = False, share: str = ""
+    ) -> None:
         self.task = task
+        self.share = share
         self.newest = 0
         self._urls = urls
         self._slot = slot
@@ -33,18 +36,22 @@ class Subscriber:
         self._thread.join()
 
     def _follow(self) -> None:
+        oldest = 0
         while not self._stopped:
-            rows = random.choice(["all", "changes"]) if self.task.stream == CHECKED else "none"
-            first = max(0, self.newest + 1 - random.choice([0, 3, 30]))
+            rows = random.choice(["all", "changes"]) if self.task.stream in (CHECKED, NAMED) else "none"
+            first = max(oldest, self.newest + 1 - random.choice([0, 3, 30]))
             subscription = Subscription(self._urls[self._slot], self.task.name, first, rows, self._slow, time.time())
+            subscription.share = self.share
             self._read(subscription)
             subscription.ended = time.time()
             self._recorder.add(subscription)
+            oldest = max(oldest, subscription.oldest)
             time.sleep(0.3)
 
     def _read(self, subscription: Subscription) -> None:
         connection = connect(subscription.url, SILENCE_S)
         path = f"/v1/tasks/{subscription.task}/results?from={subscription.first}&rows={subscription.rows}"
+        path += f"&share={self.share}" if self.share else ""
         try:
             connection.request("GET", path)
             reply = connection.getresponse()

@@ -1,0 +1,154 @@
+"""Changes the cluster while it runs: tasks come and go, partitions are split, and nodes are drained and taken back."""
+
+import json
+import random
+import threading
+import time
+from collections.abc import Callable
+from dataclasses import asdict, replace
+from typing import Any
+
+from audit.job import BULK, CHECKED, LATENESS_S, NAMED, SHAPED_TASKS, STREAMS, Task, manifest_of
+from audit.load.calls import SEND_AGAIN, call
+from audit.load.subscriber import Subscriber
+from audit.load.watcher import Watcher
+from audit.record import Applied, Decision, Deleted, Order, Owed, Recorder, Split
+from audit.waiting import wait_until
+
+LIMIT_S = 180
+DRAIN_S = 60
+MOST_PARTITIONS_ADDED = 8
+# A ceiling just past the close is nearly always missed, so each label shows which contract was in force.
+CEILINGS_S = [LATENESS_S + 0.001, LATENESS_S + 0.04, LATENESS_S + 1, 60]
+
+
+class Operator:
+    def __init__(self, urls: list[str], watchers: list[Watcher], recorder: Recorder, seed: int) -> None:
+        self.draining = threading.Lock()
+        self._urls = urls
+        self._watchers = watchers
+        self._recorder = recorder
+        self._random = random.Random(seed)
+        self._stopped = threading.Event()
+        self._partitions_wanted: dict[str, int] = {}
+        self._decisions: set[tuple[int, str, str]] = set()
+        self._guests = 0
+        jobs = [self._host_a_task, self._split, self._drain_and_take_back, self._note_decisions]
+        self._threads = [threading.Thread(target=self._repeat, args=[job], daemon=True) for job in jobs]
+        for thread in self._threads:
+            thread.start()
+
+    def finish(self, limit_s: float) -> None:
+        self._stopped.set()
+        for thread in self._threads:
+            thread.join()
+        for stream, wanted in self._partitions_wanted.items():
+            self._await_split(stream, wanted, limit_s)
+        self._note_decisions()
+
+    def order(self, method: str, path: str, body: bytes | None, right: list[int]) -> list[Order]:
+        """Asks random nodes until one answers for certain. Returns every attempt."""
+        attempts: list[Order] = []
+
+        def answered() -> bool:
+            reply = call(self._random.choice(self._urls), path, 10, body, "application/json", method)
+            attempts.append(Order(**vars(reply), request=f"{method} {path} {(body or b'').decode()}", right=right))
+            self._recorder.add(attempts[-1])
+            return reply.status not in SEND_AGAIN
+
+        wait_until(answered, LIMIT_S)
+        return attempts
+
+    def node_state(self, node: str) -> str:
+        return next((each["state"] for each in self.view().get("nodes", []) if each["id"] == node), "")
+
+    def view(self) -> dict[str, Any]:
+        """The newest status of a node that serves."""
+        return max(self._watchers, key=lambda each: (each.latest.status == 200, each.latest.sent)).view
+
+    def _repeat(self, job: Callable[[], None]) -> None:
+        while not self._stopped.is_set():
+            job()
+
+    def _host_a_task(self) -> None:
+        """An unanswered apply may still take effect later, so none follows it."""
+        task = self._with_new_contract(self._new_task())
+        applied = self._apply(task)
+        slots = self._random.sample(range(len(self._urls)), 2)
+        subscribers = [Subscriber(self._urls, slot, task, self._recorder) for slot in slots]
+        for changes_left in reversed(range(4)):
+            last = int(max(applied.from_slide or applied.end + task.window_s, applied.end)) + 4
+            wait_until(lambda: any(each.newest >= last for each in subscribers), LIMIT_S)  # noqa: B023
+            if not applied.at_first_try or not changes_left or self._stopped.is_set():
+                break
+            task = self._with_new_contract(task)
+            applied = self._apply(task)
+        self._recorder.add(Owed(task.name, "", last, since=0))
+        path = f"/v1/tasks/{task.name}"
+        attempts = self.order("DELETE", path, None, [200, 404])
+        certain = applied.at_first_try
+        self._recorder.add(Deleted(attempts[0].sent, attempts[-1].received, task.name, for_good=certain))
+        self._stopped.wait(5)
+        for subscriber in subscribers:
+            subscriber.stop()
+        for subscriber in subscribers:
+            subscriber.join()
+
+    def _new_task(self) -> Task:
+        self._guests += 1
+        plain = [Task("", CHECKED, "outliers", 1), Task("", CHECKED, "median", 1)]
+        model = self._random.choice(self._random.choice([plain, list(SHAPED_TASKS.values())]))
+        return replace(model, name=f"guest-{self._guests}", window_s=self._random.randint(3, 12))
+
+    def _with_new_contract(self, task: Task) -> Task:
+        ceiling_s = self._random.choice([each for each in CEILINGS_S if each != task.ceiling_s])
+        lenient = task.shape in ("outliers", "median") and self._random.random() < 0.6
+        coverage = 0.4 if lenient and task.shape == "outliers" else 1
+        return replace(task, ceiling_s=ceiling_s, fallback_error=0.3 if lenient else None, min_coverage=coverage)
+
+    def _apply(self, task: Task) -> Applied:
+        attempts = self.order("POST", "/v1/apply", manifest_of({}, [task]), [200])
+        last = attempts[-1]
+        from_slide = json.loads(last.body)["tasks"][0]["from_slide"] if last.status == 200 else None
+        applied = Applied(attempts[0].sent, last.received, asdict(task), from_slide, at_first_try=len(attempts) == 1)
+        self._recorder.add(applied)
+        return applied
+
+    def _split(self) -> None:
+        if self._stopped.wait(self._random.uniform(10, 40)):
+            return
+        standing = self._random.choice(list(SHAPED_TASKS.values()))
+        self.order("POST", "/v1/apply", manifest_of({}, [replace(standing, window_s=standing.window_s * 2)]), [409])
+        self.order("DELETE", f"/v1/streams/{standing.stream}", None, [409])
+        stream = self._random.choice([CHECKED, CHECKED, NAMED, BULK])
+        wanted = max(self._partitions(stream), self._partitions_wanted.get(stream, 0)) + self._random.randint(1, 3)
+        if wanted <= 2 * len(self._urls) + MOST_PARTITIONS_ADDED:
+            self.order("POST", "/v1/apply", manifest_of({stream: STREAMS[stream] | {"partitions": wanted}}, []), [200])
+            self._partitions_wanted[stream] = wanted
+
+    def _await_split(self, stream: str, wanted: int, limit_s: float) -> None:
+        wait_until(lambda: self._partitions(stream) >= wanted, limit_s)
+        self._recorder.add(Split(stream, wanted, self._partitions(stream)))
+
+    def _partitions(self, stream: str) -> int:
+        streams = [each for each in self.view().get("streams", []) if each["name"] == stream]
+        return sum(partition["state"] == "current" for each in streams for partition in each["partitions"])
+
+    def _drain_and_take_back(self) -> None:
+        """Keeps replicas on the move. The node may have been removed meanwhile, or too few others be left."""
+        if self._stopped.wait(self._random.uniform(20, 60)) or len(self._urls) < 4:
+            return
+        node = self._random.choice(self._watchers).view.get("node", {}).get("id")
+        with self.draining:
+            if self.node_state(node) == "up":
+                self.order("POST", f"/v1/nodes/{node}/drain", b"", [200, 404, 409])
+                wait_until(lambda: self._stopped.is_set() or self.node_state(node) == "drained", DRAIN_S)
+                self.order("DELETE", f"/v1/nodes/{node}/drain", None, [200, 404, 409])
+
+    def _note_decisions(self) -> None:
+        for each in self.view().get("decisions", []):
+            decision = (each["at_ms"], each["action"], each["cause"])
+            if decision not in self._decisions:
+                self._decisions.add(decision)
+                self._recorder.add(Decision(*decision))
+        time.sleep(1)
