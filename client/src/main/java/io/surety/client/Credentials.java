@@ -18,22 +18,28 @@ import org.jspecify.annotations.Nullable;
 /** Whom a client trusts, and the token that it shows them. With any but {@link #NONE}, every connection uses TLS. */
 public final class Credentials {
     /** For a cluster with no TLS and no tokens. */
-    public static final Credentials NONE = new Credentials(null, "");
+    public static final Credentials NONE = new Credentials(null, "", null);
 
     private final @Nullable SSLContext tls;
     private final String token;
+    private final @Nullable Path authorityFile;
 
-    private Credentials(@Nullable SSLContext tls, String token) {
+    private Credentials(@Nullable SSLContext tls, String token, @Nullable Path authorityFile) {
         this.tls = tls;
+        this.authorityFile = authorityFile;
         this.token = token;
     }
 
     public static Credentials of(SSLContext tls, String token) {
+        return new Credentials(tls, checked(token), null);
+    }
+
+    private static String checked(String token) {
         if (!token.matches("[\\w.~+/=-]{1,128}")) {
             throw new IllegalArgumentException(
                     "that is not a token: give one of the .token files that `surety init` made");
         }
-        return new Credentials(tls, token);
+        return token;
     }
 
     /** Reads the cluster's ca.pem and one of its .token files. */
@@ -51,7 +57,7 @@ public final class Credentials {
             trust.init(trusted);
             SSLContext tls = SSLContext.getInstance("TLS");
             tls.init(null, trust.getTrustManagers(), null);
-            return of(tls, Files.readString(tokenFile).strip());
+            return new Credentials(tls, checked(Files.readString(tokenFile).strip()), authorityFile);
         } catch (GeneralSecurityException e) {
             throw new IOException(authorityFile + " is not a certificate in PEM form", e);
         }
@@ -59,6 +65,11 @@ public final class Credentials {
 
     public Optional<SSLContext> tls() {
         return Optional.ofNullable(tls);
+    }
+
+    /** The file that {@link #read} was given, for connections made with another library. */
+    public Optional<Path> authorityFile() {
+        return Optional.ofNullable(authorityFile);
     }
 
     /** Empty for {@link #NONE}. */

@@ -27,9 +27,9 @@ import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
-import io.surety.client.Credentials;
 import io.surety.protocol.Verdicts;
 import io.surety.workload.PlugStream;
+import java.net.Inet4Address;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,7 +38,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -46,6 +45,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** One home's MQTT connection. It moves to the next node when one fails, and publishes again what was not acknowledged. */
 final class Home {
     private static final String TOPIC = "streams/" + PlugStream.NAME + "/csv";
+    private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
     private static final int MAX_PACKET_ID = 65_535;
     private static final int MAX_RETRY_MS = 500;
     private static final int HANDSHAKE_SECONDS = 60;
@@ -64,32 +64,36 @@ final class Home {
     }
 
     /** What all homes share. */
-    record Service(List<InetSocketAddress> nodes, @Nullable SslContext tls, Credentials credentials) {}
+    record Service(List<InetSocketAddress> nodes, @Nullable SslContext tls, String token) {}
 
+    private final int number;
     private final String id;
     private final EventLoop loop;
     private final Service service;
     private final Map<Integer, Message> unacknowledged = new LinkedHashMap<>();
     private CompletableFuture<Void> connected = new CompletableFuture<>();
     private @Nullable Channel accepted;
+    private boolean started;
     private int turn;
     private int lastPacketId;
 
     Home(int number, EventLoop loop, Service service) {
         this.id = "home" + number;
+        this.number = number;
         this.turn = number;
         this.loop = loop;
         this.service = service;
     }
 
     /** Connects, after dropping any connection that it has. */
-    CompletableFuture<Void> reconnect(boolean first) {
+    CompletableFuture<Void> reconnect() {
         CompletableFuture<Void> done = new CompletableFuture<>();
         loop.execute(() -> {
             connected = done;
             if (accepted != null) {
                 var _ = accepted.close();
-            } else if (first) {
+            } else if (!started) {
+                started = true;
                 connect();
             }
         });
@@ -120,21 +124,25 @@ final class Home {
                         if (service.tls() != null) {
                             SslHandler tls =
                                     service.tls().newHandler(channel.alloc(), node.getHostString(), node.getPort());
-                            SSLParameters parameters = tls.engine().getSSLParameters();
-                            parameters.setEndpointIdentificationAlgorithm("HTTPS");
-                            tls.engine().setSSLParameters(parameters);
                             tls.setHandshakeTimeout(HANDSHAKE_SECONDS, TimeUnit.SECONDS);
                             channel.pipeline().addLast(tls);
                         }
                         channel.pipeline().addLast(new MqttDecoder(1 << 20), MqttEncoder.INSTANCE, new Replies());
                     }
                 })
-                .connect(node);
+                .connect(node, sourceFor(node));
         var _ = attempt.addListener(_ -> {
             if (!attempt.isSuccess()) {
                 retryLater();
             }
         });
+    }
+
+    /** One address has too few ports for a fleet. Linux alone has more than one on loopback. */
+    private @Nullable InetSocketAddress sourceFor(InetSocketAddress node) {
+        return LINUX && node.getAddress() instanceof Inet4Address host && host.isLoopbackAddress()
+                ? new InetSocketAddress("127.1.0." + (1 + number % 250), 0)
+                : null;
     }
 
     private void retryLater() {
@@ -159,7 +167,7 @@ final class Home {
                     .clientId(id)
                     .cleanSession(true)
                     .username(id)
-                    .password(service.credentials().token().getBytes(UTF_8))
+                    .password(service.token().getBytes(UTF_8))
                     .build());
         }
 

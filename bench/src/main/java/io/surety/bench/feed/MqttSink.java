@@ -1,27 +1,11 @@
 package io.surety.bench.feed;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.sun.management.UnixOperatingSystemMXBean;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.handler.ssl.ApplicationProtocolConfig;
-import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.IdentityCipherSuiteFilter;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContext;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.surety.client.ClusterApi;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdicts;
-import io.surety.workload.PlugStream;
-import io.surety.workload.TextFormat;
 import io.surety.workload.Trace;
-import java.lang.management.ManagementFactory;
-import java.net.InetSocketAddress;
-import java.net.URI;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,43 +16,39 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import javax.net.ssl.SSLContext;
 
-/** A connection for each home, and a message for each home in a batch. History is sent by the Java client, being far quicker. */
+/**
+ * A connection for each home, and a message for each home in a batch. The homes live in child processes, since one may not
+ * be allowed to open enough files. History is sent by the Java client, being far quicker.
+ */
 public final class MqttSink implements Sink {
-    private static final int MQTT_PORT_OFFSET = 3;
-    private static final int SPARE_FILES = 500;
+    private static final int HOMES_PER_PROCESS = 15_000;
     private static final int MAX_UNANSWERED_ROWS = 8_000_000;
     private static final long CONNECT_PATIENCE_SECONDS = 120;
 
     private final Sink history;
-    private final EventLoopGroup loops;
-    private final Map<Long, Home> homes = new HashMap<>();
+    private final List<StreetProcess> streets = new ArrayList<>();
+    private final Map<Long, StreetProcess> streetOfHome = new HashMap<>();
     private final Semaphore room = new Semaphore(MAX_UNANSWERED_ROWS);
     private volatile boolean live;
 
     /** Returns once every home is connected. */
-    public MqttSink(ClusterApi api, Trace trace) throws InterruptedException {
-        if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-                && system.getMaxFileDescriptorCount() < trace.homeCount() + SPARE_FILES) {
-            throw new IllegalArgumentException("a process may open " + system.getMaxFileDescriptorCount()
-                    + " files, too few for " + trace.homeCount() + " homes: raise ulimit -Hn, or give fewer --plugs");
-        }
-        List<InetSocketAddress> nodes = api.urls().stream()
-                .map(URI::create)
-                .map(url -> new InetSocketAddress(url.getHost(), url.getPort() + MQTT_PORT_OFFSET))
-                .toList();
-        Home.Service service = new Home.Service(
-                nodes, api.credentials().tls().map(MqttSink::forNetty).orElse(null), api.credentials());
+    public MqttSink(ClusterApi api, Trace trace) throws IOException, InterruptedException {
         history = new NativeSink(api);
-        loops = new MultiThreadIoEventLoopGroup(
-                Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8),
-                new DefaultThreadFactory("homes", true),
-                NioIoHandler.newFactory());
-        for (int home = 0; home < trace.homeCount(); home++) {
-            homes.put(trace.homeId(trace.firstPlug(home)), new Home(home, loops.next(), service));
+        for (int first = 0; first < trace.homeCount(); first += HOMES_PER_PROCESS) {
+            List<Long> homes = IntStream.range(first, Math.min(first + HOMES_PER_PROCESS, trace.homeCount()))
+                    .mapToObj(home -> trace.homeId(trace.firstPlug(home)))
+                    .toList();
+            StreetProcess street = new StreetProcess(new Street.Plan(
+                    api.urls(),
+                    api.credentials().authorityFile().map(Object::toString).orElse(null),
+                    api.credentials().token(),
+                    first,
+                    homes));
+            streets.add(street);
+            homes.forEach(home -> streetOfHome.put(home, street));
         }
-        connectAll(true);
+        reconnectAll();
     }
 
     public void goLive() {
@@ -77,7 +57,15 @@ public final class MqttSink implements Sink {
 
     /** Drops every connection at once, and returns when the last home is back. */
     public void reconnectAll() {
-        connectAll(false);
+        try {
+            CompletableFuture.allOf(
+                            streets.stream().map(StreetProcess::reconnect).toArray(CompletableFuture<?>[]::new))
+                    .orTimeout(CONNECT_PATIENCE_SECONDS, TimeUnit.SECONDS)
+                    .join();
+        } catch (CompletionException e) {
+            close();
+            throw new IllegalStateException("not every home could connect: " + e.getCause(), e);
+        }
     }
 
     @Override
@@ -92,57 +80,13 @@ public final class MqttSink implements Sink {
         }
         int rows = batch.size();
         room.acquire(rows);
-        long[] homeIds = batch.longs(PlugStream.HOME);
-        Verdicts.Builder verdicts = new Verdicts.Builder();
-        List<CompletableFuture<Void>> answers = new ArrayList<>();
-        for (int from = 0, to = 0; from < rows; from = to) {
-            while (to < rows && homeIds[to] == homeIds[from]) {
-                to++;
-            }
-            int[] own = IntStream.range(from, to).toArray();
-            StringBuilder csv = new StringBuilder(TextFormat.CSV.header());
-            TextFormat.CSV.appendRows(batch.select(own), csv);
-            answers.add(Objects.requireNonNull(homes.get(homeIds[from]))
-                    .publish(csv.toString().getBytes(UTF_8), own.length)
-                    .thenAccept(part -> {
-                        synchronized (verdicts) {
-                            verdicts.scatter(part, own);
-                        }
-                    }));
-        }
-        return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
-                .whenComplete((_, _) -> room.release(rows))
-                .thenApply(_ -> verdicts.build(rows));
+        return Runs.send(batch, home -> Objects.requireNonNull(streetOfHome.get(home)), StreetProcess::publish)
+                .whenComplete((_, _) -> room.release(rows));
     }
 
     @Override
     public void close() {
         history.close();
-        var _ = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-    }
-
-    private void connectAll(boolean first) {
-        try {
-            CompletableFuture.allOf(homes.values().stream()
-                            .map(home -> home.reconnect(first))
-                            .toArray(CompletableFuture<?>[]::new))
-                    .orTimeout(CONNECT_PATIENCE_SECONDS, TimeUnit.SECONDS)
-                    .join();
-        } catch (CompletionException e) {
-            close();
-            throw new IllegalStateException("not every home could connect: " + e.getCause(), e);
-        }
-    }
-
-    private static SslContext forNetty(SSLContext tls) {
-        return new JdkSslContext(
-                tls,
-                true,
-                null,
-                IdentityCipherSuiteFilter.INSTANCE,
-                ApplicationProtocolConfig.DISABLED,
-                ClientAuth.NONE,
-                null,
-                false);
+        streets.forEach(StreetProcess::close);
     }
 }
