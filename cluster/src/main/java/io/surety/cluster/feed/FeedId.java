@@ -57,7 +57,7 @@ public record FeedId(Kind kind, long owner, int part) {
     }
 
     public static FeedId read(ByteReader in) {
-        return new FeedId(KINDS[in.getByte()], in.getVarint(), in.getCount(Integer.MAX_VALUE));
+        return new FeedId(KINDS[in.getCount(KINDS.length - 1)], in.getVarint(), in.getCount(Integer.MAX_VALUE));
     }
 
     @Override

@@ -2,15 +2,18 @@ package io.surety.cluster.net;
 
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.MalformedBytesException;
 import io.surety.query.Json;
 import io.surety.storage.Span;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import tools.jackson.core.JacksonException;
 
 /** How one type of message is written and read. */
 public record Codec<T>(BiConsumer<ByteWriter, T> writer, Function<ByteReader, T> reader) {
@@ -26,7 +29,16 @@ public record Codec<T>(BiConsumer<ByteWriter, T> writer, Function<ByteReader, T>
     public static <T> Codec<T> json(Class<T> type) {
         return new Codec<>(
                 (out, value) -> out.putBytes(Json.MAPPER.writeValueAsBytes(value)),
-                in -> Json.MAPPER.readValue(in.getBytes(), type));
+                in -> readJson(in.getBytes(), type));
+    }
+
+    private static <T> T readJson(byte[] json, Class<T> type) {
+        try {
+            return Optional.ofNullable(Json.MAPPER.readValue(json, type))
+                    .orElseThrow(() -> new MalformedBytesException("null is no " + type.getSimpleName()));
+        } catch (JacksonException e) {
+            throw new MalformedBytesException("not a " + type.getSimpleName() + ": " + e.getOriginalMessage());
+        }
     }
 
     public void write(ByteWriter out, T value) {
@@ -34,7 +46,12 @@ public record Codec<T>(BiConsumer<ByteWriter, T> writer, Function<ByteReader, T>
     }
 
     public T read(ByteReader in) {
-        return reader.apply(in);
+        try {
+            return reader.apply(in);
+        } catch (IllegalArgumentException e) {
+            // Records check their own fields.
+            throw new MalformedBytesException(e.toString());
+        }
     }
 
     public Codec<List<T>> list() {

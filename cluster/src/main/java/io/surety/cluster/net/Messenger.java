@@ -6,14 +6,18 @@ import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.MalformedBytesException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Addresses messages by node id, and drops those meant for another node or cluster. Used on the main loop. */
 public final class Messenger {
+    private static final Logger LOG = LoggerFactory.getLogger(Messenger.class);
     private static final int WIRE_VERSION = 2;
 
     /** Who handles a message. */
@@ -117,11 +121,19 @@ public final class Messenger {
     }
 
     private void receive(byte[] message) {
-        ByteReader in = new ByteReader(message);
+        try {
+            dispatch(new ByteReader(message));
+        } catch (MalformedBytesException e) {
+            // Losing a message is always safe.
+            LOG.warn("dropped a malformed message from another node", e);
+        }
+    }
+
+    private void dispatch(ByteReader in) {
         if (in.remaining() < 2 || in.getByte() != WIRE_VERSION) {
             return;
         }
-        Kind kind = KINDS[in.getByte()];
+        Kind kind = KINDS[in.getCount(KINDS.length - 1)];
         long clusterId = in.getLong();
         String from = in.getString();
         boolean forThisNode = in.getString().equals(self.id());

@@ -41,7 +41,8 @@ public final class Rpc {
             if (reply.getBoolean()) {
                 result.complete(codec.read(reply));
             } else {
-                result.completeExceptionally(new SuretyException(CODES[reply.getByte()], reply.getString()));
+                result.completeExceptionally(
+                        new SuretyException(CODES[reply.getCount(CODES.length - 1)], reply.getString()));
             }
         }
     }

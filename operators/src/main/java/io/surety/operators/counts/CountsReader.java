@@ -2,6 +2,8 @@ package io.surety.operators.counts;
 
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.MalformedBytesException;
+import io.surety.protocol.bytes.PackedLongs;
 
 /** A cursor over the sections that {@link CountsWriter} wrote. It starts at the first, and decodes pairs on request. */
 final class CountsReader {
@@ -52,6 +54,9 @@ final class CountsReader {
         readings = in.getVarint();
         payloadLength = in.getCount(in.remaining());
         payloadStart = in.skip(payloadLength);
+        if (pairs > PackedLongs.mostValuesIn(payloadLength)) {
+            throw new MalformedBytesException(pairs + " pairs cannot fit in " + payloadLength + " bytes");
+        }
     }
 
     /** Moves to the first section at or past a bucket. */

@@ -12,11 +12,13 @@ import io.surety.operators.keyed.aggregate.WindowReadings;
 import io.surety.operators.keyed.group.Grouping;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.PackedLongs;
 import io.surety.query.plan.Expression;
 import io.surety.query.plan.Measure;
 import io.surety.query.plan.WindowAggregation;
 import io.surety.storage.block.Block;
 import io.surety.storage.block.BlockSource;
+import io.surety.storage.block.HashKeyTable;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -149,7 +151,7 @@ final class BlockWindow {
         if (start - savedExpired < savedEntered - start) {
             expiredThrough = savedExpired;
             enteredThrough = savedEntered;
-            makeRoom(in.getCount(Integer.MAX_VALUE));
+            makeRoom(accumulators.isEmpty() ? in.getCount(2 * HashKeyTable.MAX_KEYS) : PackedLongs.readCount(in));
             accumulators.forEach(accumulator -> ((Restorable) accumulator).restore(in));
             touched.addEverything();
         }

@@ -107,7 +107,8 @@ public record RowChanges(
     }
 
     private static List<Row> readRows(ByteReader in, List<ColumnType> types) {
-        Row[] rows = new Row[in.getCount(Integer.MAX_VALUE)];
+        // With no columns there is nothing to tell two rows apart.
+        Row[] rows = new Row[types.isEmpty() ? in.getCount(1) : PackedLongs.readCount(in)];
         Arrays.setAll(rows, _ -> new Row(types.size()));
         long[] nulls = new long[rows.length];
         long[] numbers = new long[rows.length];

@@ -50,6 +50,16 @@ public final class PackedLongs {
         }
     }
 
+    /** Reads the length of a column that is still to come, so that no damaged one makes its reader allocate much. */
+    public static int readCount(ByteReader in) {
+        return in.getCount(mostValuesIn(in.remaining()));
+    }
+
+    /** A page takes at least a byte. */
+    public static int mostValuesIn(int bytes) {
+        return (int) Math.min(Integer.MAX_VALUE, (long) bytes * PAGE);
+    }
+
     /**
      * Reads {@code count} values, written by one call of {@link #write}, into values[from...].
      *

@@ -66,6 +66,9 @@ final class BlockFormat {
 
     static PagedBlock decode(BlockColumns layout, long slide, byte[] bytes) {
         Header header = Header.read(bytes);
+        if (header.rows > PackedLongs.mostValuesIn(bytes.length)) {
+            throw new MalformedBytesException(header.rows + " rows cannot fit in " + bytes.length + " bytes");
+        }
         return new PagedBlock(layout, slide, bytes, header.pagesStart, header.rows);
     }
 
@@ -77,6 +80,9 @@ final class BlockFormat {
             head = parts.get(0, header.pagesStart);
         }
         int pages = Math.ceilDiv(header.rows, PAGE_ROWS);
+        if (pages > PackedLongs.mostValuesIn(head.length)) {
+            throw new MalformedBytesException(pages + " pages cannot be listed in " + head.length + " bytes");
+        }
         long[] bounds = new long[pages + 1];
         long[] lengths = new long[pages];
         ByteReader directory = new ByteReader(head, header.directoryStart, header.pagesStart - header.directoryStart);

@@ -134,7 +134,7 @@ public final class SlideReadings {
 
     static SlideReadings read(BlockColumns layout, long slide, SpareColumns spares, ByteReader in) {
         SlideReadings readings = new SlideReadings(layout, slide, spares);
-        int size = in.getCount(Integer.MAX_VALUE);
+        int size = PackedLongs.readCount(in);
         readings.resize(size);
         readings.size = size;
         long[] field = new long[size];
