@@ -41,14 +41,23 @@ public final class Server implements AutoCloseable {
     private static final long HTTP_BUDGET_BYTES = Math.clamp(HEAP_BYTES / 10, 64 << 20, 192 << 20);
     private static final long BINARY_BUDGET_BYTES = Math.clamp(HEAP_BYTES / 32, 16 << 20, 64 << 20);
     private static final long MQTT_BUDGET_BYTES = Math.clamp(HEAP_BYTES / 16, 16 << 20, 128 << 20);
+    private static final int HTTP_FILES_PERCENT = 8;
+    private static final int BINARY_FILES_PERCENT = 4;
+    private static final int MQTT_FILES_PERCENT = 80;
     private static final int IDLE_SECONDS = 60;
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
+    // A connection that overflows the kernel's queue waits seconds to try again, so accepting never waits for other
+    // work.
+    private final EventLoopGroup accepting = loops("accept", 1);
     // The binary port has threads of its own, so that pongs never wait for HTTP's large bodies and results.
     private final EventLoopGroup binaryLoops = loops("binary-io", Math.clamp(CORES / 4, 1, 2));
     private final EventLoopGroup httpLoops = loops("http-io", Math.clamp(CORES / 4, 1, 2));
-    // These also parse, and shake hands with a whole fleet at once.
+    // These also parse.
     private final EventLoopGroup mqttLoops = loops("mqtt-io", Math.clamp(CORES / 2, 1, 4));
+    // A fleet that reconnects must not hold up the homes that are already back. A connection has one task at most.
+    private final ExecutorService handshakes =
+            Executors.newFixedThreadPool(Math.clamp(CORES / 2, 1, 4), new DefaultThreadFactory("handshake", true));
     private final ScheduledExecutorService merging =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("merge", true));
     private final ExecutorService parsers =
@@ -97,15 +106,21 @@ public final class Server implements AutoCloseable {
         server.httpPort = server.listen(
                 server.httpLoops,
                 httpAddress,
+                Admission.ofFiles("HTTP", HTTP_FILES_PERCENT),
                 pipeline -> pipeline.addLast(
                         new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(1 << 16)),
                         new HttpConnection(endpoints, guard, access, httpBudget)));
         server.ingestPort = server.listen(
                 server.binaryLoops,
                 new InetSocketAddress(bindHost, ingestPort),
+                Admission.ofFiles("binary", BINARY_FILES_PERCENT),
                 pipeline -> pipeline.addLast(new BinaryConnection(gateway, access, binaryBudget)));
         MqttPort mqtt = new MqttPort(gateway, merger, server.merging, access, new MemoryBudget(MQTT_BUDGET_BYTES));
-        server.mqttPort = server.listen(server.mqttLoops, new InetSocketAddress(bindHost, mqttPort), mqtt::serve);
+        server.mqttPort = server.listen(
+                server.mqttLoops,
+                new InetSocketAddress(bindHost, mqttPort),
+                Admission.ofFiles("MQTT", MQTT_FILES_PERCENT),
+                mqtt::serve);
         StatusLog.start(gateway, server.statusLog);
         return server;
     }
@@ -125,24 +140,28 @@ public final class Server implements AutoCloseable {
     /** Closes the ports and every connection. */
     @Override
     public void close() {
+        accepting.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         httpLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         binaryLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         mqttLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        handshakes.shutdownNow();
         merging.shutdownNow();
         parsers.shutdownNow();
         compiler.shutdownNow();
         statusLog.shutdownNow();
     }
 
-    private int listen(EventLoopGroup loops, InetSocketAddress address, Consumer<ChannelPipeline> protocol) {
+    private int listen(
+            EventLoopGroup loops, InetSocketAddress address, Admission admission, Consumer<ChannelPipeline> protocol) {
         ChannelFuture bound = new ServerBootstrap()
-                .group(loops)
+                .group(accepting, loops)
+                .handler(admission)
                 .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        access.secure(channel);
+                        access.secure(channel, handshakes);
                         protocol.accept(channel.pipeline().addLast(new IdleStateHandler(0, 0, IDLE_SECONDS)));
                     }
                 })

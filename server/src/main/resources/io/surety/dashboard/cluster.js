@@ -4,6 +4,12 @@ import { html, number, show, table, time, toned } from "./dom.js";
 
 const NODE_TONES = { up: "good", unreachable: "bad", draining: "warn" };
 
+/** A node need not know who leads the partitions that it neither holds nor sends to. */
+function leads(node, partitions) {
+  const known = partitions.filter((partition) => partition.leader === node.id).length;
+  return partitions.some((partition) => !partition.leader && partition.replicas.includes(node.id)) ? `${known} or more` : known;
+}
+
 function showNodes(status) {
   const partitions = status.streams.flatMap((stream) => stream.partitions).filter((partition) => partition.state !== "retired");
   const rows = status.nodes.map((node) => [
@@ -11,7 +17,7 @@ function showNodes(status) {
     toned(NODE_TONES[node.state] ?? "faint", node.state),
     [node.url, toned("faint", node.zone ? ` in ${node.zone}` : "")],
     partitions.filter((partition) => partition.replicas.includes(node.id)).length,
-    partitions.filter((partition) => partition.leader === node.id).length,
+    leads(node, partitions),
   ]);
   show("nodes", table(["node", "state", "address", "partitions", "leads"], rows, "This node has no cluster yet."));
 }

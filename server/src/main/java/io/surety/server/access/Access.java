@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -57,9 +58,9 @@ public final class Access {
     }
 
     /** Puts TLS on a new connection, if there is any. */
-    public void secure(Channel channel) {
+    public void secure(Channel channel, Executor handshakes) {
         if (tls != null) {
-            SslHandler handler = tls.newHandler(channel.alloc());
+            SslHandler handler = tls.newHandler(channel.alloc(), handshakes);
             handler.setHandshakeTimeout(HANDSHAKE_SECONDS, TimeUnit.SECONDS);
             channel.pipeline().addLast(handler);
         }

@@ -187,7 +187,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         stop();
         HttpUtil.setKeepAlive(response, false);
         channel.writeAndFlush(response).addListener(_ -> {
-            var _ = ((DuplexChannel) channel).shutdownOutput();
+            var _ = channel instanceof DuplexChannel socket ? socket.shutdownOutput() : channel.close();
         });
         var _ = channel.eventLoop()
                 .schedule(

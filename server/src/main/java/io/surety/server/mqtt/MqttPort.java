@@ -7,16 +7,15 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.mqtt.MqttDecoder;
 import io.netty.handler.codec.mqtt.MqttEncoder;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import io.surety.cluster.api.Gateway;
 import io.surety.server.access.Access;
 import io.surety.server.request.MemoryBudget;
 import io.surety.server.request.Merger;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** What a node's MQTT connections share. */
 public final class MqttPort {
-    private static final int MAX_CONNECTIONS = 100_000;
     private static final int MAX_CLIENT_ID_CHARS = 256;
     /** Small reads, so that little arrives after a connection is told to wait. */
     private static final int MAX_READ_BYTES = 4096;
@@ -27,7 +26,6 @@ public final class MqttPort {
     final MemoryBudget budget;
     final Publisher publisher;
     final Devices devices = new Devices();
-    private final AtomicInteger connections = new AtomicInteger();
 
     public MqttPort(
             Gateway gateway, Merger merger, ScheduledExecutorService timer, Access access, MemoryBudget budget) {
@@ -38,17 +36,15 @@ public final class MqttPort {
 
     public void serve(ChannelPipeline pipeline) {
         Channel channel = pipeline.channel();
-        var _ = channel.closeFuture().addListener(_ -> connections.decrementAndGet());
-        if (connections.incrementAndGet() > MAX_CONNECTIONS) {
-            var _ = channel.close();
-            return;
-        }
         channel.config()
                 .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(64, 512, MAX_READ_BYTES))
                 .setWriteBufferWaterMark(UNSENT_BYTES)
                 .setOption(ChannelOption.SO_KEEPALIVE, true);
         PartialPacket partial = new PartialPacket(budget);
         pipeline.addLast(
+                // A client with a backlog gets its acknowledgements in one write, so catching up is cheaper than
+                // keeping up.
+                new FlushConsolidationHandler(Device.MAX_UNANSWERED, true),
                 partial,
                 new MqttDecoder(Device.MAX_PACKET_BYTES, MAX_CLIENT_ID_CHARS),
                 MqttEncoder.INSTANCE,

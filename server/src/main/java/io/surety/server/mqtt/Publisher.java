@@ -9,9 +9,7 @@ import io.surety.server.request.Failures;
 import io.surety.server.request.MemoryBudget;
 import io.surety.server.request.Merger;
 import io.surety.server.text.Chunk;
-import io.surety.server.text.TextOptions;
 import io.surety.server.text.TextReader;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -108,11 +106,7 @@ final class Publisher {
         private CompletableFuture<Verdicts> save(Merger.Target target) {
             Chunk chunk;
             try {
-                chunk = TextReader.open(
-                                format,
-                                new ByteArrayInputStream(payload),
-                                target.route().schema(),
-                                TextOptions.DEFAULTS)
+                chunk = TextReader.ofMessage(format, payload, target.route().schema())
                         .read(MAX_ROWS + 1);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);

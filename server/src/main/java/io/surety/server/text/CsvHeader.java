@@ -5,9 +5,9 @@ import io.surety.protocol.SuretyException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
 /**
  * Which column each field fills.
@@ -27,11 +27,10 @@ record CsvHeader(int[] columnOfField, int namedFields) {
         String source = fromOption ? "the option columns" : "the header";
         List<String> missing = new ArrayList<>();
         for (int column = 0; column < rows.columnCount(); column++) {
-            int wanted = column;
-            long count = Arrays.stream(columnOfField)
-                            .filter(found -> found == wanted)
-                            .count()
-                    + (rows.supplied(column) ? 1 : 0);
+            int count = rows.supplied(column) ? 1 : 0;
+            for (int found : columnOfField) {
+                count += found == column ? 1 : 0;
+            }
             if (count > 1) {
                 throw new SuretyException(
                         ErrorCode.BAD_REQUEST,
@@ -50,17 +49,24 @@ record CsvHeader(int[] columnOfField, int namedFields) {
                     source + " " + RowBuilder.quoted(String.join(",", names)) + " lacks " + String.join(", ", missing)
                             + ": " + advice(names, columnOfField, rows, fromOption));
         }
-        int named = IntStream.range(0, names.size())
-                        .filter(field -> !names.get(field).isBlank())
-                        .max()
-                        .orElse(0)
-                + 1;
+        int named = names.size();
+        while (named > 1 && names.get(named - 1).isBlank()) {
+            named--;
+        }
         return new CsvHeader(columnOfField, named);
     }
 
     private static String advice(List<String> names, int[] columnOfField, RowBuilder rows, boolean fromOption) {
         if (fromOption || Arrays.stream(columnOfField).anyMatch(column -> column != RowBuilder.IGNORED)) {
             return "name every field with the option columns (and skip=1 to pass over a header), or give a constant with the option set";
+        }
+        String start = names.getFirst().toLowerCase(Locale.ROOT);
+        if (start.startsWith("pk\u0003\u0004")) {
+            return "this is a workbook or a zip archive, so save or unpack it as CSV";
+        } else if (start.startsWith("{") || start.startsWith("[")) {
+            return "this looks like JSON, which is read as the format ndjson, with one object on each line";
+        } else if (start.startsWith("sep=")) {
+            return "this line is a note to a spreadsheet, so use the options skip=1 and separator";
         }
         for (Map.Entry<String, String> separator : SEPARATORS) {
             long known = Pattern.compile(separator.getKey(), Pattern.LITERAL)

@@ -28,21 +28,30 @@ final class CsvReadings implements TextReader {
     private @Nullable CsvHeader header;
     private long line = 1;
 
-    // Without the deprecated option, one stray quote would fail the whole text instead of its row.
-    @SuppressWarnings("removal")
     CsvReadings(InputStream in, RowBuilder rows, TextOptions options) {
         this.rows = rows;
         this.options = options;
         header = options.columns().isEmpty() ? null : CsvHeader.of(options.columns(), rows, true);
-        reader = CsvReader.builder()
+        reader = parser(options).build(new Fields(), in, options.charset());
+    }
+
+    CsvReadings(String text, RowBuilder rows) {
+        this.rows = rows;
+        options = TextOptions.DEFAULTS;
+        reader = parser(options).build(new Fields(), text.startsWith("\uFEFF") ? text.substring(1) : text);
+    }
+
+    // Without the deprecated option, one stray quote would fail the whole text instead of its row.
+    @SuppressWarnings("removal")
+    private static CsvReader.CsvReaderBuilder parser(TextOptions options) {
+        return CsvReader.builder()
                 .fieldSeparator(options.separator())
                 .detectBomHeader(true)
                 .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .allowExtraCharsAfterClosingQuote(true)
                 .allowUnclosedQuote(false)
-                .maxBufferSize(MAX_FIELD_CHARS)
-                .build(new Fields(), in, options.charset());
+                .maxBufferSize(MAX_FIELD_CHARS);
     }
 
     @Override

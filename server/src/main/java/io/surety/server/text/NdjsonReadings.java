@@ -19,6 +19,8 @@ import tools.jackson.core.json.JsonReadFeature;
  * past the end of a broken line.
  */
 final class NdjsonReadings implements TextReader {
+    static final int STREAM_BUFFER_BYTES = 1 << 13;
+
     private static final int MAX_LINE_BYTES = 1 << 20;
     // Python writes NaN bare. Reading it lets the refusal name the column.
     private static final JsonFactory JSON = JsonFactory.builder()
@@ -28,12 +30,13 @@ final class NdjsonReadings implements TextReader {
     private final InputStream in;
     private final RowBuilder rows;
     private JsonParser parser = newParser();
-    private byte[] buffer = new byte[1 << 13];
+    private byte[] buffer;
     private int start;
     private int end;
     private long line;
 
-    NdjsonReadings(InputStream in, RowBuilder rows) {
+    NdjsonReadings(InputStream in, RowBuilder rows, int bufferBytes) {
+        buffer = new byte[bufferBytes];
         this.in = in;
         this.rows = rows;
     }
@@ -120,7 +123,7 @@ final class NdjsonReadings implements TextReader {
         end -= start;
         System.arraycopy(buffer, start, buffer, 0, end);
         start = 0;
-        if (end == MAX_LINE_BYTES) {
+        if (end >= MAX_LINE_BYTES) {
             throw new SuretyException(
                     ErrorCode.TOO_LARGE,
                     "line " + (line + 1) + " is longer than " + MAX_LINE_BYTES

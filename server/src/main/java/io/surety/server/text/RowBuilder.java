@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,8 @@ final class RowBuilder {
     // After this many, details leave out the value, so that rows with one cause form one run and replies stay small.
     private static final int INVALID_ROWS_QUOTED = 1000;
     private static final int QUOTED_CHARS = 40;
+    /** Details are shown in terminals, which obey control characters. */
+    private static final Pattern UNPRINTABLE = Pattern.compile("[\\p{Cc}\\p{Cs}&&[^\t]]");
 
     private final StreamSchema schema;
     private final TextOptions options;
@@ -178,7 +181,8 @@ final class RowBuilder {
     }
 
     static String quoted(String text) {
-        return "'" + (text.length() > QUOTED_CHARS ? text.substring(0, QUOTED_CHARS) + "..." : text) + "'";
+        String start = text.length() > QUOTED_CHARS ? text.substring(0, QUOTED_CHARS) + "..." : text;
+        return "'" + UNPRINTABLE.matcher(start).replaceAll("?") + "'";
     }
 
     private void setConstant(String name, String value) {

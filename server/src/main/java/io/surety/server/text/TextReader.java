@@ -2,8 +2,10 @@ package io.surety.server.text;
 
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 
 /** Reads readings from text, a chunk at a time. The caller closes the input. */
 public interface TextReader {
@@ -17,7 +19,16 @@ public interface TextReader {
         RowBuilder rows = new RowBuilder(schema, options);
         return switch (format) {
             case CSV -> new CsvReadings(in, rows, options);
-            case NDJSON -> new NdjsonReadings(in, rows);
+            case NDJSON -> new NdjsonReadings(in, rows, NdjsonReadings.STREAM_BUFFER_BYTES);
+        };
+    }
+
+    /** For a short text in UTF-8, with no options. A stream's buffers would be hundreds of times its size. */
+    static TextReader ofMessage(Format format, byte[] message, StreamSchema schema) {
+        RowBuilder rows = new RowBuilder(schema, TextOptions.DEFAULTS);
+        return switch (format) {
+            case CSV -> new CsvReadings(new String(message, StandardCharsets.UTF_8), rows);
+            case NDJSON -> new NdjsonReadings(new ByteArrayInputStream(message), rows, message.length + 1);
         };
     }
 
