@@ -35,6 +35,7 @@
     <module>bench</module>
     <module>cli</module>
     <module>simulation</module>
+    <module>fuzz</module>
     <module>system-tests</module>
   </modules>
 

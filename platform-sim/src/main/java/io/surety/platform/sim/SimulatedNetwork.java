@@ -4,6 +4,8 @@ import io.surety.platform.Network.Lane;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 
 /** Carries messages between machines. A cut also loses the messages that are on their way. */
@@ -23,6 +25,7 @@ public final class SimulatedNetwork {
     private final Map<String, SimulatedMachine> machines;
     private final Map<Direction, Link> links = new HashMap<>();
     private NetworkConditions conditions = NetworkConditions.HEALTHY;
+    private BiConsumer<String, byte[]> eavesdropper = (_, _) -> {};
 
     SimulatedNetwork(EventQueue events, RandomGenerator random, Map<String, SimulatedMachine> machines) {
         this.events = events;
@@ -32,6 +35,17 @@ public final class SimulatedNetwork {
 
     public void setConditions(NetworkConditions conditions) {
         this.conditions = conditions;
+    }
+
+    /** The listener sees every message that is sent from now on, with the address that it is for. */
+    public void eavesdrop(BiConsumer<String, byte[]> listener) {
+        eavesdropper = listener;
+    }
+
+    /** Hands a machine a message that no other has sent. */
+    public void forge(String address, byte[] message) {
+        SimulatedMachine receiver = Objects.requireNonNull(machines.get(address));
+        events.at(events.nowUs(), () -> receiver.deliver(message));
     }
 
     /** Loses messages in this one direction. */
@@ -60,6 +74,7 @@ public final class SimulatedNetwork {
 
     void send(SimulatedMachine sender, String address, Lane lane, byte[] message) {
         sender.sent().count(message);
+        eavesdropper.accept(address, message);
         events.trace(Arrays.hashCode(message));
         SimulatedMachine receiver = machines.get(address);
         Link link = link(sender.address(), address);

@@ -1,0 +1,32 @@
+package io.surety.fuzz;
+
+import java.util.function.Supplier;
+
+/** Every target, with the number of inputs that it gets in the ordinary tests. */
+enum Targets {
+    TEXT(10_000, TextTarget::rows),
+    NUMBERS_AND_TIMES(20_000, TextTarget::fields),
+    PROTOCOL(20_000, ProtocolTarget::create),
+    MANIFESTS(400, ManifestTarget::create),
+    HTTP(500, PortTarget::http),
+    MQTT(500, PortTarget::mqtt),
+    BINARY(500, PortTarget::binary),
+    PEER_MESSAGES(20_000, PeerTarget::decoders),
+    PEER_PORT(2_000, PeerTarget::node),
+    FILES(2_000, FileTarget::create),
+    FILE_CONTENTS(20_000, ContentTarget::create);
+
+    final int inputs;
+
+    @SuppressWarnings("ImmutableEnumChecker") // They are references to static methods.
+    private final Supplier<Target> factory;
+
+    Targets(int inputs, Supplier<Target> factory) {
+        this.inputs = inputs;
+        this.factory = factory;
+    }
+
+    Target create() {
+        return factory.get();
+    }
+}

@@ -1,0 +1,10 @@
+package io.surety.ingest;
+
+/** Lets the fuzzer reach a decoder that is private to this package. */
+public final class EntryReader {
+    private EntryReader() {}
+
+    public static Object read(byte[] encoded) {
+        return Entry.decode(encoded);
+    }
+}
