@@ -15,6 +15,8 @@ streams:
     sequence: id
     lateness: 5s
     clock: manual
+    # A replay waits for the cluster once in each such stretch of the data.
+    ahead: 10m
 
 tasks:
   debs_outliers_1h:

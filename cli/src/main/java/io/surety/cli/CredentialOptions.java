@@ -31,7 +31,8 @@ final class CredentialOptions {
             return new ClusterApi(urls, Credentials.read(authorityFile, tokenFile));
         }
         if (authorityFile != null || tokenFile != null) {
-            throw new IllegalArgumentException("--ca and --token-file go together");
+            throw new IllegalArgumentException(
+                    "a secured cluster needs both --ca and --token-file, or SURETY_CA and SURETY_TOKEN_FILE");
         }
         return new ClusterApi(urls, Credentials.NONE);
     }

@@ -13,6 +13,7 @@ import io.surety.client.SuretyClient;
 import io.surety.cluster.api.ClusterStatus;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdict;
 import io.surety.server.text.TextOptions;
 import io.surety.server.text.TextReader;
 import java.io.IOException;
@@ -33,6 +34,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "ingest", description = "Load readings from CSV or NDJSON files. Exits with 3 if any row is refused.")
 final class IngestCommand implements Callable<Integer> {
     private static final int SOME_REFUSED = 3;
+    private static final int MANY_CLOCK_MOVES = 1000;
     private static final int CHUNK_ROWS = 1 << 15;
     // One batch at a time for each partition, so that the earlier line always wins an identity.
     private static final ClientOptions IN_ORDER =
@@ -84,6 +86,7 @@ final class IngestCommand implements Callable<Integer> {
             StreamWriter writer = client.writer(stream);
             StreamSchema schema = writer.schema();
             Destination destination = Destination.of(writer, api, stream);
+            checkClock(status);
             Replay clock = replay ? new Replay(schema, manualClockMs(status), Duration.ofDays(maxGapDays)) : null;
             Report report = new Report(schema, refusedFile == null ? null : Files.newBufferedWriter(refusedFile));
             try (report) {
@@ -100,6 +103,13 @@ final class IngestCommand implements Callable<Integer> {
             if (clock != null && clock.pastGap() > 0) {
                 System.out.println("The clock did not follow " + clock.pastGap() + " rows that lie over " + maxGapDays
                         + " days ahead. If their times are right, load again with a larger --max-gap-days.");
+            }
+            if (clock != null && clock.moves() > MANY_CLOCK_MOVES) {
+                System.out.println("The load waited for the clock " + clock.moves()
+                        + " times. A stream with a larger 'ahead' loads faster.");
+            }
+            if (!replay && report.count(Verdict.LATE) > 0) {
+                System.out.println("To load old readings, declare a stream with 'clock: manual' and use --replay.");
             }
             return report.refused() > 0 ? SOME_REFUSED : 0;
         }
@@ -131,6 +141,16 @@ final class IngestCommand implements Callable<Integer> {
         } catch (IOException e) {
             throw new IOException(
                     source.name() + ": " + Objects.requireNonNullElse(e.getMessage(), "it ends too soon"), e);
+        }
+    }
+
+    private void checkClock(ClusterStatus status) {
+        if (!replay
+                && status.streams().stream()
+                        .anyMatch(each ->
+                                each.name().equals(stream) && each.clock().equals("manual") && each.now() == null)) {
+            throw new IllegalStateException(
+                    "the manual clock of " + stream + " has not started: add --replay to drive it from the data");
         }
     }
 

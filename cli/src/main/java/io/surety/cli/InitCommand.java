@@ -87,8 +87,8 @@ final class InitCommand implements Callable<Integer> {
     private Credentials provide(ClusterSecrets secrets) throws IOException {
         for (String url : urls) {
             String host = URI.create(url).getHost().replaceAll("[\\[\\]]", "");
-            System.out.println("Copy " + secrets.provide(host) + " to " + host
-                    + ", and give it to `surety node` there as --secrets.");
+            System.out.println(
+                    "The node at " + host + " needs a copy of " + secrets.provide(host) + " as its --secrets.");
         }
         System.out.println("Clients need " + secrets.authorityFile() + " and one of the .token files beside it.");
         return Credentials.read(secrets.authorityFile(), secrets.tokenFile(Role.ADMIN));

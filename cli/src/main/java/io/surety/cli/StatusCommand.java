@@ -19,12 +19,17 @@ final class StatusCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Print all of it as JSON, with partitions and value ranges.")
     boolean json;
 
+    @Option(
+            names = "--wait",
+            description = "First wait until any one node may be stopped: all serve, and no replica is missing.")
+    boolean wait;
+
     @Mixin
     NodeUrls cluster = new NodeUrls();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        ClusterStatus status = cluster.status();
+        ClusterStatus status = wait ? Wholeness.await(cluster.api(), System.err::println) : cluster.status();
         if (json) {
             System.out.println(Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(status));
         } else {

@@ -14,6 +14,7 @@ public final class Replay {
     private @Nullable Long clockMs;
     private @Nullable Long newestMs;
     private long pastGap;
+    private long moves;
 
     /** Takes the stream's clock, or null if it has not started. */
     public Replay(StreamSchema schema, @Nullable Long clockMs, Duration maxGap) {
@@ -34,6 +35,7 @@ public final class Replay {
             return false;
         }
         clockMs = timeMs;
+        moves++;
         return true;
     }
 
@@ -43,6 +45,11 @@ public final class Replay {
             clockMs = StreamSchema.slideOf(newestMs) * 1000 + schema.latenessMs();
             destination.advanceClock(clockMs);
         }
+    }
+
+    /** How often a reading has moved the clock. */
+    public long moves() {
+        return moves;
     }
 
     /** How many readings lay so far ahead that the clock did not follow them. */

@@ -80,7 +80,7 @@ public final class Report implements Closeable {
         }
     }
 
-    private long count(Verdict verdict) {
+    public long count(Verdict verdict) {
         return counts.getOrDefault(verdict, 0L);
     }
 }
