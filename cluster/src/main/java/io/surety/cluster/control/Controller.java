@@ -49,7 +49,7 @@ final class Controller {
     private final Deque<Edit> edits = new ArrayDeque<>();
     private final Map<String, Long> unreachableSinceMs = new TreeMap<>();
     private final Steward steward = new Steward();
-    private final Joiners joiners = new Joiners(this::editMembers);
+    private final Joiners joiners;
     private @Nullable Survey survey;
     private long marksVersion;
     private boolean committing;
@@ -62,6 +62,7 @@ final class Controller {
         this.replica = replica;
         this.roots = roots;
         this.loop = replica.loop();
+        this.joiners = new Joiners(loop, this::editMembers);
         this.splitter = new Splitter(links, loop);
     }
 
@@ -123,7 +124,7 @@ final class Controller {
     }
 
     CompletableFuture<Long> join(NodeAddress node) {
-        return joiners.join(node);
+        return joiners.join(node, replica.state().map().nodes().size());
     }
 
     CompletableFuture<Long> removeNode(String id) {

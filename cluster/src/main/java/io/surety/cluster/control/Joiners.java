@@ -3,6 +3,8 @@ package io.surety.cluster.control;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.Draft;
+import io.surety.cluster.net.Async;
+import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import java.util.HashMap;
@@ -15,31 +17,37 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Admits nodes. Those that ask at the same time share a commit, so that hundreds hold up no other change. */
+/**
+ * Admits nodes. Those that ask at about the same time share a commit, since each commit goes to every node. Used on the
+ * control replica's loop.
+ */
 final class Joiners {
+    /** Joins are gathered for a millisecond for every so many members. */
+    private static final int MEMBERS_PER_MS = 10;
+
+    private final Loop loop;
     private final Function<Consumer<Draft>, CompletableFuture<Long>> edit;
-    private final Set<NodeAddress> waiting = new LinkedHashSet<>();
-    private @Nullable Batch next;
+    private @Nullable Batch open;
 
-    private record Batch(CompletableFuture<Long> version, Map<NodeAddress, SuretyException> refusals) {}
+    private record Batch(
+            Set<NodeAddress> nodes, Map<NodeAddress, SuretyException> refusals, CompletableFuture<Long> version) {}
 
-    Joiners(Function<Consumer<Draft>, CompletableFuture<Long>> edit) {
+    Joiners(Loop loop, Function<Consumer<Draft>, CompletableFuture<Long>> edit) {
+        this.loop = loop;
         this.edit = edit;
     }
 
     /** Completes with a version that was committed after this call, and includes the node. */
-    CompletableFuture<Long> join(NodeAddress node) {
-        boolean queued = !waiting.isEmpty();
-        waiting.add(node);
-        if (next == null || !queued || next.version.isDone()) {
-            // Nothing is queued should the edit be refused at once.
-            next = null;
-            Map<NodeAddress, SuretyException> refusals = new HashMap<>();
-            next = new Batch(edit.apply(draft -> admitWaiting(draft, refusals)), refusals);
+    CompletableFuture<Long> join(NodeAddress node, int members) {
+        if (open == null || open.version.isDone()) {
+            Batch fresh = new Batch(new LinkedHashSet<>(), new HashMap<>(), new CompletableFuture<>());
+            loop.schedule(members / MEMBERS_PER_MS, () -> commit(fresh));
+            open = fresh;
         }
-        Map<NodeAddress, SuretyException> refusals = next.refusals;
-        return next.version.thenApply(version -> {
-            SuretyException refusal = refusals.get(node);
+        Batch batch = open;
+        batch.nodes.add(node);
+        return batch.version.thenApply(version -> {
+            SuretyException refusal = batch.refusals.get(node);
             if (refusal != null) {
                 throw refusal;
             }
@@ -47,16 +55,23 @@ final class Joiners {
         });
     }
 
-    private void admitWaiting(Draft draft, Map<NodeAddress, SuretyException> refusals) {
-        waiting.removeAll(new HashSet<>(draft.map().nodes()));
-        for (NodeAddress node : waiting) {
+    private void commit(Batch batch) {
+        loop.when(
+                Async.call(loop, () -> edit.apply(draft -> admitAll(draft, batch))),
+                batch.version::complete,
+                batch.version::completeExceptionally);
+    }
+
+    private void admitAll(Draft draft, Batch batch) {
+        open = null;
+        batch.nodes.removeAll(new HashSet<>(draft.map().nodes()));
+        for (NodeAddress node : batch.nodes) {
             try {
                 admit(draft, node);
             } catch (SuretyException refusal) {
-                refusals.put(node, refusal);
+                batch.refusals.put(node, refusal);
             }
         }
-        waiting.clear();
     }
 
     private static void admit(Draft draft, NodeAddress node) {
