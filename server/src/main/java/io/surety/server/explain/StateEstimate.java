@@ -22,8 +22,9 @@ final class StateEstimate {
     private static final double COUNTS_BYTES_PER_READING = 0.22;
     private static final double COUNTS_BYTES_PER_SLIDE = 45;
     private static final double TREE_BYTES = 8e6;
-    private static final double SELECTED_BYTES_PER_READING = 0.5;
-    private static final double SELECTED_BYTES_PER_GROUP = 450;
+    private static final double SELECTED_BYTES_PER_READING = 1;
+    private static final double BAND_BYTES_PER_GROUP = 350;
+    private static final double LOG_BYTES_PER_GROUP = 1100;
     private static final double GROUP_BYTES = 150;
     private static final double COMPARED_BYTES_PER_GROUP = 300;
     private static final double EXTREME_BYTES_PER_CANDIDATE = 20;
@@ -62,7 +63,7 @@ final class StateEstimate {
         for (WindowAggregate aggregate : window.aggregates()) {
             groupBytes += switch (aggregate.kind()) {
                 case COUNT, SUM -> Long.BYTES;
-                case QUANTILE -> SELECTED_BYTES_PER_GROUP;
+                case QUANTILE -> BAND_BYTES_PER_GROUP;
                 case QUANTILE_EXCEEDS -> COMPARED_BYTES_PER_GROUP;
                 case MIN, MAX ->
                     2 * Math.sqrt((double) window.windowSeconds() / slideSeconds) * EXTREME_BYTES_PER_CANDIDATE;
@@ -73,6 +74,7 @@ final class StateEstimate {
                 .map(WindowAggregate::measure)
                 .distinct()
                 .count();
+        groupBytes += selected * LOG_BYTES_PER_GROUP;
         double valueBytes = selected * SELECTED_BYTES_PER_READING * rate * window.windowSeconds();
         return "  groups over " + length(window.windowSeconds()) + ": " + size(groupBytes * 100_000)
                 + " of heap for each 100000"

@@ -56,6 +56,13 @@ class ExplanationTest {
     }
 
     @Test
+    void estimatesASelectedQuantilesHeapByKeyAndByReading() throws IOException {
+        Manifest voltline = ManifestCompiler.compile(example("voltline"), NOTHING);
+        assertThat(explain("plug_medians", example("plug-medians"), voltline).state())
+                .anyMatch(line -> line.contains("160 MB of heap for each 100000, and 2.2 GB for their values"));
+    }
+
+    @Test
     void estimatesStateAtTheStreamsRate() throws IOException {
         assertThat(explain("outliers_24h", example("voltline"), NOTHING).state())
                 .anyMatch(line -> line.contains("of counts: 11 GB of disk"))

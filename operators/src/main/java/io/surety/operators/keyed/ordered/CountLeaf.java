@@ -5,11 +5,11 @@ import io.surety.protocol.bytes.ByteWriter;
 import java.util.Arrays;
 
 /**
- * A few dozen ascending values, each as a varint of its distance from the one before. A count other than 1 follows as a
+ * About a hundred ascending values, each as a varint of its distance from the one before. A count other than 1 follows as a
  * zero byte and a varint; no later distance starts with a zero byte.
  */
 final class CountLeaf implements CountNode {
-    private static final int MAX_BYTES = 112;
+    private static final int MAX_BYTES = 240;
     private static final int GROWTH_BYTES = 16;
 
     /** Two objects' headers, and its place in a branch. */
@@ -25,7 +25,14 @@ final class CountLeaf implements CountNode {
         int next = from;
         long value = 0;
         long written = 0;
-        while (in.remaining() > 0) {
+        while (in.remaining() > 0 && (next < to || written != value)) {
+            if (written == value) {
+                value = copyBelow(changes.values[next], value, in, scratch);
+                written = value;
+                if (in.remaining() == 0) {
+                    break;
+                }
+            }
             value += in.getVarint();
             long count = readCount(in);
             for (; next < to && changes.values[next] < value; next++) {
@@ -35,16 +42,41 @@ final class CountLeaf implements CountNode {
                 count += changes.counts[next++];
             }
             written = append(scratch, written, value, count);
-            if (next == to && count > 0) {
-                // The distances from here on are unchanged.
-                scratch.putRaw(bytes, positionOf(in), in.remaining());
-                break;
-            }
         }
+        // The distances from here on are unchanged.
+        scratch.putRaw(bytes, positionOf(in), in.remaining());
         for (; next < to; next++) {
             written = append(scratch, written, changes.values[next], changes.counts[next]);
         }
         replace(0, length, scratch);
+    }
+
+    /** Copies the values after {@code previous} and below a bound as they are, and returns the last. Most take this way. */
+    private long copyBelow(long bound, long previous, ByteReader in, ByteWriter out) {
+        byte[] source = bytes;
+        int start = positionOf(in);
+        int end = start;
+        long last = previous;
+        while (end < length) {
+            int at = end;
+            long distance = source[at] & 0x7F;
+            for (int shift = 7; source[at++] < 0; shift += 7) {
+                distance |= (source[at] & 0x7FL) << shift;
+            }
+            if (last + distance >= bound) {
+                break;
+            }
+            last += distance;
+            if (at < length && source[at] == 0) {
+                do {
+                    at++;
+                } while (source[at] < 0);
+                at++;
+            }
+            end = at;
+        }
+        out.putRaw(source, in.skip(end - start), end - start);
+        return last;
     }
 
     @Override

@@ -16,9 +16,10 @@ final class CountTrees {
     private static final int MAX_BATCH = 64;
 
     private static final int FIRST_LOG_BYTES = 16;
-    private static final int MIN_LOG_BYTES = 128;
+    private static final int MIN_LOG_BYTES = 256;
     private static final int MAX_LOG_BYTES = 4096;
-    private static final int READINGS_PER_LOG_BYTE = 4;
+    private static final int READINGS_PER_LOG_BYTE = 2;
+    private static final int STAGGERS = 64;
     private static final int MAX_CHANGE_BYTES = 20;
 
     private final ByteWriter scratch = new ByteWriter();
@@ -52,6 +53,8 @@ final class CountTrees {
         totals[group] += delta;
         ByteWriter log = logs[group].putSigned(value).putSigned(delta);
         long room = Math.clamp(Long.highestOneBit(totals[group]) / READINGS_PER_LOG_BYTE, MIN_LOG_BYTES, MAX_LOG_BYTES);
+        // Logs of one size would all fill in the same slide.
+        room -= room * (group % STAGGERS) / (2 * STAGGERS);
         if (totals[group] == 0) {
             merge(group, slice);
             reset(group);
@@ -61,18 +64,36 @@ final class CountTrees {
     }
 
     /**
-     * Reads the value at a rank and its neighbours, up to {@code margin} or more on each side, and returns the number
-     * of readings below them all.
+     * Reads the value at a rank and its neighbours, about {@code margin} on each side, and returns the number of readings
+     * below them all.
+     *
+     * @param near a value close to that one, with which the log can usually be laid over the tree and stay unmerged
      */
-    long readAround(int group, long rank, int margin, Entries out, Slice slice) {
-        merge(group, slice);
+    long readAround(int group, long rank, long near, int margin, Entries out, Slice slice) {
         slice.spend(WORK_PER_SEARCH);
+        if (treeTotals[group] > 0) {
+            readLog(group);
+            long treeRank = Math.clamp(rank - entries.totalBelow(near), 1, treeTotals[group]);
+            long treeBelow = readTreeAround(group, treeRank, margin, out);
+            long low = treeBelow == 0 ? Long.MIN_VALUE : out.values[0];
+            boolean reachesTop = treeBelow + out.total(0, out.size) == treeTotals[group];
+            out.applyBetween(entries, low, reachesTop ? Long.MAX_VALUE : out.values[out.size - 1]);
+            long below = treeBelow + entries.totalBelow(low);
+            if (rank > below && rank <= below + out.total(0, out.size)) {
+                return below;
+            }
+        }
+        merge(group, slice);
+        return readTreeAround(group, rank, margin, out);
+    }
+
+    private long readTreeAround(int group, long rank, int margin, Entries out) {
         CountNode root = roots[group];
         out.size = 0;
         long below = root.readLeafAt(rank, out);
         int index = out.indexOfRank(rank - below);
         long through = below + out.total(0, out.size);
-        boolean needsNext = out.size - index <= margin && through < totals[group];
+        boolean needsNext = out.size - index <= margin && through < treeTotals[group];
         if (index < margin && below > 0) {
             out.size = 0;
             below = root.readLeafAt(below, out);
@@ -81,7 +102,8 @@ final class CountTrees {
         if (needsNext) {
             root.readLeafAt(through + 1, out);
         }
-        return below;
+        int middle = out.indexOfRank(rank - below);
+        return below + out.keep(Math.max(0, middle - margin), Math.min(out.size, middle + margin + 1));
     }
 
     private void reset(int group) {
@@ -91,13 +113,17 @@ final class CountTrees {
         logs[group] = new ByteWriter(FIRST_LOG_BYTES);
     }
 
-    private void merge(int group, Slice slice) {
+    private void readLog(int group) {
         ByteWriter log = logs[group];
         entries.size = 0;
         for (ByteReader in = new ByteReader(log.reserve(0), 0, log.size()); in.remaining() > 0; ) {
             entries.add(in.getSigned(), in.getSigned());
         }
-        log.resize(0);
+    }
+
+    private void merge(int group, Slice slice) {
+        readLog(group);
+        logs[group].resize(0);
         slice.spend((long) WORK_PER_MERGED_CHANGE * entries.size);
         entries.sortAndNet();
         CountNode root = roots[group];

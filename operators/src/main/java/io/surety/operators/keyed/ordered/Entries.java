@@ -34,6 +34,37 @@ final class Entries {
         size = kept;
     }
 
+    /** Drops all but [from, to), and returns the sum of the counts before those. */
+    long keep(int from, int to) {
+        long dropped = total(0, from);
+        size = to - from;
+        System.arraycopy(values, from, values, 0, size);
+        System.arraycopy(counts, from, counts, 0, size);
+        return dropped;
+    }
+
+    /** Adds to this sorted list the changes, in any order, whose values lie in [low, high]. */
+    void applyBetween(Entries changes, long low, long high) {
+        int before = size;
+        for (int i = 0; i < changes.size; i++) {
+            if (changes.values[i] >= low && changes.values[i] <= high) {
+                add(changes.values[i], changes.counts[i]);
+            }
+        }
+        if (size > before) {
+            sortAndNet();
+        }
+    }
+
+    /** The sum of the counts of the values below a bound, in any order. */
+    long totalBelow(long bound) {
+        long total = 0;
+        for (int i = 0; i < size; i++) {
+            total += values[i] < bound ? counts[i] : 0;
+        }
+        return total;
+    }
+
     /** The sum of the counts in [from, to). */
     long total(int from, int to) {
         long total = 0;

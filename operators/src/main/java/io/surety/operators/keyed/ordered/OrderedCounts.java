@@ -13,7 +13,7 @@ import java.util.function.IntToLongFunction;
 /** How often each value occurs in each group, and the selected quantiles of that. Memory follows the distinct values. */
 public final class OrderedCounts implements Accumulator {
     private static final int WORK_PER_CHANGE = 10;
-    private static final int LOG_BYTES = 500;
+    private static final int LOG_BYTES = 1000;
     private static final int BAND_BYTES = 300;
 
     // A group's cells in `waiting`: a value and its count, for each direction.

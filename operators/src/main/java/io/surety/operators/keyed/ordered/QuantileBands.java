@@ -119,7 +119,7 @@ final class QuantileBands {
     private void load(int group, long rank, Slice slice) {
         int band = group * STRIDE;
         int lower = rank <= cells[band + BELOW] ? CAPACITY - 1 - BEHIND : BEHIND;
-        long below = trees.readAround(group, rank, CAPACITY / 2, around, slice);
+        long below = trees.readAround(group, rank, answers[group], CAPACITY - BEHIND, around, slice);
         int size = Math.min(CAPACITY, around.size);
         int from = Math.clamp(around.indexOfRank(rank - below) - lower, 0, around.size - size);
         for (int i = 0; i < size; i++) {
