@@ -70,30 +70,20 @@ Pings do three jobs, which can be parted:
 
 Do this first: it is also what makes 1,000 nodes too slow to simulate.
 
-### 2. Every range owner pulls from every partition
+### 2. Every range owner pulled from every partition
 
-`CountsCollector` takes 2 messages for each partition at each of 48 range replicas. `OpenCounts` repeats that for every early answer,
-and came to three to six times as many. It waits only 80 ms, so an owner that falls behind widens `fleet_now`'s bound.
-Small contributions are also dear to merge: 24 ms a slide at 500 partitions, against 2 ms at 6
-([owners-or-partitions.md](owners-or-partitions.md)).
+That took 2 messages for each partition at each of 48 range replicas, and three to six times as many again for open slides. Owners now pull from at most
+24 [combiners](combining-tree.md), which merge the counts of up to 24 partitions each. At 500 partitions the busiest node went from 9,000 messages a slide to under 800.
 
-Put combiners between them: a feed, on three nodes, that merges the counts of a fixed run of about 22 partitions. Owners then pull from
-23 combiners. `SlideCounts.merge` gives equal bytes by any route, so a combiner needs no disk and no agreement. Open slides
-take the same path, with a version for each combiner. The cheaper first step is to ask each node once for all its partitions and
-all the asker's ranges.
+### 3. The root asked every partition for its row progress
 
-### 3. The root asks every partition for its row progress
+That was 12 messages a partition, all at the controller, between globals and header. The root now asks two combiners of each branch: 164 messages
+at 500 partitions, against 5,727.
 
-`RowProgress` asks all three replicas of each partition for each keyed task: 12 messages a partition, all at the controller, and all
-in the moment between globals and header. It adds directly to the result delay.
+### 4. Every keyed operator read the globals for itself
 
-The combiners of item 2 should answer for their partitions, with the least slide reached, the sum of the rows, and the laggards by name.
-
-### 4. Every keyed operator reads the globals for itself
-
-Each of the 6 operators of a partition polls a control node, so each control node handles 4 messages a partition, also on the
-result's path. One reader a node for each task would divide that by up to six. Then let nodes read from their parent in the tree, which
-is only a feed with another source.
+That was 4 messages a partition at each control node. A node's operators now share one read, from their branch's combiner, which shares one from a
+control node: 60 messages there at 500 partitions, against 1,999.
 
 ### 5. The map travels whole
 
@@ -112,10 +102,10 @@ Every 2 s the controller makes two calls to each node, and hears of every feed. 
 it is a fifth of the controller's bytes. It also waits up to 3 s for the slowest, and in a large cluster some node is always paused.
 Have each combiner report its partitions' safe marks, and send loads up the tree only when they change.
 
-### 7. A subscriber's node gathers every partition's rows
+### 7. A subscriber's node gathered every partition's rows
 
-That is 2 messages a partition for each subscription, and every changed row on one node. It is within the feed reads above. At 40 million
-plugs the rows matter more than the messages. Gather through the combiners, and let a subscriber ask for a range of keys.
+That was 2 messages a partition for each subscription. Rows now come through the combiners, in 40 messages at 500 partitions. At 40 million plugs the rows
+matter more than the messages, so subscribers can [share them out](../docs/http.md#sharing-out-rows).
 
 ### 8. Fixed ceilings
 
