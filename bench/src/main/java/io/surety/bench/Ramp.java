@@ -28,20 +28,19 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Raises the load on three tasks until the middle one is on its fallback and the lowest is falling behind, holds it there, adds nodes,
- * and waits until all are exact and on time again. The first nodes share one core and the new ones share three more, so
+ * Raises the load on three tasks until the middle one is on its fallback, holds it there, adds nodes,
+ * and waits until all are exact and on time again. The first nodes share one core and the new ones share up to six more, so
  * that a small machine can play both parts.
  */
 final class Ramp {
     private static final int FIRST_CORES = 1;
-    private static final int ADDED_CORES = 3;
+    private static final int MAX_ADDED_CORES = 6;
 
     private static final int LATENESS_SECONDS = 5;
     private static final int STEPS = 80;
     private static final int FIRST_STEP = 2;
     private static final int SECONDS_PER_STEP = 5;
     private static final int WARM_UP_SECONDS = 40;
-    private static final int CLEARLY_BEHIND_SECONDS = 4;
     private static final int RECOVERED_SECONDS = 20;
     private static final int PATIENCE_SECONDS = 300;
     private static final double FALLBACK_ERROR = 0.05;
@@ -150,18 +149,23 @@ final class Ramp {
         pass(WARM_UP_SECONDS);
         // Cold code and a filling window can pass for overload, so the rise starts from a calm cluster.
         awaitCalm(1);
-        for (int step = FIRST_STEP + 1; !timeline.onFallback() || secondsBehind() < CLEARLY_BEHIND_SECONDS; step++) {
+        for (int step = FIRST_STEP + 1; !timeline.onFallback(); step++) {
             if (step > STEPS) {
                 throw new IOException("the cluster carried all " + settings.plugs() + " plugs; raise --plugs");
             }
             plugsFrom.put(Session.nowSecond() + 2, plugsOfStep(step));
-            pass(SECONDS_PER_STEP);
+            for (int second = 0; second < SECONDS_PER_STEP && !timeline.onFallback(); second++) {
+                pass(1);
+            }
         }
         pass(settings.seconds());
         int added = api.urls().size();
         timeline.note(System.currentTimeMillis(), "started " + added + " more nodes", "the benchmark", progress);
         addedAtSecond = Session.nowSecond();
-        cluster.addNodes(added, FIRST_CORES, ADDED_CORES);
+        cluster.addNodes(
+                added,
+                FIRST_CORES,
+                Math.min(MAX_ADDED_CORES, Runtime.getRuntime().availableProcessors() - FIRST_CORES));
         awaitCalm(RECOVERED_SECONDS);
     }
 

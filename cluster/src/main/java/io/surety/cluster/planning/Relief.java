@@ -26,6 +26,9 @@ final class Relief {
     /** How long moves to idle nodes are given to end a shortage before any task gives way. */
     private static final int SURVEYS_FOR_MOVES = 10;
 
+    /** How long a restored task's replicas may load their windows before a shortage is taken to be lasting. */
+    private static final int SURVEYS_TO_LOAD = 10;
+
     private static final double IDLE = 0.5;
     private static final double FITS = 0.7;
     /** What a task is taken to cost at its declared quality, over its cost on its fallback. */
@@ -43,6 +46,7 @@ final class Relief {
     private List<TaskEntry> lateBefore = List.of();
     private int shortSurveys;
     private int surveysGivenToMoves;
+    private int surveysLeftToLoad;
     private int calmSurveys;
     private int calmNeeded = LEAST_CALM_SURVEYS;
     private long relapseUntilMs = Long.MIN_VALUE;
@@ -54,7 +58,12 @@ final class Relief {
         List<TaskEntry> lateTwice =
                 shortfall.late().stream().filter(lateBefore::contains).toList();
         lateBefore = shortfall.late();
-        shortSurveys = starved.isEmpty() ? 0 : shortSurveys + 1;
+        boolean loaded = parts.stream()
+                .filter(part -> part.started() && part.kind() == Part.Kind.PARTITION)
+                .allMatch(part -> loads.ready(part, part.placement().replicas()));
+        // The first survey after a task is restored is from before its replicas began to load.
+        surveysLeftToLoad = loaded && surveysLeftToLoad < SURVEYS_TO_LOAD ? 0 : Math.max(0, surveysLeftToLoad - 1);
+        shortSurveys = starved.isEmpty() || surveysLeftToLoad > 0 ? 0 : shortSurveys + 1;
         if (shortSurveys >= SURVEYS_PER_STEP) {
             shortSurveys = 0;
             declare(draft, loads, shortNodes, starved);
@@ -196,6 +205,7 @@ final class Relief {
         } else if (lightened != null) {
             if (staysCalm(starved.isEmpty() && fits(parts, busyOnAllReplicas(map, loads, lightened)), calmNeeded)) {
                 relapseUntilMs = nowMs + RELAPSE_MS;
+                surveysLeftToLoad = SURVEYS_TO_LOAD;
                 draft.setOverload(overload.lightening(lightened.id(), false));
                 draft.record("restored " + lightened.name(), "there is CPU for all its replicas again");
             }

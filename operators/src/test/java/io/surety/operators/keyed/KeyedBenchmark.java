@@ -39,10 +39,10 @@ import java.util.function.IntToLongFunction;
  */
 public final class KeyedBenchmark {
     private static final Path MANIFEST = Path.of("examples", "voltline.yaml");
-    private static final int WINDOW = 3600;
+    private static final int WINDOW = Integer.getInteger("window", 3600);
     private static final int TIMED_SLIDES = 600;
     private static final int CHECKPOINT_AGE = 90;
-    private static final double HELD_ERROR = 0.001;
+    private static final double HELD_ERROR = Double.parseDouble(System.getProperty("held", "0.001"));
     private static final int LAST = WINDOW + TIMED_SLIDES;
 
     private final BlockStore blocks;
@@ -70,7 +70,7 @@ public final class KeyedBenchmark {
     }
 
     private String run(String name) throws IOException {
-        String manifest = Files.readString(MANIFEST);
+        String manifest = Files.readString(MANIFEST).replace("'1' HOUR", "'" + WINDOW + "' SECOND(9)");
         QueryPlan outliers = outliersOf(manifest);
         // Written so, the comparison cannot be planned as a threshold, and every plug's median is kept.
         QueryPlan kept = outliersOf(manifest.replace("plug_median > fleet_median", "plug_median - fleet_median > 0"));
