@@ -62,6 +62,14 @@ final class Mesh {
         }
     }
 
+    /** Starts a second process with a node's id, on another machine. */
+    Node startElsewhere(int node) {
+        NodeAddress address = new NodeAddress(id(node), "http://other:7400", "other:7401", "other:7402", "");
+        Platform platform = simulation.machine(address.peer()).boot();
+        return simulation.await(
+                Async.call(platform.mainLoop(), () -> CompletableFuture.completedFuture(start(platform, address))));
+    }
+
     private Node start(Platform platform, NodeAddress self) {
         Messenger messenger = new Messenger(platform.network(), self);
         messenger.identify(Identity.founding(1, false, addresses));

@@ -72,6 +72,26 @@ class PeersTest {
                 .isEmpty();
     }
 
+    @Test
+    void aSecondProcessWithANodesIdIsHeardOnlyOnceTheFirstIsGone() {
+        Mesh.Node second = mesh.startElsewhere(7);
+        assertThat(mesh.simulation.runUntil(second.peers()::hasMajority, 2_000)).isFalse();
+
+        mesh.machine(7).kill();
+        assertThat(mesh.simulation.runUntil(second.peers()::hasMajority, 1_000)).isTrue();
+        // Most have only hearsay of it, and its old address.
+        for (int attempt = 0; attempt < 3; attempt++) {
+            mesh.those(node -> node != 7).forEach(node -> {
+                var _ = second.rpc().call(Mesh.id(node), Mesh.NAME, true);
+            });
+            mesh.simulation.runFor(500);
+        }
+        for (int node : mesh.those(node -> node != 7)) {
+            assertThat(mesh.simulation.await(second.rpc().call(Mesh.id(node), Mesh.NAME, true)))
+                    .isEqualTo(Mesh.id(node));
+        }
+    }
+
     private void onlyTheMinorityIsCutOff() {
         mesh.simulation.runFor(2_000);
         assertThat(mesh.those(node -> mesh.node(node).peers().cutOff())).isEqualTo(mesh.those(MINORITY));
