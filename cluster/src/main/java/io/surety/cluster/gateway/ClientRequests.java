@@ -24,9 +24,11 @@ import io.surety.protocol.Verdicts;
 import io.surety.query.manifest.Manifest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Carries out clients' requests on a node that has joined its cluster. Used on the main loop. */
 public final class ClientRequests {
@@ -119,6 +121,8 @@ public final class ClientRequests {
     public CompletableFuture<StreamRoute> route(String name) {
         return Async.map(loop, find("stream " + name, map -> map.stream(name)), stream -> {
             ClusterMap map = control.map();
+            Map<String, String> ingestById =
+                    map.nodes().stream().collect(Collectors.toMap(NodeAddress::id, NodeAddress::ingest));
             List<StreamRoute.Target> targets = new ArrayList<>();
             for (PartitionEntry partition : stream.currentPartitions()) {
                 String leader = links.leaders()
@@ -128,7 +132,7 @@ public final class ClientRequests {
                 targets.add(new StreamRoute.Target(
                         partition.number(),
                         partition.keys(),
-                        map.node(leader).orElse(map.nodes().getFirst()).ingest()));
+                        ingestById.getOrDefault(leader, map.nodes().getFirst().ingest())));
             }
             return new StreamRoute(
                     stream.id(),

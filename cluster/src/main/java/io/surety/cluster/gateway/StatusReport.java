@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -107,24 +108,27 @@ public final class StatusReport {
 
     private static List<ClusterStatus.NodeStatus> nodes(
             Links links, Identity identity, ClusterMap map, Map<String, Double> busy) {
+        Set<String> hosts = map.draining().isEmpty()
+                ? Set.of()
+                : Part.allOf(map).stream()
+                        .flatMap(part -> part.placement().hosts().stream())
+                        .collect(Collectors.toSet());
         return Stream.concat(
                         identity.nodes().stream()
                                 .map(node -> new ClusterStatus.NodeStatus(
                                         node.id(),
                                         node.url(),
                                         node.zone(),
-                                        stateOf(links, map, node.id()),
+                                        stateOf(links, map, hosts, node.id()),
                                         busy.get(node.id()))),
                         identity.removed().stream()
                                 .map(id -> new ClusterStatus.NodeStatus(id, "", "", "removed", null)))
                 .toList();
     }
 
-    private static String stateOf(Links links, ClusterMap map, String node) {
+    private static String stateOf(Links links, ClusterMap map, Set<String> hosts, String node) {
         boolean draining = map.draining().contains(node);
-        if (draining
-                && Part.allOf(map).stream()
-                        .noneMatch(part -> part.placement().hosts().contains(node))) {
+        if (draining && !hosts.contains(node)) {
             return "drained";
         }
         if (!links.peers().reachable(node)) {

@@ -169,7 +169,7 @@ public final class Peers {
         hearsay.acceptOnlyFirstHand(watched);
         for (String node : watched) {
             silentAtMs.putIfAbsent(node, reachable(node) ? nowMs - PING_PERIOD_MS + REACHABLE_MS : Hearsay.NEVER);
-            if (neighbours.contains(node) || reachable(node) || mayProbe(node, nowMs)) {
+            if (neighbours.contains(node) || isPingDue(node, nowMs)) {
                 pingedAtMs.put(node, nowMs);
                 pings.send(node, hearsay.roster(), neighbours.contains(node) && watched.size() < hearsay.others());
             }
@@ -195,10 +195,16 @@ public final class Peers {
         probeUntilMs.put(node, platform.clock().monotonicMs() + PROBE_MS);
     }
 
-    /** A node may be silent because hundreds are calling it, so they wait for its answer before they add to its work. */
-    private boolean mayProbe(String node, long nowMs) {
+    /**
+     * A node that answers promptly skips every other ping. One that is silent may be so because hundreds are calling it, so
+     * they wait for its answer before they add to its work.
+     */
+    private boolean isPingDue(String node, long nowMs) {
         long lastMs = pingedAtMs.getOrDefault(node, Hearsay.NEVER);
-        return answeredPingAtMs.getOrDefault(node, Hearsay.NEVER) >= lastMs || nowMs - lastMs >= PROBE_GAP_MS;
+        boolean answered = answeredPingAtMs.getOrDefault(node, Hearsay.NEVER) >= lastMs;
+        return reachable(node)
+                ? !answered || nowMs - lastMs > PING_PERIOD_MS * 3 / 2
+                : answered || nowMs - lastMs >= PROBE_GAP_MS;
     }
 
     private boolean isPeer(String node) {

@@ -6,9 +6,11 @@ import io.surety.cluster.load.NodeLoad;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -130,6 +132,7 @@ final class Balancer {
 
     private void moveLeader(Layout layout, List<Part> movable, long nowMs) {
         record Choice(Part part, String to, double gap) {}
+        Set<String> usable = new HashSet<>(layout.usable());
         Map<String, Double> coresLed = new HashMap<>();
         layout.parts().stream()
                 .filter(part -> part.kind() == Part.Kind.PARTITION)
@@ -142,7 +145,7 @@ final class Balancer {
                 .filter(part ->
                         part.kind() == Part.Kind.PARTITION && !barredUntilMs.containsKey("leader of " + part.name()))
                 .flatMap(part -> part.placement().replicas().stream()
-                        .filter(layout.usable()::contains)
+                        .filter(usable::contains)
                         .filter(to -> !layout.computesAlone(part, leaderOf(part))
                                 || layout.loads().busy(to) < layout.loads().busy(leaderOf(part)))
                         .map(to -> new Choice(part, to, led.applyAsDouble(leaderOf(part)) - led.applyAsDouble(to))))

@@ -7,11 +7,13 @@ import io.surety.cluster.catalog.Part;
 import io.surety.cluster.catalog.Placement;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
@@ -27,6 +29,7 @@ final class Layout {
     private final Map<String, Integer> copiesArriving = new HashMap<>();
     private final List<String> draining;
     private final List<String> usable;
+    private final Set<String> usableDomains = new HashSet<>();
     private final boolean lightened;
 
     Layout(Draft draft, Loads loads, ToDoubleFunction<Part> weights) {
@@ -42,6 +45,7 @@ final class Layout {
                 .toList();
         map.nodes().forEach(node -> domains.put(node.id(), node.failureDomain()));
         map.nodes().forEach(node -> zoneByNode.put(node.id(), node.zone()));
+        usable.forEach(node -> usableDomains.add(domains.get(node)));
         for (Part part : Part.allOf(map)) {
             parts.put(part.name(), part);
             count(part, 1);
@@ -106,11 +110,20 @@ final class Layout {
                         .toList());
     }
 
+    /** Whether some usable node is in a zone that none of these is in. */
+    boolean hasZoneBeyond(List<String> nodes) {
+        return !nodes.stream().map(domains::get).toList().containsAll(usableDomains);
+    }
+
     /** The best node to take the place of {@code from}: in a zone of its own, free to start now, and least loaded. */
     Optional<String> replacementFor(Part part, String from) {
+        List<String> taken = part.placement().replicas().stream()
+                .filter(node -> !node.equals(from))
+                .map(domains::get)
+                .toList();
         return usable.stream()
                 .filter(node -> !part.placement().replicas().contains(node))
-                .min(Comparator.<String>comparingLong(node -> -zonesAfter(part, from, node))
+                .min(Comparator.<String, Boolean>comparing(node -> taken.contains(domains.get(node)))
                         .thenComparing(this::receiving)
                         .thenComparingDouble(this::load));
     }

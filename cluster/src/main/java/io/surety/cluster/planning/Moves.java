@@ -104,7 +104,7 @@ final class Moves {
     private static void spreadOverZones(Layout layout, Part part) {
         List<String> replicas = part.placement().replicas();
         long zones = layout.zones(replicas);
-        if (zones < replicas.size()) {
+        if (zones < replicas.size() && layout.hasZoneBeyond(replicas)) {
             replace(
                     layout,
                     part,
