@@ -11,28 +11,29 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Closes a port's new connections while it has its share of the process's files. A node that cannot open a data file
- * halts, so clients must never hold them all.
+ * Closes a port's new connections while the clients of all ports hold some share of the process's files. A node that
+ * cannot open a data file halts, so they must never hold them all.
  */
 final class Admission extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
-    private static final int MAX_CONNECTIONS = 100_000;
+    private static final int MAX_FILES_COUNTED = 125_000;
     private static final long WARN_EVERY_NS = TimeUnit.MINUTES.toNanos(1);
 
     private final String port;
     private final int limit;
-    private final AtomicInteger open = new AtomicInteger();
+    private final AtomicInteger open;
     private long nextWarningNs = System.nanoTime();
 
-    Admission(String port, int limit) {
+    Admission(String port, int limit, AtomicInteger open) {
+        this.open = open;
         this.port = port;
         this.limit = limit;
     }
 
-    static Admission ofFiles(String port, int percent) {
+    static Admission ofFiles(String port, int percent, AtomicInteger open) {
         long files =
                 ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount();
-        return new Admission(port, (int) Math.min(MAX_CONNECTIONS, files / 100 * percent));
+        return new Admission(port, (int) Math.min(MAX_FILES_COUNTED, files) * percent / 100, open);
     }
 
     @Override
@@ -49,7 +50,7 @@ final class Admission extends ChannelInboundHandlerAdapter {
         if (System.nanoTime() - nextWarningNs >= 0) {
             nextWarningNs = System.nanoTime() + WARN_EVERY_NS;
             LOG.warn(
-                    "the {} port is closing new connections, as it has {}: add nodes, or raise the limit on open files",
+                    "the {} port is closing new connections, as clients hold {}: add nodes, or raise the limit on open files",
                     port,
                     limit);
         }

@@ -33,6 +33,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** A node's client ports: HTTP, the binary protocol and MQTT. */
@@ -41,9 +42,10 @@ public final class Server implements AutoCloseable {
     private static final long HTTP_BUDGET_BYTES = Math.clamp(HEAP_BYTES / 10, 64 << 20, 192 << 20);
     private static final long BINARY_BUDGET_BYTES = Math.clamp(HEAP_BYTES / 32, 16 << 20, 64 << 20);
     private static final long MQTT_BUDGET_BYTES = Math.clamp(HEAP_BYTES / 16, 16 << 20, 128 << 20);
-    private static final int HTTP_FILES_PERCENT = 8;
-    private static final int BINARY_FILES_PERCENT = 4;
+    private static final int FILES_PERCENT = 90;
+    /** Less, so that a fleet cannot lock its operators out. */
     private static final int MQTT_FILES_PERCENT = 80;
+
     private static final int IDLE_SECONDS = 60;
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
@@ -100,26 +102,27 @@ public final class Server implements AutoCloseable {
         Server server = new Server(access);
         Merger merger = new Merger(gateway, server.merging);
         Endpoints endpoints = new Endpoints(gateway, merger, registry, server.parsers, server.compiler);
+        AtomicInteger connections = new AtomicInteger();
         BrowserGuard guard = new BrowserGuard(httpAddress);
         MemoryBudget httpBudget = new MemoryBudget(httpBytes);
         MemoryBudget binaryBudget = new MemoryBudget(binaryBytes);
         server.httpPort = server.listen(
                 server.httpLoops,
                 httpAddress,
-                Admission.ofFiles("HTTP", HTTP_FILES_PERCENT),
+                Admission.ofFiles("HTTP", FILES_PERCENT, connections),
                 pipeline -> pipeline.addLast(
                         new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(1 << 16)),
                         new HttpConnection(endpoints, guard, access, httpBudget)));
         server.ingestPort = server.listen(
                 server.binaryLoops,
                 new InetSocketAddress(bindHost, ingestPort),
-                Admission.ofFiles("binary", BINARY_FILES_PERCENT),
+                Admission.ofFiles("binary", FILES_PERCENT, connections),
                 pipeline -> pipeline.addLast(new BinaryConnection(gateway, access, binaryBudget)));
         MqttPort mqtt = new MqttPort(gateway, merger, server.merging, access, new MemoryBudget(MQTT_BUDGET_BYTES));
         server.mqttPort = server.listen(
                 server.mqttLoops,
                 new InetSocketAddress(bindHost, mqttPort),
-                Admission.ofFiles("MQTT", MQTT_FILES_PERCENT),
+                Admission.ofFiles("MQTT", MQTT_FILES_PERCENT, connections),
                 mqtt::serve);
         StatusLog.start(gateway, server.statusLog);
         return server;

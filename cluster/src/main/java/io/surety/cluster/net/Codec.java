@@ -48,7 +48,7 @@ public record Codec<T>(BiConsumer<ByteWriter, T> writer, Function<ByteReader, T>
     public T read(ByteReader in) {
         try {
             return reader.apply(in);
-        } catch (IllegalArgumentException e) {
+        } catch (IllegalArgumentException | ArithmeticException e) {
             // Records check their own fields.
             throw new MalformedBytesException(e.toString());
         }
