@@ -22,6 +22,10 @@ def node_added_and_one_drained(stage: Stage) -> str:
         streams = operator.view().get("streams", [])
         return any(node.id in partition["replicas"] for stream in streams for partition in stream["partitions"])
 
+    def is_removed(node: Node) -> bool:
+        """It is refused until the others notice that the node has stopped."""
+        return operator.order("DELETE", f"/v1/nodes/{node.id}", None, [200, 404, 409])[-1].status in (200, 404)
+
     with operator.draining:
         old, new = stage.victim(), stage.new_node()
         stage.start(new)
@@ -36,7 +40,7 @@ def node_added_and_one_drained(stage: Stage) -> str:
         old.kill()
         old.disk.empty()
         stage.swap(old, new)
-        operator.order("DELETE", f"/v1/nodes/{old.id}", None, [200, 404])
+        _await(stage, f"{old.id} is removed", lambda: is_removed(old))
     return f"{new.id} for {old.id}, with {strike}"
 
 
