@@ -200,6 +200,13 @@ class Deleted(Period):
 
 
 @dataclass
+class NewLeader(Period):
+    """Between two looks at a node's status, one of the stream's partitions got another leader."""
+
+    stream: str
+
+
+@dataclass
 class Move(Period):
     """A wait for a new node to be given replicas, or for a draining one to hold none."""
 
@@ -217,7 +224,7 @@ class Exit:
     log: str
 
 
-WideEvent = Publish | Order | Owed | Sample | Decision | Split | Applied | Deleted | Move
+WideEvent = Publish | Order | Owed | Sample | Decision | Split | Applied | Deleted | NewLeader | Move
 Event = WideEvent | (
     Batch | Send | Status | Subscription | Span | Generated | Fault | CutOff | Survivable | OldDisk | Recovery | Exit
 )

@@ -27,7 +27,7 @@ class Clients:
         self._wide = wide
         self.out = out
         self.recorder = Recorder(out / "record.jsonl")
-        self.watchers = [Watcher(urls, slot, self.recorder) for slot in range(len(urls))]
+        self.watchers = [Watcher(urls, slot, self.recorder, notes_leaders=wide) for slot in range(len(urls))]
         self._first_slide = self._apply()
         self._subscribers = self._subscribe()
         self._mqtt = Publisher() if wide else None

@@ -6,11 +6,14 @@ import time
 from typing import Any
 
 from audit.load.calls import call
-from audit.record import Recorder, Status
+from audit.record import Call, NewLeader, Recorder, Status
 
 
 class Watcher:
-    def __init__(self, urls: list[str], slot: int, recorder: Recorder) -> None:
+    def __init__(self, urls: list[str], slot: int, recorder: Recorder, notes_leaders: bool) -> None:
+        self._notes_leaders = notes_leaders
+        self._leaders: set[tuple[str, int, str | None]] = set()
+        self._leaders_seen_at = time.time()
         self.latest = Status(urls[slot], 0, 0, 0, "not asked yet")
         self.view: dict[str, Any] = {}
         self._urls = urls
@@ -34,12 +37,21 @@ class Watcher:
         missing = self.view.get("missing_replicas")
         return f"{status.url} misses {missing}" if missing else ""
 
+    def _note_leaders(self, reply: Call) -> None:
+        streams = self.view.get("streams", [])
+        leaders = {(each["name"], part["partition"], part["leader"]) for each in streams for part in each["partitions"]}
+        for stream in {stream for stream, _, _ in leaders - self._leaders}:
+            self._recorder.add(NewLeader(self._leaders_seen_at, reply.received, stream))
+        self._leaders, self._leaders_seen_at = leaders, reply.sent
+
     def _watch(self) -> None:
         while not self._stopped:
             reply = call(self._urls[self._slot], "/v1/status", 5)
             if reply.status in (200, 503):
                 self.view = json.loads(reply.body)
                 reply.body = json.dumps(self.view.get("reasons", reply.body))
+                if self._notes_leaders:
+                    self._note_leaders(reply)
             self.latest = Status(**vars(reply))
             self._recorder.add(self.latest)
             time.sleep(0.3)

@@ -6,7 +6,7 @@ from typing import Any
 
 from audit.checks import CHECKS, WIDE_CHECKS
 from audit.checks.evidence import Evidence
-from audit.job import NAMED, SHAPED_TASKS, TASKS
+from audit.job import CHECKED, NAMED, SHAPED_TASKS, TASKS
 from audit.record import (
     Applied,
     Batch,
@@ -15,6 +15,7 @@ from audit.record import (
     Deleted,
     Event,
     Move,
+    NewLeader,
     Order,
     Owed,
     Publish,
@@ -174,6 +175,17 @@ class WideChecksTest(unittest.TestCase):
 
     def test_a_contract_holds_only_from_its_slide(self) -> None:
         self.assertEqual(breaches([*wide_record(), Applied(T, T, TIGHTENED, SLIDE + 1, at_first_try=True)]), set())
+
+    def test_only_a_new_leader_explains_a_duplicate_at_first_send(self) -> None:
+        events = [*wide_record(), Batch(2, [NEW]), send(2, T, duplicate=1)]
+        for election, explains in [
+            (NewLeader(T + 1, T + 2, CHECKED), True),
+            (NewLeader(T + 1, T + 2, NAMED), False),
+            (NewLeader(T - 2, T - 1, CHECKED), False),
+            (NewLeader(T + 4, T + 5, CHECKED), False),
+        ]:
+            with self.subTest(election=election):
+                self.assertNotEqual("duplicates_and_conflicts_have_a_cause" in breaches([*events, election]), explains)
 
     def test_a_deleted_task_is_not_found(self) -> None:
         ended = replace(following("guest"), error=NOT_FOUND)
