@@ -10,5 +10,13 @@ public interface ReplicatedMachine<R> {
     /** Captures the state now. Completes once any files that the log's entries went into are durable too. */
     CompletableFuture<byte[]> snapshot();
 
+    /**
+     * Says whether another replica's snapshot may take the place of this one's log. That needs the files that the snapshot
+     * stands on to be durable here, or on two other nodes. If not, it is offered again.
+     */
+    default CompletableFuture<Boolean> prepareFor(byte[] snapshot, String sender) {
+        return CompletableFuture.completedFuture(true);
+    }
+
     void restore(byte[] snapshot);
 }

@@ -34,6 +34,11 @@ public final class Partition {
 
         /** A snapshot has replaced the state, so the key table is new and the block log may have a hole. */
         void restored();
+
+        /** Whether a snapshot that has closed up to a slide may be taken: see {@link ReplicatedMachine#prepareFor}. */
+        default CompletableFuture<Boolean> maySkipTo(long slide, String sender) {
+            return CompletableFuture.completedFuture(true);
+        }
     }
 
     private final PartitionSpec spec;

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 
 /** A partition's replicated state: the clock, the readings and the allowances. Entries alone change it. */
 final class PartitionMachine implements ReplicatedMachine<Object> {
-    private static final int SNAPSHOT_VERSION = 2;
+    private static final int SNAPSHOT_VERSION = 3;
 
     /** What applying an entry yields: a result for each command, which is the command itself if it has none. */
     record Results(List<Object> byCommand) {}
@@ -123,7 +123,10 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         if (stopped) {
             return new CompletableFuture<>();
         }
-        ByteWriter out = new ByteWriter().putByte(SNAPSHOT_VERSION).putSigned(clockMs);
+        ByteWriter out = new ByteWriter()
+                .putByte(SNAPSHOT_VERSION)
+                .putSigned(store.closedThrough())
+                .putSigned(clockMs);
         tenure.write(out);
         allowances.write(out);
         store.write(out);
@@ -132,18 +135,32 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     }
 
     @Override
+    public CompletableFuture<Boolean> prepareFor(byte[] snapshot, String sender) {
+        return stopped
+                ? CompletableFuture.completedFuture(false)
+                : listener.maySkipTo(open(snapshot).getSigned(), sender);
+    }
+
+    @Override
     public void restore(byte[] snapshot) {
         if (stopped) {
             return;
         }
-        ByteReader in = new ByteReader(snapshot);
-        Formats.requireVersion(in, SNAPSHOT_VERSION, "a partition's snapshot");
+        ByteReader in = open(snapshot);
+        var _ = in.getSigned();
         clockMs = in.getSigned();
         tenure.restore(in);
         allowances.restore(in);
         store.restore(in);
         judge.restored();
         listener.restored();
+    }
+
+    /** A snapshot starts with its newest closed slide. */
+    private static ByteReader open(byte[] snapshot) {
+        ByteReader in = new ByteReader(snapshot);
+        Formats.requireVersion(in, SNAPSHOT_VERSION, "a partition's snapshot");
+        return in;
     }
 
     private Object run(Command command) {

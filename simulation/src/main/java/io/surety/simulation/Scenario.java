@@ -90,7 +90,7 @@ public final class Scenario {
 
     private void play() {
         clients.start();
-        clients.changeManifestWithin(faults.start());
+        clients.changeManifestWithin(faults.start(history.setup.fileSizes().snapshotAfterBytes() < 3_000));
         await(LONGEST_FAULTS_MS, () -> faults.over() ? List.of() : List.of("a lost node cannot be removed"));
         calls.tell("the faults are over");
         simulation.runFor(1_000);

@@ -24,7 +24,11 @@ public final class SimulatedCluster {
     private final List<Gateway> gateways = new ArrayList<>();
 
     public SimulatedCluster(long seed, int nodes) {
-        this(seed, nodes, FileSizes.DEFAULT, NodeSettings.FAN_OUT, NodeSettings.FAN_IN);
+        this(seed, nodes, FileSizes.DEFAULT);
+    }
+
+    public SimulatedCluster(long seed, int nodes, FileSizes fileSizes) {
+        this(seed, nodes, fileSizes, NodeSettings.FAN_OUT, NodeSettings.FAN_IN);
     }
 
     public SimulatedCluster(long seed, int nodes, FileSizes fileSizes, int fanOut, int fanIn) {

@@ -80,7 +80,7 @@ final class LiveCluster {
     }
 
     /** Each task is given as its name and the rest of its contract. */
-    void start(String... tasks) {
+    void apply(String... tasks) {
         StringBuilder manifest = new StringBuilder(STREAM.formatted(streamField));
         for (String task : tasks) {
             String[] words = task.split(" ", 2);
@@ -90,7 +90,11 @@ final class LiveCluster {
         Gateway gateway = cluster.gateway(contact);
         simulation.await(gateway.apply(
                 ManifestCompiler.compile(manifest.toString(), new Manifest(List.of(), List.of())), false));
-        StreamRoute route = simulation.await(gateway.route("readings"));
+    }
+
+    void start(String... tasks) {
+        apply(tasks);
+        StreamRoute route = simulation.await(cluster.gateway(contact).route("readings"));
         simulation.runFor(1_200 - simulation.nowMs() % 1000);
         sendEverySecond(route);
         from = simulation.nowMs() / 1000 + 2;

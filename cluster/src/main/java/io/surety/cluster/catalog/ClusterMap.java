@@ -46,6 +46,11 @@ public record ClusterMap(
         return tasks.stream().filter(task -> task.id() == id).findFirst();
     }
 
+    /** As opposed to one that only a later map has. */
+    public boolean taskWasDeleted(long id) {
+        return id <= lastId && task(id).isEmpty();
+    }
+
     public Optional<NodeAddress> node(String id) {
         return nodes.stream().filter(node -> node.id().equals(id)).findFirst();
     }

@@ -1,5 +1,6 @@
 package io.surety.cluster.control;
 
+import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.feed.Feed;
@@ -13,6 +14,7 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.Span;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * The control group's replicated state: the {@link ControlState}, and each task's decided globals and results. Every
@@ -35,7 +38,12 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
     private final FeedStore store;
     private final Runnable onStateChange;
     private final Map<String, Decided> decided = new TreeMap<>();
+
+    /** Feeds that were opened for a snapshot, of tasks that this replica has yet to hear of. */
+    private final Map<String, Decided> arriving = new TreeMap<>();
+
     private ControlState state;
+    private boolean deleted;
 
     /** One feed that the machine writes. */
     private final class Decided implements Feed.Owner {
@@ -94,6 +102,11 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
         return decided.values().stream().map(entry -> entry.feed).toList();
     }
 
+    void deleteFeeds() {
+        deleted = true;
+        Stream.concat(decided.values().stream(), arriving.values().stream()).forEach(entry -> entry.feed.delete());
+    }
+
     @Override
     public Boolean apply(long index, byte[] command) {
         ByteReader in = open(command);
@@ -123,6 +136,23 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
             forced.add(entry.feed.log().force().thenApply(_ -> true));
         }
         return Async.map(loop, Async.all(loop, forced), _ -> out.toBytes());
+    }
+
+    @Override
+    public CompletableFuture<Boolean> prepareFor(byte[] snapshot, String sender) {
+        ByteReader in = open(snapshot);
+        ClusterMap map = state.apply(UPDATE_CODEC.read(in)).map();
+        if (deleted || map.version() < state.map().version()) {
+            return CompletableFuture.completedFuture(false);
+        }
+        List<CompletableFuture<Boolean>> safe = new ArrayList<>();
+        startsOfFeeds(map).forEach((id, start) -> {
+            Decided entry = decided.containsKey(id.toString())
+                    ? of(id)
+                    : arriving.computeIfAbsent(id.toString(), _ -> new Decided(id, start));
+            safe.add(entry.feed.maySkipTo(in.getSigned(), sender, map.control().replicas()));
+        });
+        return Async.map(loop, Async.all(loop, safe), all -> !all.contains(false));
     }
 
     @Override
@@ -157,15 +187,31 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
             return;
         }
         Set<String> gone = new TreeSet<>(decided.keySet());
-        for (TaskEntry task : state.map().tasks()) {
-            if (task.first() != null) {
-                for (FeedId id : List.of(FeedId.globals(task.id()), FeedId.results(task.id()))) {
-                    gone.remove(id.toString());
-                    decided.computeIfAbsent(id.toString(), _ -> new Decided(id, task.start()));
-                }
+        startsOfFeeds(state.map()).forEach((id, start) -> {
+            gone.remove(id.toString());
+            decided.computeIfAbsent(
+                    id.toString(),
+                    name -> Objects.requireNonNullElseGet(arriving.remove(name), () -> new Decided(id, start)));
+        });
+        gone.forEach(name -> Objects.requireNonNull(decided.remove(name)).feed.delete());
+        for (Decided entry : List.copyOf(arriving.values())) {
+            if (state.map().taskWasDeleted(entry.feed.id().owner())) {
+                arriving.remove(entry.feed.id().toString());
+                entry.feed.delete();
             }
         }
-        gone.forEach(name -> Objects.requireNonNull(decided.remove(name)).feed.delete());
+    }
+
+    /** The slide that each feed starts after, in the order of a snapshot. */
+    private static Map<FeedId, Long> startsOfFeeds(ClusterMap map) {
+        Map<FeedId, Long> starts = new TreeMap<>(Comparator.comparing(FeedId::toString));
+        for (TaskEntry task : map.tasks()) {
+            if (task.first() != null) {
+                starts.put(FeedId.globals(task.id()), task.start());
+                starts.put(FeedId.results(task.id()), task.start());
+            }
+        }
+        return starts;
     }
 
     private Decided of(FeedId feed) {

@@ -123,7 +123,7 @@ public final class ControlReplica {
         loop.execute(() -> {
             deleted = true;
             leaderChanged();
-            machine.feeds().forEach(Feed::delete);
+            machine.deleteFeeds();
         });
     }
 

@@ -112,6 +112,12 @@ public final class ControlView implements FeedDirectory {
     }
 
     @Override
+    public boolean taskWasDeleted(FeedId feed) {
+        return (feed.kind() == FeedId.Kind.GLOBALS || feed.kind() == FeedId.Kind.RESULTS)
+                && map().taskWasDeleted(feed.owner());
+    }
+
+    @Override
     public @Nullable Mark mark(FeedId feed) {
         return joined() ? state.markOfPart(feed) : null;
     }

@@ -184,6 +184,11 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
     }
 
     @Override
+    public CompletableFuture<Boolean> maySkipTo(long slide, String sender) {
+        return blocks.maySkipTo(slide, sender, services.control().replicas(blocks.id()));
+    }
+
+    @Override
     public long writtenThrough() {
         return partition.closedThrough();
     }

@@ -6,6 +6,7 @@ import io.surety.platform.Loop;
 import io.surety.protocol.SuretyException;
 import io.surety.storage.SlideLog;
 import io.surety.storage.Span;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -106,6 +107,14 @@ public final class Feed {
         });
     }
 
+    /**
+     * Says whether the owner may take a snapshot that was made at a later slide, once the slides up to that one are on two
+     * disks without its log. False if no peer supplies them for some seconds.
+     */
+    public CompletableFuture<Boolean> maySkipTo(long slide, String sender, List<String> replicas) {
+        return store.skip(this, sender, replicas, owner.writtenThrough(), slide).secure();
+    }
+
     /** Why this copy is not whole, or null. */
     public @Nullable String waitingFor() {
         Mark mark = store.mark(id);
@@ -139,6 +148,21 @@ public final class Feed {
         return Async.map(loop, log().force(), _ -> holding);
     }
 
+    boolean isDeleted() {
+        return deleted;
+    }
+
+    CompletableFuture<Skip.Stock> stock(long after) {
+        if (deleted) {
+            return Async.unavailable(id + " is not here");
+        }
+        Mark mark = store.mark(id);
+        Skip.Stock stock = mark == null
+                ? new Skip.Stock(Long.MIN_VALUE, log().heldThrough(after), log().holeEnd(after))
+                : new Skip.Stock(mark.floor(), log().heldThrough(Math.max(after, mark.floor())), after);
+        return Async.map(loop, log().force(), _ -> stock);
+    }
+
     void maintain() {
         Mark mark = store.mark(id);
         if (!deleted && mark != null) {
@@ -158,7 +182,7 @@ public final class Feed {
         long through = Math.min(log().holeEnd(after), dueThrough());
         if (through > after) {
             repairing = true;
-            loop.when(store.reader().copy(id, after, through), this::fill, failure -> {
+            loop.when(store.reader().copy(id, List.of(), after, through), this::fill, failure -> {
                 repairing = false;
                 LOG.debug("no peer could supply {} after slide {}: {}", id, after, failure.getMessage());
             });

@@ -11,6 +11,9 @@ public interface FeedDirectory {
     /** The replicas, and any node that the feed is moving to or from. */
     List<String> hosts(FeedId feed);
 
+    /** Whether these are the globals or results of a task that is gone for good. Known even before this node has joined. */
+    boolean taskWasDeleted(FeedId feed);
+
     /** Null for a feed that does not exist. */
     @Nullable
     Mark mark(FeedId feed);

@@ -11,6 +11,7 @@ import io.surety.storage.Span;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /**
  * Pulls feeds from whichever replica answers. A consumer names the slide that it has reached, so nothing can be taken
@@ -59,8 +60,9 @@ public final class FeedReader {
     }
 
     /** History from another node, for filling a hole here. During a move, the extra host may have the only copy. */
-    CompletableFuture<Span> copy(FeedId feed, long after, long through) {
-        List<String> others = directory.hosts(feed).stream()
+    CompletableFuture<Span> copy(FeedId feed, List<String> otherHosts, long after, long through) {
+        List<String> others = Stream.concat(directory.hosts(feed).stream(), otherHosts.stream())
+                .distinct()
                 .filter(node -> !node.equals(links.self()))
                 .toList();
         Loop loop = links.platform().mainLoop();

@@ -27,6 +27,7 @@ public final class FeedStore {
     private static final int READ_BYTES = 256 << 10;
     private static final int COPY_BYTES = 1 << 20;
 
+    private final Links links;
     private final Platform platform;
     private final FeedDirectory directory;
     private final SegmentLimits limits;
@@ -36,11 +37,19 @@ public final class FeedStore {
 
     public FeedStore(Links links, FeedDirectory directory, SegmentLimits limits) {
         this.limits = limits;
+        this.links = links;
         this.platform = links.platform();
         this.directory = directory;
         this.reader = new FeedReader(links, directory);
         links.rpc().serve(FeedReader.READ, request -> read(request, READ_BYTES));
         links.rpc().serve(FeedReader.COPY, request -> read(request, COPY_BYTES));
+
+        links.rpc()
+                .serve(
+                        Skip.STOCK,
+                        question -> directory.taskWasDeleted(question.feed())
+                                ? CompletableFuture.completedFuture(Skip.Stock.DELETED)
+                                : onFeed(question.feed(), feed -> feed.stock(question.after())));
         platform.mainLoop().schedule(MAINTENANCE_PERIOD_MS, this::maintain);
     }
 
@@ -84,6 +93,10 @@ public final class FeedStore {
     @Nullable
     Mark mark(FeedId id) {
         return directory.mark(id);
+    }
+
+    Skip skip(Feed feed, String sender, List<String> replicas, long after, long through) {
+        return new Skip(links, reader, feed, sender, replicas, after, through);
     }
 
     void discard(Feed feed) {

@@ -190,15 +190,19 @@ public final class RaftCore {
         return ports.acceptedIndex();
     }
 
+    /** Commits a follower's log up to an entry that is known to be committed. Returns false if it lacks that entry. */
+    public boolean commitIfHeld(Position committed) {
+        if (committed.index() > commitIndex()
+                && positionOrStart(committed.index()).equals(committed)) {
+            node.state().commitIndex(committed.index());
+            run(node::applyLogEntries);
+        }
+        return committed.index() <= commitIndex();
+    }
+
     /** Takes in a leader's snapshot. Returns true if it replaced the log, so that the machine must be restored from it. */
     public boolean install(Snapshot snapshot) {
-        long index = snapshot.position().index();
-        if (index <= commitIndex() || isLeader() || isCandidate()) {
-            return false;
-        }
-        if (positionOrStart(index).equals(snapshot.position())) {
-            node.state().commitIndex(index);
-            run(node::applyLogEntries);
+        if (isLeader() || isCandidate() || commitIfHeld(snapshot.position())) {
             return false;
         }
         // MicroRaft's own installation visits every index that it skips, and there can be billions.

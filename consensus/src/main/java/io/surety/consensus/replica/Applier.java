@@ -83,6 +83,11 @@ final class Applier<R> {
         }
     }
 
+    /** Answers on the main loop. */
+    void prepareFor(byte[] state, String sender, Consumer<Boolean> whenDone) {
+        post(() -> host.platform().mainLoop().when(machine.prepareFor(state, sender), whenDone));
+    }
+
     void restore(byte[] state) {
         post(() -> machine.restore(state));
     }

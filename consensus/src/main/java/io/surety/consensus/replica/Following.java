@@ -125,10 +125,24 @@ final class Following {
             return;
         }
         download = null;
-        installing = true;
-        compaction.install(Snapshot.fromBytes(bytes.reserve(0)), () -> {
-            installing = false;
+        install(from, Snapshot.fromBytes(bytes.reserve(0)), confirm);
+    }
+
+    /** A snapshot that is not confirmed is sent again. */
+    private void install(String from, Snapshot snapshot, Runnable confirm) {
+        if (core.commitIfHeld(snapshot.position())) {
             confirm.run();
+            return;
+        }
+        installing = true;
+        seat.applier().prepareFor(snapshot.state(), from, ready -> {
+            installing = ready;
+            if (ready) {
+                compaction.install(snapshot, () -> {
+                    installing = false;
+                    confirm.run();
+                });
+            }
         });
     }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The faults that destroy stored data. To stay within what can be survived, one node at a time is damaged: the next
- * only once every node says that it has caught up, which is what an operator would wait for.
+ * only once every node says that it has caught up, which is what an operator would wait for. Other faults need not have ended.
  */
 final class Destruction {
     private static final int POLL_MS = 700;
@@ -51,6 +51,10 @@ final class Destruction {
                 && (fault != Fault.LOST_FOR_GOOD || machines.lostCount() < MAX_LOST);
     }
 
+    boolean intact() {
+        return damaged == NONE;
+    }
+
     boolean over() {
         return !underWay;
     }
@@ -82,6 +86,41 @@ final class Destruction {
             }
             default -> throw new IllegalArgumentException(fault + " destroys nothing");
         }
+    }
+
+    /**
+     * Destroys a disk while both other copies are behind. One node is away until it needs a snapshot, and is then slow to
+     * copy what that stands on. The second saves entries without applying them, and is away in turn. Returns how long it takes.
+     */
+    int emptyBehindLaggards(Dice own) {
+        // Neighbours share partitions.
+        int from = own.between(0, machines.nodes().size() - 3);
+        List<Integer> three = own.shuffled(machines.nodes().subList(from, from + 3));
+        List<Integer> first = List.of(three.get(0));
+        int second = three.get(1);
+        damaged = three.get(2);
+        blows++;
+        underWay = true;
+        int firstAwayMs = own.between(10_500, 13_000);
+        int unappliedMs = own.between(1_500, 4_000);
+
+        int slowWorker = own.between(0, 1);
+        int exposedMs = own.between(3_000, 10_000);
+        // By then the first has let go of the log that the second would need.
+        int secondAwayMs = exposedMs + own.between(6_500, 8_000);
+        machines.split(first, machines.allBut(first), firstAwayMs);
+        calls.after(
+                firstAwayMs - unappliedMs,
+                () -> List.of(0, 1).forEach(worker -> machines.stallWorker(second, worker, unappliedMs + 100)));
+        calls.after(firstAwayMs, () -> {
+            machines.losePower(second, secondAwayMs);
+            machines.stallWorker(first.getFirst(), slowWorker, exposedMs + 100);
+        });
+        calls.after(firstAwayMs + exposedMs, () -> {
+            calls.tell("damage " + cluster.id(damaged));
+            replaceDisk(damaged, null, 0);
+        });
+        return firstAwayMs + secondAwayMs;
     }
 
     private void backUp(int node) {

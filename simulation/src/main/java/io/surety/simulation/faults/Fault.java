@@ -1,5 +1,7 @@
 package io.surety.simulation.faults;
 
+import java.util.List;
+
 /** Every kind of fault. */
 public enum Fault {
     KILL,
@@ -22,7 +24,13 @@ public enum Fault {
     OLD_DISK,
     OLD_DISK_WHILE_ANOTHER_IS_DOWN,
     CORRUPTION,
-    LOST_FOR_GOOD;
+    LOST_FOR_GOOD,
+    EMPTY_DISK_BEHIND_LAGGARDS;
+
+    /** The kinds that strike at random. The last takes so long that it has a schedule of its own. */
+    static List<Fault> brief() {
+        return List.of(values()).subList(0, EMPTY_DISK_BEHIND_LAGGARDS.ordinal());
+    }
 
     /** Whether it destroys a copy of something. */
     boolean destroys() {

@@ -22,6 +22,7 @@ public final class Faults {
     private final Destruction destruction;
     private final Dice drainDice;
     private final Reshaping reshaping;
+    private final Dice laggardDice;
     private final List<Fault> kinds;
     private final int meanGapMs;
     private final int nodeWithBadClock;
@@ -38,20 +39,24 @@ public final class Faults {
         this.destruction = new Destruction(calls, machines, new Dice(random.split()));
         this.drainDice = new Dice(random.split());
         this.reshaping = new Reshaping(calls, machines, new Dice(random.split()));
+        this.laggardDice = new Dice(random.split());
         // A few kinds in each scenario meet each other more often than all kinds would.
-        this.kinds = dice.shuffled(List.of(Fault.values())).subList(0, dice.between(2, 10));
+        this.kinds = dice.shuffled(Fault.brief()).subList(0, dice.between(2, 10));
         this.meanGapMs = dice.roughlyBetween(700, 5_000);
         this.nodeWithBadClock = dice.pick(machines.nodes());
         this.longOutageDue = dice.chance(machines.nodes().size() > 3 ? 0.06 : 0.01);
     }
 
     /** Returns for how long faults will strike, long outages apart. */
-    public int start() {
+    public int start(boolean snapshotsAreFrequent) {
         int forMs = dice.chance(0.05) ? 60_000 : dice.between(8_000, 22_000);
         lastStrikeMs = calls.nowMs() + forMs;
         planNext();
         if (machines.nodes().size() > 3 && drainDice.chance(0.4)) {
             calls.after(drainDice.between(0, forMs / 2), this::drain);
+        }
+        if (snapshotsAreFrequent && laggardDice.chance(0.7)) {
+            calls.after(laggardDice.between(0, 4_000), this::strikeBehindLaggards);
         }
         reshaping.start(forMs);
         return forMs;
@@ -75,6 +80,15 @@ public final class Faults {
                 throw Calls.unexpected(refusal);
             }
         });
+    }
+
+    private void strikeBehindLaggards() {
+        Fault fault = Fault.EMPTY_DISK_BEHIND_LAGGARDS;
+        if (destruction.intact()) {
+            calls.tell(fault.toString());
+            struck.merge(fault, 1L, Long::sum);
+            overAtMs = Math.max(overAtMs, calls.nowMs() + destruction.emptyBehindLaggards(laggardDice));
+        }
     }
 
     private void planNext() {
@@ -138,8 +152,12 @@ public final class Faults {
             case FULL_DISK -> disk.fill(dice.roughlyBetween(1, 200_000));
             case WRONG_CLOCK ->
                 machines.get(nodeWithBadClock).skewClock(dice.pick(List.of(3_600_000, -3_600_000, 2_500, -2_500)));
-            case EMPTY_DISK, OLD_DISK, OLD_DISK_WHILE_ANOTHER_IS_DOWN, CORRUPTION, LOST_FOR_GOOD ->
-                destruction.inflict(fault, order, ms);
+            case EMPTY_DISK,
+                    OLD_DISK,
+                    OLD_DISK_WHILE_ANOTHER_IS_DOWN,
+                    CORRUPTION,
+                    LOST_FOR_GOOD,
+                    EMPTY_DISK_BEHIND_LAGGARDS -> destruction.inflict(fault, order, ms);
         }
         if (fault == Fault.SLOW_DISK || fault == Fault.FULL_DISK) {
             calls.after(ms, disk::heal);

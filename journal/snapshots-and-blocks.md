@@ -1,0 +1,45 @@
+# A snapshot stands on blocks
+
+## The problem
+
+A partition's snapshot holds its keys and open slides. Closed slides are in the blocks feed, which a replica copies by itself.
+The control group's globals and results are the same. A replica used to take a snapshot at once and copy afterwards, and in
+between it counted towards commits as if it had everything. That loses readings with one disk:
+
+1. A is away. B saves some entries but has not applied them, so it has no blocks for them, and it loses power.
+2. A returns and takes C's snapshot, and is slow to copy. C and A commit more.
+3. C's disk is destroyed. A leads, and sends B its snapshot, which replaces the only log that those blocks could be made from.
+
+This was found by reasoning. Some 300,000 seeds had not reached it, because it needs two absences of over 10 s in a row.
+`SnapshotTest` plays it out. Before the fix, all three replicas waited for a block for ever.
+
+## Options
+
+Only the last was built in full. The second was a patch during the hunt for [bug 7](simulation.md).
+
+| option | why not |
+| --- | --- |
+| The leader keeps its log until two replicas hold the blocks. | The log is on the heap, so commits would stop for as long as a copy takes, and a new leader may have no log to keep. |
+| Copy everything before taking a snapshot. | Safe. But an emptied node copies a day's blocks before it follows the log, and needs another snapshot by then. |
+| Copy only what is past a mark that the controller commits. | The control group can need this very replica to commit anything. A mark is also shared by all partitions of a stream, and would be false for the child of a split. |
+| **Take it once both other replicas hold the skipped slides, forced, or this one does.** | Chosen. |
+
+The rule keeps this true: every slide under a replica's snapshot is on its own disk, or on both others. A commit puts an entry in two
+logs, and each of those replicas then has it in its log or under its snapshot. Nothing is held back at the leader, so its log is
+bounded as before. With both peers healthy the cost is a round trip and a force.
+
+## Details that matter
+
+- The replica forces its own feed too. The snapshot replaces the log that its unforced blocks came from.
+- A replica whose log already holds the snapshot's entry only commits up to it. It used to save the snapshot first, which let go of the log
+  before the entries were applied.
+- The floor comes from the peers, since a snapshot on disk can be minutes old. A control replica that has restarted knows no floor
+  until the group commits. So where the sender is in that state, its holes are skipped. If such a hole is damage, and the slide's only
+  other copy is in a lagging log, that result header is lost. Waiting instead would stop the control group for good over slides
+  that were rightly deleted.
+- If a needed block is lost on every disk, no replica can take a snapshot past it until the floor passes it.
+
+## The simulation
+
+`EMPTY_DISK_BEHIND_LAGGARDS` is the story above among the other faults. Struck in every scenario, it lost blocks in 1 of 258. Most groups
+are too quiet to take two snapshots in time, so it now strikes only where snapshots are frequent.
