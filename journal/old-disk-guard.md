@@ -46,11 +46,15 @@ is sound, until that voter returns or is declared lost. In a group of five it wa
   lost, so the guard lifted at once, and it voted for a replica that lagged. One seed in about 80,000 of the
   [simulation](simulation.md) found it. It now waits until a current replica writes to it, and learns the voters from that one.
 
+- **A group of three that was shrinking to two did not ask the voter that it was dropping.** That voter can be elected by one other, and
+  commit with it. If that one then forgot, it asked only the old leader, which alone held the change. `MembershipTest` shows the loss.
+  A cluster shrinks a group only to drop a node that was declared lost, so no seed met it.
+
 Two more cases were designed for from the start. Answers are refreshed while the bound is unmet, because the furthest
 position may be an unforced tail that its holder then loses. And a newcomer needs only a majority to say that it was never
 a voter, so a dead member can be replaced without being declared lost.
 
-## Known gaps
+## A known gap
 
-MicroRaft makes a lone founder with an empty log leader before the guard can ask anyone. A group of three that is shrinking
-to two can be led by the departing voter without the guard asking it.
+MicroRaft makes a lone founder with an empty log leader before the guard can ask anyone. A cluster cannot meet that: it is formed of three nodes or more,
+and founds a group on two at least, since with one node left the control group decides nothing.

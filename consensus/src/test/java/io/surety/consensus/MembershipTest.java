@@ -3,6 +3,7 @@ package io.surety.consensus;
 import static io.surety.consensus.TestCluster.FOUNDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.platform.sim.SimulatedDisk;
 import io.surety.platform.sim.SimulatedMachine;
 import java.util.List;
 import java.util.Set;
@@ -57,6 +58,32 @@ class MembershipTest {
         cluster.machine("d").disk().wipe();
         members.forEach(id -> cluster.start(id, false));
         cluster.assertConverges(members);
+    }
+
+    /** Only the old leader holds the change, so the voter that it removes can still be elected, and commit. */
+    @Test
+    void anOldDiskAsksTheVoterThatItsGroupIsDropping() {
+        String leader = cluster.leader();
+        String forgetful = cluster.followers().getFirst();
+        String leaving = cluster.followers().getLast();
+        cluster.run(1000);
+        SimulatedDisk.Copy backup = cluster.machine(forgetful).disk().copy();
+        cluster.sim.network().cut(leader, forgetful);
+        cluster.sim.network().cut(leader, leaving);
+        cluster.node(leader).group().steer(List.of(leader, forgetful), leader);
+        cluster.run(2000);
+        cluster.awaitProgress();
+
+        cluster.machine(leaving).kill();
+        cluster.machine(forgetful).kill();
+        cluster.machine(forgetful).disk().restore(backup);
+        cluster.sim.network().healAll();
+        cluster.start(forgetful, false);
+        cluster.run(3000);
+
+        assertThat(cluster.node(forgetful).group().status().waitingFor()).contains("word from " + leaving);
+        cluster.start(leaving, false);
+        cluster.assertConverges(List.of(leader, forgetful));
     }
 
     @Test

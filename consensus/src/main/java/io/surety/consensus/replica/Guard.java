@@ -136,9 +136,11 @@ final class Guard {
         ProbeAnswer freshest = freshest(false);
         Members members = freshest.members();
         Set<String> nodes = new TreeSet<>(members.voters());
-        // A voter that is being removed can still be elected, until the others all hold the change.
+        // A voter that is being removed can still be elected, until the others all hold the change. Where only two
+        // remain, this replica's forgotten vote was enough for it.
         if (members.voters().stream()
-                .map(answers::get)
+                .map(node ->
+                        node.equals(seat.self()) && members.voters().size() <= 2 ? answer(nonce) : answers.get(node))
                 .anyMatch(it -> it != null && it.members().index() != members.index())) {
             nodes.addAll(freshest.committedMembers().voters());
         }
