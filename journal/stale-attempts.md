@@ -9,7 +9,7 @@ already guarded its own resends. The Java client's resends were found by reading
 
 ## Options
 
-Only the last was built.
+These were the choices for the client, of which the last was built.
 
 | option | why not |
 | --- | --- |
@@ -24,7 +24,22 @@ the other sends of the merged batch get their verdicts. MQTT does the same, by d
 An attempt that was turned away as overload does not count, or one device with a wrong clock would fail sends in every busy spell.
 That was not quite sound at first: the gateway could lose track of one attempt, retry, and report the retry's overload. It now reports `unavailable` then.
 
+## Attempts that are held up inside the cluster
+
+That left a sender over HTTP, who is told "unknown", sends again and is told `future`, while the first attempt sits in a paused
+node or on the wire between two. `ClusterTest` holds one up for seconds, and the row was saved after its refusal.
+
+The horizon closes this with no change to any protocol, if the node that takes a batch in sets it: its own view of the stream's clock.
+A row past the horizon is not saved. It is not refused either, unless it is past the partition's clock too, because that node's view of a
+manual clock can be a moment old. It is handed back, as at a split. The node sends it on with a new horizon, but only within its 2 s, and only
+while it has not told the sender "unknown". This costs 8 bytes a batch in the log.
+
+Remembering refused identities would cover every case, and is wrong: a row that is sent again once its time has come must be saved.
+
+`over_rate` never had the gap. A second that has refused a row takes no more, and that is part of the replicated state.
+
 ## What is left
 
-A sender that is told "unknown", sends again and is told `future` is in the same position, and no node can know it.
-It takes a stall that outlasts the time by which the row was too early. The horizon would close that.
+An attempt that is held up before any node has read it cannot be told from a new send. A node that wakes from a pause of over 1.2 s has no
+majority at first, which turns most of those away. A horizon can also be ahead of the partition's clock, by the nodes' skew or while a
+manual clock is being moved, and a resend would have to be refused within that moment. The Java client and MQTT still say "unknown" for these.

@@ -13,7 +13,7 @@ sealed interface Command {
         int tag = in.getByte();
         return switch (tag) {
             case Sync.TAG -> new Sync();
-            case Ingest.TAG -> new Ingest(in.getLong(), in.getBytes());
+            case Ingest.TAG -> new Ingest(in.getLong(), in.getLong(), in.getBytes());
             case Lend.TAG -> new Lend(LoanRequest.read(in), Formats.readList(in, ByteReader::getVarint));
             case Receive.TAG -> new Receive(LoanReply.read(in));
             case AskedAll.TAG -> new AskedAll(Formats.readList(in, ByteReader::getSigned));
@@ -34,13 +34,13 @@ sealed interface Command {
         }
     }
 
-    /** A {@link NumberedBatch}, with the stream's clock when it reached the leader. Yields a {@link Ruling}. */
-    record Ingest(long arrivalMs, byte[] batch) implements Command {
+    /** A {@link NumberedBatch}, with the stream's clock when it reached the cluster, and the leader. Yields a {@link Ruling}. */
+    record Ingest(long enteredMs, long arrivalMs, byte[] batch) implements Command {
         static final int TAG = 1;
 
         @Override
         public void write(ByteWriter out) {
-            out.putByte(TAG).putLong(arrivalMs).putBytes(batch);
+            out.putByte(TAG).putLong(enteredMs).putLong(arrivalMs).putBytes(batch);
         }
     }
 

@@ -10,7 +10,7 @@ import java.util.List;
  * @param limits all of the stream's rate limits, or none if the leader has no news of them
  */
 record Entry(List<RateLimit> limits, Room room, List<Command> commands, long clockMs, long floor) {
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
 
     byte[] encode(int expectedBytes) {
         ByteWriter out = new ByteWriter(64 + 16 * commands.size() + expectedBytes).putByte(FORMAT_VERSION);

@@ -43,10 +43,10 @@ final class Intake {
         details = new Details(machine.spec());
     }
 
-    void accept(byte[] batch, long arrivalMs, CompletableFuture<Receipt> reply) {
+    void accept(byte[] batch, long enteredMs, long arrivalMs, CompletableFuture<Receipt> reply) {
         try {
             int rows = admit(batch);
-            Command.Ingest command = machine.ingestOf(batch, arrivalMs);
+            Command.Ingest command = machine.ingestOf(batch, enteredMs, arrivalMs);
             Request request = new Request(rows, batch.length, reply);
             proposer.offer(command, rows, request::ruled, request::fail);
         } catch (MalformedBytesException malformed) {
@@ -163,7 +163,9 @@ final class Intake {
                         rowsBySlide,
                         rounds++,
                         () -> proposer.hurry(
-                                machine.ingestOf(readings.encode(), Long.MIN_VALUE), this::ruled, this::fail));
+                                machine.ingestOf(readings.encode(), Long.MAX_VALUE, Long.MIN_VALUE),
+                                this::ruled,
+                                this::fail));
             }
         }
     }

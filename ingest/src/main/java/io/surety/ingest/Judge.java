@@ -41,6 +41,7 @@ final class Judge {
     private long openReadings;
     private Room room = Room.MOST;
     private long dueThrough;
+    private long futureAfterMs;
 
     Judge(PartitionSpec spec, BlockStore store, Allowances allowances, Tenure tenure) {
         this.tenure = tenure;
@@ -59,7 +60,7 @@ final class Judge {
         return numbered.encode(sent, store.keys(), activeAfter);
     }
 
-    Ruling judge(byte[] encoded, long clockMs) {
+    Ruling judge(byte[] encoded, long enteredMs, long clockMs) {
         HashKeyTable keys = store.keys();
         if (!numbered.load(encoded, keys, store.floor())) {
             return new Ruling.Outdated();
@@ -67,7 +68,8 @@ final class Judge {
         batchNumber++;
         dueThrough = schema.closedThrough(clockMs);
         boolean allValid = checks.allValid(batch);
-        long lastTimeMs = clockMs + schema.aheadMs();
+        futureAfterMs = clockMs + schema.aheadMs();
+        long lastTimeMs = Math.min(enteredMs, clockMs) + schema.aheadMs();
         int[] ids = numbered.ids();
         // The leader's ids cannot be reused during this batch, but those that are found here can.
         boolean findsAll = numbered.hasManyStrangers();
@@ -137,7 +139,8 @@ final class Judge {
             return Finding.ELSEWHERE;
         }
         if (timeMs > lastTimeMs) {
-            return Finding.FUTURE;
+            // If its time has come only while this attempt was on its way, a resend may have been refused meanwhile.
+            return timeMs > futureAfterMs ? Finding.FUTURE : Finding.ELSEWHERE;
         }
         Cursor cursor = cursorOf(slide);
         SlideReadings readings = cursor.readings;

@@ -87,7 +87,12 @@ public final class Partition {
 
     /** Gives every reading of an encoded {@link ReadingBatch} its verdict. The bytes come straight from a client. */
     public CompletableFuture<Receipt> ingest(byte[] batch) {
-        return withClock((reply, clockMs) -> intake.accept(batch, clockMs, reply));
+        return ingest(batch, Long.MAX_VALUE);
+    }
+
+    /** For a batch that may have been held up since the stream's clock was at {@code enteredMs}. Rows that were in the future then, and no longer are, are handed back. */
+    public CompletableFuture<Receipt> ingest(byte[] batch, long enteredMs) {
+        return withClock((reply, clockMs) -> intake.accept(batch, enteredMs, clockMs, reply));
     }
 
     /** Completes once the context's present clock and rate limits are committed. */

@@ -87,9 +87,9 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
      *
      * @throws MalformedBytesException if the bytes are not a batch of this stream
      */
-    Command.Ingest ingestOf(byte[] sent, long arrivalMs) {
+    Command.Ingest ingestOf(byte[] sent, long enteredMs, long arrivalMs) {
         long activeAfter = Math.max(store.floor(), forgottenThrough(Math.max(clockMs, arrivalMs)) + 1);
-        return new Command.Ingest(arrivalMs, judge.number(sent, activeAfter));
+        return new Command.Ingest(enteredMs, arrivalMs, judge.number(sent, activeAfter));
     }
 
     /** The group is about to be deleted, and the block log may already be closed. */
@@ -165,9 +165,9 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
 
     private Object run(Command command) {
         switch (command) {
-            case Command.Ingest(long arrivalMs, byte[] batch) -> {
+            case Command.Ingest(long enteredMs, long arrivalMs, byte[] batch) -> {
                 advanceClock(arrivalMs);
-                return judge.judge(batch, clockMs);
+                return judge.judge(batch, enteredMs, clockMs);
             }
             case Command.Lend lend -> {
                 return allowances.lend(lend);

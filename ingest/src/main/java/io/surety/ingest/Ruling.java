@@ -13,7 +13,7 @@ sealed interface Ruling {
         CLOSED,
         /** Its slide is due to close, and only waits for the parent's earlier ones. */
         LATE,
-        /** No verdict here: its slide is the parent's or a child's. */
+        /** No verdict here: its slide is the parent's or a child's, or it was in the future when this attempt began. */
         ELSEWHERE,
         FUTURE,
         OVER_RATE,

@@ -105,7 +105,8 @@ final class IngestBenchmark implements Partition.Listener {
                 byte[] batch = part.readings().encode();
                 batchBytes += batch.length;
                 long startNs = THREADS.getCurrentThreadCpuTime();
-                Command.Ingest ingest = machines.get(part.partition()).ingestOf(batch, (START + second) * 1000);
+                Command.Ingest ingest =
+                        machines.get(part.partition()).ingestOf(batch, Long.MAX_VALUE, (START + second) * 1000);
                 numberingNs += THREADS.getCurrentThreadCpuTime() - startNs;
                 logBytes += ingest.batch().length;
                 boolean twice = order.equals("resent") && round == ENTRIES_A_SECOND - 1;

@@ -9,6 +9,7 @@ import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.api.ResultsGoneException;
 import io.surety.cluster.api.Subscription;
+import io.surety.platform.sim.NetworkConditions;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
@@ -92,6 +93,40 @@ class ClusterTest {
                         .isEqualTo(alone.stream().map(ClusterTest::unordered).toList());
             }
         }
+    }
+
+    @Test
+    void aSendThatIsHeldUpDoesNotCountAfterItsResendWasRefusedAsFuture() {
+        start();
+        replay(T, 1);
+        StreamRoute route = simulation.await(cluster.gateway(0).route("readings"));
+        ReadingBatch batch = new ReadingBatch(route.schema(), 1);
+        batch.longs(0)[batch.addRow()] = (T + 20) * 1000;
+        int partition = route.split(batch).getFirst().partition();
+        String leader = cluster.status(0)
+                .streams()
+                .getFirst()
+                .partitions()
+                .get(partition)
+                .leader();
+        Gateway gateway = cluster.gateway(cluster.id(0).equals(leader) ? 1 : 0);
+        simulation.runFor(100);
+
+        simulation.network().setConditions(new NetworkConditions(2_500_000, 2_500_000, 0, 0, 1));
+        var _ = gateway.ingest(route.id(), partition, batch.encode());
+        simulation.runFor(1);
+        simulation.network().setConditions(NetworkConditions.HEALTHY);
+        assertThat(simulation
+                        .await(gateway.ingest(route.id(), partition, batch.encode()))
+                        .of(0))
+                .isEqualTo(Verdict.FUTURE);
+        simulation.await(gateway.advanceClock("readings", (T + 15) * 1000));
+        simulation.runFor(30_000);
+
+        assertThat(simulation
+                        .await(gateway.ingest(route.id(), partition, batch.encode()))
+                        .of(0))
+                .isEqualTo(Verdict.SAVED);
     }
 
     @Test

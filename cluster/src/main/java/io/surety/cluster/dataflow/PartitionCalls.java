@@ -37,8 +37,16 @@ public final class PartitionCalls {
     /** Asks a parent for the readings of a child's keys in the closed slides past {@code after}. */
     record ExtractRequest(FeedId blocks, HashRange keys, long after) {}
 
-    public static final Method<byte[], Receipt> INGEST = new Method<>(
-            "ingest", Network.Lane.BULK, Codec.BYTES, new Codec<>((out, receipt) -> receipt.write(out), Receipt::read));
+    /** A client's batch, and the stream's clock when a node took it in. */
+    public record Send(long enteredMs, byte[] batch) {}
+
+    public static final Method<Send, Receipt> INGEST = new Method<>(
+            "ingest",
+            Network.Lane.BULK,
+            new Codec<>(
+                    (out, send) -> out.putLong(send.enteredMs).putBytes(send.batch),
+                    in -> new Send(in.getLong(), in.getBytes())),
+            new Codec<>((out, receipt) -> receipt.write(out), Receipt::read));
 
     static final Method<ExtractRequest, Extract> EXTRACT = new Method<>(
             "partition.extract",

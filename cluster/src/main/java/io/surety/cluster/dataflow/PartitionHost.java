@@ -73,9 +73,9 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
         this.headStart = new HeadStart(loop, context, partition, counter);
         this.handover = new Handover(services, loop, stream.id(), entry, partition);
         Leaders.Office office = links.leaders().open(groupName, partition.group(), loop);
-        office.serve(PartitionCalls.INGEST, batch -> {
+        office.serve(PartitionCalls.INGEST, send -> {
             DiskSpace.requireRoom(links.platform());
-            return partition.ingest(batch);
+            return partition.ingest(send.batch(), send.enteredMs());
         });
         office.serve(PartitionOrders.FENCE, handover::fence);
         office.serve(PartitionCalls.LEND, partition::lend);

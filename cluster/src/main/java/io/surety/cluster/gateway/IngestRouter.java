@@ -1,5 +1,6 @@
 package io.surety.cluster.gateway;
 
+import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.control.ControlView;
@@ -41,7 +42,7 @@ final class IngestRouter {
     CompletableFuture<Verdicts> ingest(StreamEntry stream, int number, byte[] batch) {
         Delivery delivery = new Delivery(stream, links.platform().workerLoop(number), nowMs() + PATIENCE_MS);
         PartitionEntry addressed = stream.partition(number)
-                .filter(partition -> ownsAllOpenSlides(stream, partition))
+                .filter(partition -> ownsAllOpenSlides(stream, partition, delivery.enteredMs))
                 .orElse(null);
         return addressed != null
                 ? delivery.send(addressed, batch)
@@ -49,11 +50,18 @@ final class IngestRouter {
     }
 
     /** Only a guess at what saves work, since a partition hands back any row that is not its own. */
-    private boolean ownsAllOpenSlides(StreamEntry stream, PartitionEntry partition) {
-        long clockMs = control.state().clockMs(stream, links.clock().nowMs());
-        return partition.current()
-                && (clockMs == ClusterClock.UNKNOWN
-                        || partition.after() <= stream.schema().closedThrough(clockMs));
+    private static boolean ownsAllOpenSlides(StreamEntry stream, PartitionEntry partition, long clockMs) {
+        return partition.current() && partition.after() <= stream.schema().closedThrough(clockMs);
+    }
+
+    private long clockMs(StreamEntry stream) {
+        ControlState state = control.state();
+        long clockMs = state.clockMs(
+                state.map().stream(stream.id()).orElse(stream), links.clock().nowMs());
+        if (clockMs == ClusterClock.UNKNOWN) {
+            throw SuretyException.unavailable("this node does not know the time of " + stream.name() + " yet");
+        }
+        return clockMs;
     }
 
     private long nowMs() {
@@ -68,10 +76,16 @@ final class IngestRouter {
         /** Used on the main loop, where replies arrive. */
         private boolean resent;
 
+        /** The stream's clock at a moment when the sender was still waiting. No row that was in the future then is saved. */
+        private volatile long enteredMs;
+
+        private volatile boolean failed;
+
         Delivery(StreamEntry stream, Loop loop, long deadlineMs) {
             this.stream = stream;
             this.loop = loop;
             this.deadlineMs = deadlineMs;
+            this.enteredMs = clockMs(stream);
         }
 
         CompletableFuture<Verdicts> send(PartitionEntry partition, byte[] batch) {
@@ -81,7 +95,7 @@ final class IngestRouter {
                             partition.placement().replicas(),
                             deadlineMs - nowMs(),
                             PartitionCalls.INGEST,
-                            batch)
+                            new PartitionCalls.Send(enteredMs, batch))
                     .thenCompose(reply -> {
                         // A slow disk can hold a batch for longer than a node that is cut off may go on answering.
                         links.peers().requireMajority();
@@ -110,6 +124,7 @@ final class IngestRouter {
                     .toList();
             return Async.all(loop, answers).handle((all, failure) -> {
                 if (failure != null) {
+                    failed = true;
                     // Other parts may still be running, which a reply of overload would deny.
                     throw SuretyException.unavailable(Async.expected(failure).detail());
                 }
@@ -129,16 +144,22 @@ final class IngestRouter {
             }
         }
 
-        /** Waits a moment first: either this node or the partition has yet to hear of the fence. */
+        /** Waits a moment first: either this node or the partition has yet to hear of a fence, or this node of the time. */
         private CompletableFuture<Verdicts> sendOn(byte[] batch, Receipt receipt) {
-            if (nowMs() > deadlineMs) {
-                return Async.unavailable("a partition of " + stream.name() + " is being split");
-            }
+
             int[] rows =
                     receipt.elsewhere().stream().mapToInt(Integer::intValue).toArray();
             CompletableFuture<Boolean> waited = new CompletableFuture<>();
             loop.execute(() -> loop.schedule(RETRY_DELAY_MS, () -> waited.complete(true)));
-            return Async.then(loop, waited, _ -> shareOut(decode(batch).select(rows)))
+            return Async.then(loop, waited, _ -> {
+                        long clockMs = clockMs(stream);
+                        if (failed || nowMs() > deadlineMs) {
+                            return Async.<Verdicts>unavailable(
+                                    "a partition of " + stream.name() + " is being split, or the batch was held up");
+                        }
+                        enteredMs = clockMs;
+                        return shareOut(decode(batch).select(rows));
+                    })
                     .thenApply(rest -> {
                         Verdicts.Builder verdicts = new Verdicts.Builder();
                         receipt.verdicts()

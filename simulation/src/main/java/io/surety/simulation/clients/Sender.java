@@ -2,14 +2,17 @@ package io.surety.simulation.clients;
 
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
+import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.reference.Reading;
 import io.surety.simulation.history.Attempt;
 import io.surety.simulation.history.History;
+import io.surety.simulation.history.Violation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Sends one partition's readings, a few batches at a time, and sends them again until each has a verdict. */
 final class Sender {
@@ -42,12 +45,13 @@ final class Sender {
     void flush() {
         if (!waiting.isEmpty() && inFlight < MAX_IN_FLIGHT) {
             inFlight++;
-            send(waiting);
+            send(waiting, List.of());
             waiting = new ArrayList<>();
         }
     }
 
-    private void send(List<Reading> readings) {
+    /** {@code earlier} has the place in the history of each earlier attempt at these readings. */
+    private void send(List<Reading> readings, List<Integer> earlier) {
         int node = calls.anyNode();
         long earliestMs = clock.earliestMs();
         int firstAttempt = history.attempts.size();
@@ -56,7 +60,13 @@ final class Sender {
         CompletableFuture<Verdicts> reply =
                 calls.cluster().gateway(node).ingest(route.id(), partition, encode(readings));
         // Verdicts that come after the sender has given up must be true as well.
-        calls.await(reply, verdicts -> record(node, firstAttempt, verdicts), _ -> {});
+        calls.await(
+                reply,
+                verdicts -> {
+                    record(node, firstAttempt, verdicts);
+                    refuseToo(earlier, verdicts);
+                },
+                _ -> {});
         calls.once(
                 reply,
                 _ -> {
@@ -67,7 +77,10 @@ final class Sender {
                     if (!failure.code().retryable()) {
                         throw Calls.unexpected(failure);
                     }
-                    calls.afterBackoff(() -> send(readings));
+                    calls.afterBackoff(() -> send(
+                            readings,
+                            Stream.concat(earlier.stream(), Stream.of(firstAttempt))
+                                    .toList()));
                 });
     }
 
@@ -82,6 +95,10 @@ final class Sender {
                         run.detail().contains("may have counted")));
         for (int row = 0; row < verdicts.rows(); row++) {
             Attempt sent = history.attempts.get(firstAttempt + row);
+            if (sent.verdict() == Verdict.FUTURE && verdicts.of(row) == Verdict.SAVED) {
+                throw new Violation(
+                        "AcknowledgedReadingsCountOnce", "saved after its resend was refused: " + sent, null);
+            }
             history.attempts.set(
                     firstAttempt + row,
                     new Attempt(
@@ -90,6 +107,21 @@ final class Sender {
                             clock.latestMs(),
                             verdicts.of(row),
                             mayHaveCounted[row]));
+        }
+    }
+
+    /** A sender takes the verdict on its resend for the verdict on its readings. */
+    private void refuseToo(List<Integer> earlier, Verdicts verdicts) {
+        for (int first : earlier) {
+            for (int row = 0; row < verdicts.rows(); row++) {
+                Attempt sent = history.attempts.get(first + row);
+                if (verdicts.of(row) == Verdict.FUTURE && sent.verdict() == null) {
+                    history.attempts.set(
+                            first + row,
+                            new Attempt(
+                                    sent.reading(), sent.earliestClockMs(), clock.latestMs(), Verdict.FUTURE, false));
+                }
+            }
         }
     }
 
