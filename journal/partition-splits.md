@@ -66,3 +66,13 @@ minutes long; the import of a full day has not been timed.
   566 ms at most; for `outliers_24h` that was in the import's first two seconds. Before the two fixes to moves and the new
   pacing, 23 had.
 - 550 seeded scenarios with faults split 1,238 partitions, and broke no check.
+
+## A second that fits in no message
+
+A child imported each slide in one log entry, and a peer copied each block in one reply. So a second of over 32 MiB stopped a split for good,
+and one of over 64 MiB could never be copied. With 29 value columns that is under 300,000 readings.
+
+Refusing such input would need a limit on a second's encoded size, which for a split depends on its keys' text and is known only later. Pieces were
+simpler. An import stops at about 4 MiB, even inside a slide, which then stays open at the child. The number of readings that it holds there says
+where the next import starts, so a repeated or stale one is ignored and nothing more is stored. A copy sends a value of over 4 MiB in pieces.
+`HugeSecondTest` does both, and with `-Dbatches=150` its block has 70 MB.

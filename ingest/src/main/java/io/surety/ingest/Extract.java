@@ -13,25 +13,32 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * All the readings that a range of keys has in the closed slides (after, through], as encoded batches.
+ * The readings that a range of keys has in the closed slides (after, through], as encoded batches. A large slide is shared
+ * among several extracts, so the batches may also hold the first readings of the slide after those.
  *
+ * @param skipped how many readings of the first slide are left out, because earlier extracts had them
  * @param more whether later slides had closed too
  */
-public record Extract(long after, long through, boolean more, List<byte[]> batches) {
+public record Extract(long after, int skipped, long through, boolean more, List<byte[]> batches) {
     private static final int MAX_ROWS_SCANNED = 1 << 17;
     private static final int MAX_SLIDES = 1_024;
 
+    /** Well within a log entry. */
+    private static final int MAX_BYTES = 4 << 20;
+
     /**
-     * Extracts as many slides as make a few milliseconds of work, and at least one.
+     * Extracts as many slides as make a few milliseconds of work, or as much of the first as fits.
      *
      * @throws MissingSlidesException if a block awaits repair
      */
-    public static Extract of(BlockSource source, HashRange keys, long after, long limit) {
+    public static Extract of(BlockSource source, HashRange keys, long after, int skipped, long limit) {
         List<byte[]> batches = new ArrayList<>();
         ReadingBatch batch = new ReadingBatch(source.schema(), 0);
         long through = after;
+        int toSkip = skipped;
+        int bytes = 0;
         for (int scanned = 0, slides = 0;
-                through < limit && scanned < MAX_ROWS_SCANNED && slides < MAX_SLIDES;
+                through < limit && scanned < MAX_ROWS_SCANNED && slides < MAX_SLIDES && bytes < MAX_BYTES;
                 slides++) {
             long next = source.nextBlock(through);
             through = Math.min(next, limit);
@@ -40,15 +47,20 @@ public record Extract(long after, long through, boolean more, List<byte[]> batch
                 scanned += block.size();
                 int[] ids = block.keyIds();
                 for (int row = 0; row < block.size(); row++) {
-                    if (keys.contains(hashOf(source, ids[row]))) {
-                        copyRow(source, block, row, batch);
-                        flushAt(ReadingBatch.MAX_ROWS, batch, batches);
+                    if (!keys.contains(hashOf(source, ids[row])) || toSkip-- > 0) {
+                        continue;
                     }
+                    if (bytes >= MAX_BYTES) {
+                        through = next - 1;
+                        break;
+                    }
+                    bytes += copyRow(source, block, row, batch);
+                    flushAt(ReadingBatch.MAX_ROWS, batch, batches);
                 }
             }
         }
         flushAt(1, batch, batches);
-        return new Extract(after, through, through < limit, batches);
+        return new Extract(after, skipped, through, through < limit, batches);
     }
 
     /** The routing hash of a key in a partition's table. */
@@ -59,11 +71,17 @@ public record Extract(long after, long through, boolean more, List<byte[]> batch
     }
 
     public void write(ByteWriter out) {
-        Formats.writeList(out.putSigned(after).putSigned(through).putBoolean(more), batches, out::putBytes);
+        Formats.writeList(
+                out.putSigned(after).putVarint(skipped).putSigned(through).putBoolean(more), batches, out::putBytes);
     }
 
     public static Extract read(ByteReader in) {
-        return new Extract(in.getSigned(), in.getSigned(), in.getBoolean(), Formats.readList(in, ByteReader::getBytes));
+        return new Extract(
+                in.getSigned(),
+                in.getCount(Integer.MAX_VALUE),
+                in.getSigned(),
+                in.getBoolean(),
+                Formats.readList(in, ByteReader::getBytes));
     }
 
     private static void flushAt(int rows, ReadingBatch batch, List<byte[]> batches) {
@@ -73,19 +91,23 @@ public record Extract(long after, long through, boolean more, List<byte[]> batch
         }
     }
 
-    private static void copyRow(BlockSource source, Block block, int row, ReadingBatch into) {
+    /** Returns about how many bytes the row takes. */
+    private static int copyRow(BlockSource source, Block block, int row, ReadingBatch into) {
         StreamSchema schema = source.schema();
         int added = into.addRow();
+        int bytes = Long.BYTES * schema.columns().size();
         for (int column = 0; column < schema.columns().size(); column++) {
             int keyPosition = schema.keyColumns().indexOf(column);
             if (keyPosition < 0) {
                 into.longs(column)[added] = block.column(column)[row];
             } else if (isText(schema, keyPosition)) {
                 into.strings(column)[added] = source.keys().stringPart(block.keyIds()[row], keyPosition);
+                bytes += into.strings(column)[added].length();
             } else {
                 into.longs(column)[added] = source.keys().longPart(block.keyIds()[row], keyPosition);
             }
         }
+        return bytes;
     }
 
     private static boolean isText(StreamSchema schema, int keyPosition) {

@@ -114,7 +114,8 @@ final class Judge {
         releaseSlides();
     }
 
-    void restored() {
+    /** The open slides have changed by other means than a verdict. */
+    void recount() {
         openReadings = store.openRows();
         releaseSlides();
     }

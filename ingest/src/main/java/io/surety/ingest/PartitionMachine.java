@@ -152,7 +152,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         tenure.restore(in);
         allowances.restore(in);
         store.restore(in);
-        judge.restored();
+        judge.recount();
         listener.restored();
     }
 
@@ -185,9 +185,10 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     }
 
     private void takeIn(Extract extract) {
-        if (extract.after() == store.closedThrough()) {
+        if (extract.after() == store.closedThrough() && extract.skipped() == store.rowsIn(extract.after() + 1)) {
             extract.batches().forEach(batch -> store.addAll(ReadingBatch.decode(spec.schema(), batch)));
             store.closeThrough(extract.through());
+            judge.recount();
         }
     }
 

@@ -136,7 +136,11 @@ final class Handover {
                         services.control().replicas(parent),
                         FeedReader.PATIENCE_FOR_NEW_MS,
                         PartitionCalls.EXTRACT,
-                        new PartitionCalls.ExtractRequest(parent, entry.keys(), partition.closedThrough()));
+                        new PartitionCalls.ExtractRequest(
+                                parent,
+                                entry.keys(),
+                                partition.closedThrough(),
+                                partition.readingsIn(partition.closedThrough() + 1)));
         return Async.then(loop, asked, answer -> {
             DiskSpace.requireRoom(services.links().platform());
             Extract extract = answer.value();

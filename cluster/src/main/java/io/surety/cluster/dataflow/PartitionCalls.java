@@ -34,8 +34,8 @@ public final class PartitionCalls {
     /** The slide that a partition's rows have reached, and how many it has there. */
     public record RowsReached(long through, long rowCount) {}
 
-    /** Asks a parent for the readings of a child's keys in the closed slides past {@code after}. */
-    record ExtractRequest(FeedId blocks, HashRange keys, long after) {}
+    /** Asks a parent for the readings of a child's keys in the closed slides past {@code after}, but for the first {@code skipped}. */
+    record ExtractRequest(FeedId blocks, HashRange keys, long after, int skipped) {}
 
     /** A client's batch, and the stream's clock when a node took it in. */
     public record Send(long enteredMs, byte[] batch) {}
@@ -56,9 +56,13 @@ public final class PartitionCalls {
                             .write(out)
                             .putVarint(request.keys.from())
                             .putVarint(request.keys.to())
-                            .putSigned(request.after),
+                            .putSigned(request.after)
+                            .putVarint(request.skipped),
                     in -> new ExtractRequest(
-                            FeedId.read(in), new HashRange(in.getVarint(), in.getVarint()), in.getSigned())),
+                            FeedId.read(in),
+                            new HashRange(in.getVarint(), in.getVarint()),
+                            in.getSigned(),
+                            in.getCount(Integer.MAX_VALUE))),
             new Codec<>((out, extract) -> extract.write(out), Extract::read));
 
     static final Method<byte[], byte[]> LEND = new Method<>("lend", Network.Lane.URGENT, Codec.BYTES, Codec.BYTES);

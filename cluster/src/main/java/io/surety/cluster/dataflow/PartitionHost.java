@@ -150,7 +150,8 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
 
     CompletableFuture<Extract> extract(PartitionCalls.ExtractRequest request) {
         return counter.whenClosedPast(
-                request.after(), through -> Extract.of(partition.blocks(), request.keys(), request.after(), through));
+                request.after(),
+                through -> Extract.of(partition.blocks(), request.keys(), request.after(), request.skipped(), through));
     }
 
     CompletableFuture<Traffic> traffic() {

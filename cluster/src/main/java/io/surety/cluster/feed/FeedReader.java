@@ -27,11 +27,10 @@ public final class FeedReader {
     /** Asks for (after, through], or as much of it as the replica has. */
     record Request(FeedId feed, long after, long through) {}
 
-    private static final Codec<Request> REQUEST = new Codec<>(
+    static final Codec<Request> REQUEST = new Codec<>(
             (out, request) -> request.feed.write(out).putSigned(request.after).putSigned(request.through),
             in -> new Request(FeedId.read(in), in.getSigned(), in.getSigned()));
     static final Method<Request, Span> READ = new Method<>("feed.read", Network.Lane.URGENT, REQUEST, Codec.SPAN);
-    static final Method<Request, Span> COPY = new Method<>("feed.copy", Network.Lane.BULK, REQUEST, Codec.SPAN);
 
     /** A node asks for one piece of history this often, over all its feeds, which leaves the network to live traffic. */
     private static final long COPY_SPACING_MS = 8;
@@ -68,11 +67,7 @@ public final class FeedReader {
         Loop loop = links.platform().mainLoop();
         CompletableFuture<Boolean> turn = new CompletableFuture<>();
         loop.schedule(through - after > SHORT_HOLE_SLIDES ? takeCopyTurn() : 0, () -> turn.complete(true));
-        return Async.then(
-                        loop,
-                        turn,
-                        _ -> links.rpc().askAny(others, PATIENCE_FOR_NEW_MS, COPY, new Request(feed, after, through)))
-                .thenApply(Answer::value);
+        return Async.then(loop, turn, _ -> Copying.fetch(links, others, new Request(feed, after, through)));
     }
 
     /** How long to wait for a turn. Each feed has one copy under way at most, which bounds the wait. */

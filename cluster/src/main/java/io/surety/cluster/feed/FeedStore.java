@@ -25,7 +25,6 @@ public final class FeedStore {
     private static final String DIRECTORY = "feeds";
     private static final long MAINTENANCE_PERIOD_MS = 500;
     private static final int READ_BYTES = 256 << 10;
-    private static final int COPY_BYTES = 1 << 20;
 
     private final Links links;
     private final Platform platform;
@@ -41,8 +40,19 @@ public final class FeedStore {
         this.platform = links.platform();
         this.directory = directory;
         this.reader = new FeedReader(links, directory);
-        links.rpc().serve(FeedReader.READ, request -> read(request, READ_BYTES));
-        links.rpc().serve(FeedReader.COPY, request -> read(request, COPY_BYTES));
+        links.rpc().serve(FeedReader.READ, request -> read(request));
+        links.rpc()
+                .serve(
+                        Copying.FIRST,
+                        request -> onFeed(
+                                request.feed(),
+                                feed -> feed.whenPast(request.after(), _ -> Copying.first(feed.log(), request))));
+        links.rpc()
+                .serve(
+                        Copying.REST,
+                        rest -> onFeed(
+                                rest.feed(),
+                                feed -> feed.whenPast(rest.slide() - 1, _ -> Copying.rest(feed.log(), rest))));
 
         links.rpc()
                 .serve(
@@ -104,11 +114,11 @@ public final class FeedStore {
         disk().delete(sideDirectoryOf(feed.id()));
     }
 
-    private CompletableFuture<Span> read(FeedReader.Request request, int maxBytes) {
+    private CompletableFuture<Span> read(FeedReader.Request request) {
         return onFeed(
                 request.feed(),
                 feed -> feed.whenPast(
-                        request.after(), _ -> feed.log().read(request.after(), request.through(), maxBytes)));
+                        request.after(), _ -> feed.log().read(request.after(), request.through(), READ_BYTES)));
     }
 
     private <T> CompletableFuture<T> onFeed(FeedId id, Function<Feed, CompletableFuture<T>> step) {
