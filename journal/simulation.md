@@ -54,8 +54,8 @@ after the schedule had its own randomness.
 | 16 | 112472 | 112472 | A node halted as a subscription began. | The task was deleted between being found and being opened. | Answer 404. |
 | 17 | 214426 | 214426 | **Two acknowledged readings were lost.** | An old disk knew only of voters that had since been removed, so [its guard](old-disk-guard.md) asked nobody. | Wait for word from a current replica. |
 | 18 | 315974 | 315974 | Two subscribers got different rows for one incomplete result. | By reading the code: the root withheld a partition before it knew that the slide was past its split, and one node then showed the child's rows. | Withholding a parent withholds its children. |
-
-Not fixed: in seed 313444, a node that came back with an old disk never found the controller again. Its record was not checked beyond that.
+| 19 | 313444 | `RecoveryTest` | A node with an old disk never found the controller again. | It still reached a majority of the nodes that it knew, and its own control replica told it the news. So it never asked who the members were, and could not call the newcomer that led. | Until it has joined, a node learns the members from any control state. |
+| 20 | 500079 | `SnapshotTest` | **Blocks were lost with one disk.** | Both other replicas had taken snapshots without the blocks under them. | [A snapshot waits for two copies](snapshots-and-blocks.md). |
 
 Bugs 4 and 5 appeared only once the schedule struck a node again during its repair, and lost a second node: 2,500
 seeds of the gentler one had shown neither.
@@ -65,7 +65,13 @@ seeds of the gentler one had shown neither.
 - `slide_readings` was compared with one second, but a task with a 2 s slide counts two.
 - "Cut off" first meant having no majority at any one instant. A node that hears from some peers and then from others
   does hold a lease, and cannot tell the difference. It now means that the nodes in touch at any time in the last 2 s
-  are no majority.
+  are no majority. For a cut that lasts, that is the promise exactly. It excuses only a node whose peers come and go so
+  that it has heard from a majority within those 2 s.
+- That check was too lenient in three other ways. It gave a node 2 s more after a pause, a restart or a stalled worker; it counted a paused
+  peer as in touch; and it left nodes that had joined out of the majority. A node now has 0.5 s once it runs again, and none for a stalled
+  worker. The system passed the stricter check unchanged.
+- A row that was refused as `future` could count through an earlier attempt of the same send. The refusal now covers those
+  ([stale attempts](stale-attempts.md)).
 - A 410 was judged against a task's first result even where the reply that named it had been lost.
 
 ## A wrong guess
@@ -75,10 +81,7 @@ on, and can then pass it on, replacing the log that those blocks could be made f
 blocks, and the seed still failed, which showed the real cause. The wait was dropped: it keeps an emptied node from
 voting until it has copied its whole history, and no seed needed it.
 
-By reasoning, the hazard remains. It needs both followers to have installed snapshots and not yet filled the same hole,
-at the moment that the leader's disk is destroyed. Neither follower's status would say that it serves. The wait alone would not
-close it: a follower that kept its log could not learn how much of it was committed. The leader would have to keep its log, or
-refuse to send a second snapshot, until two replicas hold the blocks. The control group's feeds have the same gap.
+The hazard was real all the same, and needed a fault of its own to show: it is bug 20.
 
 ## Removing the safeguards
 

@@ -1,6 +1,7 @@
 package io.surety.simulation.clients;
 
 import io.surety.cluster.api.Applied;
+import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.Gateway;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.HashRange;
@@ -135,7 +136,19 @@ public final class Clients {
     private void watchPartitions() {
         calls.after(1_000, () -> {
             Gateway gateway = calls.cluster().gateway(calls.anyNode());
-            calls.once(gateway.status(), history.layout::learn, _ -> {});
+            calls.once(
+                    gateway.status(),
+                    status -> {
+                        history.layout.learn(status);
+                        calls.after(
+                                History.REACTION_MS,
+                                () -> history.listedMembers.put(
+                                        gateway,
+                                        status.nodes().stream()
+                                                .map(ClusterStatus.NodeStatus::id)
+                                                .toList()));
+                    },
+                    _ -> {});
             if (dice.chance(0.3)) {
                 calls.once(
                         gateway.route(setup.stream().name()),

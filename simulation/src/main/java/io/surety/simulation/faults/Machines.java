@@ -21,11 +21,11 @@ public final class Machines {
     private final SimulatedCluster cluster;
     private final History history;
     private final long[] downUntilMs = new long[MAX_NODES];
-    private final long[] frozenUntilMs = new long[MAX_NODES];
+    private final long[] pausedUntilMs = new long[MAX_NODES];
+    private final long[] stillAtMs = new long[MAX_NODES];
     private final long[] cutOffSinceMs = new long[MAX_NODES];
     private final long[][] cutUntilMs = new long[MAX_NODES][MAX_NODES];
     private final long[][] inTouchAtMs = new long[MAX_NODES][MAX_NODES];
-    private final long[][] linkedAtMs = new long[MAX_NODES][MAX_NODES];
     private final Set<Integer> lost = new HashSet<>();
 
     public Machines(Calls calls, History history) {
@@ -70,12 +70,11 @@ public final class Machines {
 
     void pause(int node, long forMs) {
         get(node).pause(forMs);
-        frozenUntilMs[node] = Math.max(frozenUntilMs[node], calls.nowMs() + forMs);
+        pausedUntilMs[node] = Math.max(pausedUntilMs[node], calls.nowMs() + forMs);
     }
 
     void stallWorker(int node, int worker, long forMs) {
         get(node).stallWorker(worker, forMs);
-        frozenUntilMs[node] = Math.max(frozenUntilMs[node], calls.nowMs() + forMs);
     }
 
     /** Loses what some nodes send to others. */
@@ -105,6 +104,7 @@ public final class Machines {
                 // One that keeps halting on a full disk is not restarted at every look.
                 downUntilMs[node] = get(node).haltCause() == null ? 0 : calls.nowMs() + 500;
                 cluster.restart(node);
+                pausedUntilMs[node] = 0;
             }
             for (int to = 0; to < cluster.size(); to++) {
                 if (cutUntilMs[node][to] != 0 && calls.nowMs() >= cutUntilMs[node][to]) {
@@ -134,7 +134,7 @@ public final class Machines {
         List<Integer> reached = new ArrayList<>(recent(inTouchAtMs[node]));
         boolean relayed = cluster.size() - 1 > history.setup.fanOut();
         for (int next = 0; relayed && next < reached.size(); next++) {
-            reached.addAll(recent(linkedAtMs[reached.get(next)]).stream()
+            reached.addAll(recent(inTouchAtMs[reached.get(next)]).stream()
                     .filter(other -> !reached.contains(other))
                     .toList());
         }
@@ -148,20 +148,27 @@ public final class Machines {
                 .toList();
     }
 
-    /** A node that was down or frozen is given its time to react from when it runs again. */
+    private boolean runs(int node) {
+        return get(node).isUp() && calls.nowMs() >= pausedUntilMs[node];
+    }
+
+    /** The founders and those that the node has listed in its status, but for any that may have been removed. */
+    private int fewestMembers(int node) {
+        List<String> listed = history.listedMembers.getOrDefault(cluster.gateway(node), List.of());
+        return (int) nodes().stream()
+                .filter(other -> other < history.setup.nodes() || listed.contains(cluster.id(other)))
+                .count();
+    }
+
     private void noteCutOff(int node) {
-        boolean running = get(node).isUp() && calls.nowMs() >= frozenUntilMs[node];
         for (int other = 0; other < cluster.size(); other++) {
-            boolean linked = get(other).isUp() && cutUntilMs[node][other] == 0 && cutUntilMs[other][node] == 0;
-            if (!running || linked) {
+            if (runs(node) && runs(other) && cutUntilMs[node][other] == 0 && cutUntilMs[other][node] == 0) {
                 inTouchAtMs[node][other] = calls.nowMs();
             }
-            if (get(node).isUp() && linked) {
-                linkedAtMs[node][other] = calls.nowMs();
-            }
         }
-        int fewestMembers = history.setup.nodes() - lost.size();
-        boolean cutOff = 2 * inTouchWith(node) <= fewestMembers;
+        stillAtMs[node] = runs(node) ? stillAtMs[node] : calls.nowMs();
+        boolean cutOff =
+                calls.nowMs() - stillAtMs[node] > History.REACTION_MS && 2 * inTouchWith(node) <= fewestMembers(node);
         if (cutOff && cutOffSinceMs[node] == 0) {
             cutOffSinceMs[node] = calls.nowMs();
         } else if (!cutOff && cutOffSinceMs[node] != 0) {

@@ -1,5 +1,6 @@
 package io.surety.simulation.history;
 
+import io.surety.cluster.api.Gateway;
 import io.surety.query.manifest.Contract;
 import io.surety.simulation.setup.Setup;
 import io.surety.simulation.setup.Task;
@@ -16,6 +17,9 @@ public final class History {
     /** How long the specification lets a node go on without a majority. */
     public static final long CUT_OFF_MS = 2_000;
 
+    /** The time that a node has to end its subscriptions once it runs again, or has heard of more members. */
+    public static final long REACTION_MS = 500;
+
     /** A node gave verdicts. */
     public record Reply(int node, long atMs) {}
 
@@ -27,6 +31,10 @@ public final class History {
     public final List<Reply> replies = new ArrayList<>();
     public final List<Session> sessions = new ArrayList<>();
     public final List<CutOff> cutOffs = new ArrayList<>();
+
+    /** The nodes that each process has named in its status. */
+    public final Map<Gateway, List<String>> listedMembers = new HashMap<>();
+
     /** Each task's first window_end, where a reply or the specification gives it. */
     public final Map<String, Long> firstResults = new HashMap<>();
 
