@@ -1,6 +1,7 @@
 package io.surety.cluster.tree;
 
 import io.surety.cluster.catalog.PartitionEntry;
+import io.surety.cluster.feed.Feed;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Nudge;
 import io.surety.cluster.tree.PartitionPoll.Ask;
@@ -71,7 +72,15 @@ public final class Poller<T> {
 
         CompletableFuture<T> add(Ask ask) {
             sending.run();
-            return unanswered.computeIfAbsent(ask, _ -> new CompletableFuture<>());
+            return unanswered.computeIfAbsent(ask, this::expiring);
+        }
+
+        /** An ask that can never be answered would otherwise hold up every reply of its branch. */
+        private CompletableFuture<T> expiring(Ask ask) {
+            CompletableFuture<T> answer =
+                    Async.within(loop, 2 * Feed.WAIT_MS, "a partition's rows", new CompletableFuture<>());
+            loop.when(answer, _ -> {}, _ -> unanswered.remove(ask, answer));
+            return answer;
         }
 
         private void send() {

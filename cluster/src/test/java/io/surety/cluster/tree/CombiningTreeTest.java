@@ -42,7 +42,7 @@ class CombiningTreeTest {
                 .allMatch(branch -> branch.height() == 1);
     }
 
-    private static List<PartitionEntry> partitions(int count) {
+    static List<PartitionEntry> partitions(int count) {
         return IntStream.range(0, count)
                 .mapToObj(number -> new PartitionEntry(
                         number,
