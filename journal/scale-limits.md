@@ -4,15 +4,16 @@
 
 At 1,000 nodes, no node's messages a slide may grow faster than log N. The starting design sends everything through a
 combining tree. We built direct calls first, because on three nodes they are the same thing. This measures what that
-costs, before any of it is changed.
+cost, and what is left since limits 1 to 7 below were dealt with.
 
-**The target is not met.** Every node's messages grow linearly, and the controller's faster still.
+**In the simulation the target is met.** From 10 nodes to 1,000 the busiest node's messages double, where log N triples. Part of that is
+owed to the fixed ceilings of item 8.
 
 ## Method
 
 `ScaleBenchmark`, in the `simulation` tests, runs real nodes with Voltline's four tasks and 20,000 plugs of the `moving`
 profile. Each partition gets one batch a second, and one subscriber follows `outliers_1h`. After 9 slides it counts 6, with no faults.
-The nodes' code was that of `f5ae454`. At every size all readings were saved and all 6 results arrived; their content was not checked.
+The nodes' code was that of `f5ae454` before, and `e46a673` after. At every size all readings were saved and all 6 results arrived; their content was not checked.
 
 ```sh
 mvn -q test-compile dependency:build-classpath -Dmdep.outputFile=target/test-classpath -pl simulation -am
@@ -20,12 +21,29 @@ java -Xmx8g -cp "simulation/target/test-classes:simulation/target/classes:$(cat 
   io.surety.simulation.ScaleBenchmark examples/voltline.yaml 3 10 30 100
 ```
 
-Those four sizes take under two minutes. 300 nodes took 7 minutes, so 1,000 were not tried. Messages cost no time in the
+Those four sizes take under a minute, and 1,000 nodes about two. Before, 300 took 7 minutes, so 1,000 were not tried. Messages cost no time in the
 simulation, so it shows what grows, and not where a real node gives out. Calls within a node are not counted.
 
 ## Messages a slide
 
 Sent plus received, at the busiest node, with the median node in brackets. Each line has its own busiest node.
+
+### After
+
+| nodes | 3 | 10 | 30 | 100 | 300 | 1,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| partitions | 6 | 20 | 60 | 200 | 500 | 500 |
+| pings | 107 (107) | 413 (400) | 801 (467) | 1,560 (548) | 2,520 (533) | 2,206 (400) |
+| survey | 2 (1) | 6 (1) | 6 (1) | 7 (1) | 7 (1) | 7 (1) |
+| control state | 2 (2) | 9 (3) | 18 (3) | 21 (3) | 21 (3) | 21 (3) |
+| **all messages** | 449 (398) | 2,088 (1,345) | 2,584 (903) | 3,716 (952) | 4,887 (954) | 4,169 (612) |
+| **all KB** | 72 (69) | 170 (124) | 232 (85) | 276 (78) | 393 (105) | 485 (192) |
+
+Still linear in one place: the bytes of a ping's answer and of the survey, the splitter's look at each partition (166 messages a slide at 500), and
+one-off calls. Forming asks every node, and applying a manifest or advancing a manual clock calls every partition. In the moment after the manifest was applied,
+the controller of 1,000 nodes handled 10,902 messages, as its roots asked every partition directly.
+
+### Before
 
 | nodes | 3 | 10 | 30 | 100 | 300 | KB at 300 |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -52,23 +70,10 @@ work that three nodes do on 0.8, which is the cost of these messages and of smal
 
 ## The limits, in the order that they bite
 
-The designs are proposals. None has been built.
+### 1. Everyone pinged everyone
 
-### 1. Everyone pings everyone
-
-`Peers` costs each node 53 messages a second for every other. That is the largest cause from 30 nodes, 95% of a median node's
-messages at 300, and would be 53,000 a second at 1,000. Each tick also sorts all peers.
-
-Pings do three jobs, which can be parted:
-
-- **Is this peer alive?** Ping only those with which the node shares a group or has a call waiting. Any message from a peer that
-  answers one of ours can stand in for a ping.
-- **Do I reach a majority?** Each control node sends a numbered beat down its own tree, and gets back a bitmap of who answered.
-  A later beat says that a majority answered beat n. A node's lease runs from when it answered beat n, by its own clock. Three
-  trees with different inner nodes ride out a pause, and a node whose parent is silent turns to its grandparent.
-- **What time is it?** The same beats carry the three control nodes' clocks.
-
-Do this first: it is also what makes 1,000 nodes too slow to simulate.
+That was 53 messages a second for every other node. A node now pings six neighbours and those that it waits for, and has the rest by
+[hearsay](hearsay.md). The median node went from 15,935 messages a slide at 300 nodes to 533, and has 400 at 1,000.
 
 ### 2. Every range owner pulled from every partition
 
@@ -85,22 +90,14 @@ at 500 partitions, against 5,727.
 That was 4 messages a partition at each control node. A node's operators now share one read, from their branch's combiner, which shares one from a
 control node: 60 messages there at 500 partitions, against 1,999.
 
-### 5. The map travels whole
+### 5. The map travelled whole
 
-`ControlState.since` sends the entire `ClusterMap` to every node at every change. Applying the manifest cost the busiest control node:
+Applying the manifest cost the busiest control node 16 MB at 300 nodes. [Nodes now follow each other](state-and-survey.md), and get only the entries that
+changed: under 1 MB at 1,000.
 
-| nodes | 3 | 10 | 30 | 100 | 300 |
-| --- | --- | --- | --- | --- | --- |
-| MB | 0.04 | 0.16 | 0.70 | 4.9 | 16.2 |
+### 6. The survey called every node
 
-A median node got 163 KB at 300. Each step of a replica's move changes the map too, so this bites during
-faults and growth, which this run does not have. Send the changed entries, and serve `control.watch` from the parent in the tree.
-
-### 6. The survey
-
-Every 2 s the controller makes two calls to each node, and hears of every feed. It is off the result's path, but at 300 nodes
-it is a fifth of the controller's bytes. It also waits up to 3 s for the slowest, and in a large cluster some node is always paused.
-Have each combiner report its partitions' safe marks, and send loads up the tree only when they change.
+It is now [relayed](state-and-survey.md#the-survey): 7 messages a slide at the busiest node, against 598 at 300 nodes.
 
 ### 7. A subscriber's node gathered every partition's rows
 
