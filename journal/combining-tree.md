@@ -93,3 +93,5 @@ A header names its withheld rows by key range too. By number, a withheld partiti
 - Every peer with a call waiting is pinged, so the root's 48 owners and 42 combiners cost it far more pings than requests.
 - A header of a task that may withhold holds a count for each partition.
 - A combiner whose worker is slow, while its node answers pings, is waited for up to 1.3 s, as a partition's replica always was. The range's other owners usually ask other combiners.
+- Under overload the extra hop shows. With the fan-in forced to 4, the split, scaling, contract and moving-range tests pass, but two of `OverloadTest`'s five do not:
+  the top task has a few delayed results, and a held median changes three times. We suppose that the combiner waits behind one more slice of a saturated worker, and have not confirmed it.
