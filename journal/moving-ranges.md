@@ -113,9 +113,23 @@ owner the same. Moving added 13% to range work and, on these crowded cores, 110 
 
 A replay of 100 plugs on five nodes did not slow down with overlapping owners. Its first 30 s, in a cold JVM, gave 8,100 slides with moves and 6,800 without. Neither was run to its end.
 
+## Reacting sooner
+
+Load is seen only after the close. Two looks at two slides each, at any point of the second, put a move about 6 slides after the change, which is 11 s with a
+lateness of 5 s. Looks now come 250 ms after the close, and the newest slide alone moves the boundaries if the busiest range has 1.5 times what it would have
+afterwards. In the simulation that is the fourth slide. A smaller gain still waits, but then the target is about met already.
+
+The first attempt used one slide for every decision. With 120 readings a slide it moved boundaries under a steady load, and with 300 it fitted them worse. So the slow
+rule keeps its two slides, and the quick one needs a gain of twice as many deviations.
+
+Measuring open slides would gain 5 s more, but would make owners fetch them on streams that have no early task. It was not built.
+
+At 400,000 plugs on 12 processes, [the manual's table](../docs/scaling.md#skew) shows 1.08 to 1.11 after 10 s, against 1.16 to 1.50 with fixed boundaries. The boundaries last
+moved at the sixth slide each time, so there it was probably the slow rule that acted. The estimate for fixed boundaries was 4.1 to 4.5 by range, and their measured CPU 1.3 to 1.4:
+requests still outweigh data. Moving cost 4% to 23% more range work, and 18 ms at the median result.
+
 ## What to try next
 
-- Measure 12 nodes at 400,000 plugs and more, on enough cores, and a replay of large slides, where each further round moves a tree back and forth.
+- Measure 12 nodes at millions of plugs, and a replay of large slides, where each further round moves a tree back and forth.
 - Count the fixed cost of a range in the test for a move, so that a small stream stays on the two-round path.
-- Measure open slides. Load is now seen only after the close, so a move takes effect about 6 slides after the load changed, which is 11 s or so with a lateness of 5 s.
 - Remove ranges when a cluster shrinks.

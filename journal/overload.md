@@ -23,9 +23,7 @@ it catches up, so only back-and-forth movement is spared. The one clear gain is 
 at the median. It might matter where the median flaps across a tie, which [costs 227 ns](keyed-threshold.md), but that was
 not measured.
 
-**It lost, and was removed.** Commit 7c1e05a has it, and 6045e2f has its benchmark. In a ramp it degraded 98 of a task's 259
-results for no gain. It also needed an exception in the simulation's rule that nothing degrades well before its ceiling,
-and that rule is whole again.
+It was removed (commit 7c1e05a has it, and 6045e2f its benchmark), and came back as E.
 
 **C. Compute on one replica, and copy the rows to the others.** Rows stay exact and on three disks, so retention and the
 return to three replicas need nothing new. What is given up is the instant failover. This is where the saving is: three
@@ -36,11 +34,39 @@ A later ramp, with no hold and on a quieter machine, gave 80,000 and 120,000: ha
 **D. Leave some partitions uncomputed**, within `min_coverage`. Not built. At a coverage of 0.75 it saves a quarter of the
 third that C leaves, and it needs gaps in feeds whose items are changes. Rows are still withheld when they are late.
 
-A and C are what runs. A fallback is used only when a result's deadlines call for it, as under any other fault.
+**E. Hold the quantile, by its true rank.** With C alone, a declared fallback bought no CPU. B had two faults. Its proof assumed
+that every reading moved the rank the worst way, so it let go every few slides however still the median was. And it was timed when
+each key's own median cost twice what it does now, on a machine whose noise was as large as the effect. Now the root asks the
+owners where the held value stands, in the same round as the exact rank.
 
-Two ramps followed the removal. The first stopped rising once two tasks were in mode C, at 86,000 readings a second. It degraded
-4 of the tolerant task's 243 results, and the strict task was never late. That showed little of the fallback, so the ramp now rises
-until mode C falls short too: 136,000 a second, and 75 of 327 degraded. [The manual](../docs/scaling.md#the-ramp) has that run.
+A profile is less noisy than a clock. `KeyedBenchmark` with `-Dwindow=60 -Dheld=0.05`, on `moving` with 25,000 plugs, in samples:
+
+| every plug's median kept | exact (`kept`) | held (`kept-held`) |
+| --- | --- | --- |
+| keyed operators | 1,540 | 1,144 |
+| of which, judging every plug again because the median moved | 416 | 3 |
+| of which, the plugs' own medians | 681 | 637 |
+
+Thread CPU time in ns a reading, exact and held by turns in one JVM on a busy machine, leaving out the first pair:
+
+| plan | exact | held | saved |
+| --- | --- | --- | --- |
+| every median kept, 60 s, within 0.05 | 638, 707 | 471, 705 | 26% by the profile |
+| every median kept, an hour, within 0.001, 10,000 plugs | 872, 887 | 815, 832 | 6% |
+| the same on `drift` | 932 | 894 | 4%; the first pair had it 12% dearer |
+| Voltline's, 60 s, within 0.01, 66,667 plugs | 13.6, 21.3, 22.9 | 10.7, 17.1, 18.5 | 20% |
+| Voltline's, an hour, within 0.001 | 17.1, 13.8 | 14.2, 12.5 | 9% to 17% |
+
+So the saving is real but modest, and is nothing where the quantile sits on a tie or runs away. I had guessed a half. The rest is the
+cost of taking each reading in and out, which no error in a global quantile can spare.
+
+**F. Approximate each key's own quantile.** The definition allows it, and most of what is left is rows that change by a milliwatt. Not built:
+a held value depends on where a replica started, and replicas must write the same bytes.
+
+A, C and E are what runs. C goes before E, because it saves more and a contract asks for its declared quality while that can be had.
+
+**E first used the same signal as C,** results within 400 ms of the ceiling. In the simulation it then degraded a task that had been exact and
+on time, for 40 s, while a lower priority stayed exact. It now takes results that are really late, in two surveys running.
 
 ## When to act
 
@@ -70,6 +96,25 @@ Leaders then began to probe their workers, and to be replaced when one is stuck,
 without the refusal, on one seed, and 10 s with it, on two. With it, 3 ms took 10 to 15 s, and 4 ms took 55 to 80 s. At 5 ms, which
 overloads even a calm cluster, it had not caught up after 237 s. The likely cause is leaders being replaced over and over while every
 worker lags, but that was not checked.
+
+## Recovering once nodes are added
+
+Single ramps on four busy cores, with three costly tasks and seed 11:
+
+| | load | `background` behind when the nodes started | until it had caught up |
+| --- | --- | --- | --- |
+| before | 96,000 a second | 16 s | about 160 s |
+| computing replicas move first, and splits wait | 100,000 | 33 s | about 30 s |
+
+The log of the first showed two causes. Moves took followers off the old nodes and left the one replica that computed. And 20 s in, a split
+began, which doubled the work and stopped all moves. In the second the split came later, and brought the overload back for over a minute, which led to
+[more changes](partition-splits.md#staying-out-of-the-way).
+
+A later ramp restored a task and took it away again three times, each after 4 s: loading its windows passed for a new overload. That loading now goes
+last, and is given ten surveys. The next ramp, which also had more cores, took each step once. [The manual](../docs/scaling.md#the-ramp) has it.
+
+The ramp's strict task now runs Voltline's own query. With the costly one on all three replicas it took most of the one core itself,
+and was late for 22 and 43 results in the runs above, whatever the others gave up.
 
 ## Wrong guesses
 

@@ -57,6 +57,18 @@ allows 1,000 ms. There was one run of each, so the difference is a hint.
 The second is kept. Neither run had a wrong result, a refusal or a late outlier result. The history was only about two
 minutes long; the import of a full day has not been timed.
 
+## Staying out of the way
+
+In ramps, a split after three nodes had joined made tasks late again. Four things were changed together, so their shares are unknown.
+
+- The cap of 250 ms on a rest undid the pacing just where steps were slow. It is now 250 ms for each slide that the step imported, up to 2 s.
+- A child's operators ran at their task's priority, though nobody reads their rows yet. They now go last.
+- Children were spread by count, so half landed on the nodes that were nearly full. They now avoid those.
+- A split stops moves, which are the cheaper cure. It now takes nine looks in place of two while there are moves or an overload.
+
+The price is time. On four cores at 176,000 readings a second, with three nodes at 100%, five of six splits were unfinished after 190 s.
+The results sampled in that time were on time, except while a task was being restored.
+
 ## Growing
 
 - Simulated, 3 nodes to 100, with `partitions: 200` on a stream of 2: two rounds put replicas on all 100 nodes, and all 58
@@ -65,6 +77,8 @@ minutes long; the import of a full day has not been timed.
   12, in 11 s. Of 824 results none was wrong, and no reading was refused. Three outlier results missed their ceiling, by
   566 ms at most; for `outliers_24h` that was in the import's first two seconds. Before the two fixes to moves and the new
   pacing, 23 had.
+- `surety bench resize --window 120`, 3 nodes to 6 and then a drain, with no exact task late: at 100,000 readings/s on 4 busy cores, before the longer rests,
+  the worst delay was 705 ms and the split took 10 s. At 400,000 on 8, with them, it was 238 ms and the split took 60 s.
 - 550 seeded scenarios with faults split 1,238 partitions, and broke no check.
 
 ## A second that fits in no message

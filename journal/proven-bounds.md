@@ -23,7 +23,11 @@ Worked out for Voltline (400,000 a second, `max_rate` 600,000, six partitions), 
 
 So grants are better in a long outage of one partition, which takes two of its three replicas, and they would also cover a
 stream with no `max_rate`. They cost a dependency of every partition on the controller, and a second ledger. They are not
-built: such a task waits, and says so.
+built: such a task waits, and its cause says that there is no `max_rate`. It is not refused when applied, since the contract can be met,
+and the fallback does serve [under overload](overload.md), where nothing is missing.
+
+A short or filling window cannot meet a tight bound. At a window of 120 s, `fleet_now`'s is 1,000,000 / (2 × 48 million) = 0.0104, just past
+its fallback, so it is delayed. `ContractTest` follows a filling window, and requires each label to be within 2% of m / 2p, and degraded only where that is over the contract.
 
 ## How the open slides are counted
 
