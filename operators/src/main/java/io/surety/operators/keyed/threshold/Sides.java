@@ -16,6 +16,7 @@ import java.util.Arrays;
 final class Sides {
     private static final long BILLION = 1_000_000_000;
 
+    private static final int SWEPT_GROUPS = 512;
     private static final byte EMPTY = 0;
     private static final byte AT_MOST = 1;
     private static final byte ABOVE = 2;
@@ -101,8 +102,8 @@ final class Sides {
     void judge(GroupSet touched, GroupSet changed) {
         crossed.addAll(touched);
         if (crossed.size() == groupLimit() && readingCount < Long.MAX_VALUE / BILLION) {
-            for (int group = nextDoubtful(0); group < verdicts.length; group = nextDoubtful(group + 1)) {
-                judge(group, changed);
+            for (int from = 0; from < verdicts.length; from += SWEPT_GROUPS) {
+                sweep(from, Math.min(verdicts.length, from + SWEPT_GROUPS), changed);
             }
         } else {
             for (int i = 0; i < crossed.size(); i++) {
@@ -121,24 +122,27 @@ final class Sides {
         }
     }
 
-    /** Passes over the groups whose verdicts stand, with no division and no branch to mispredict. */
-    private int nextDoubtful(int from) {
-        long[] low = atMost;
-        long[] high = above;
-        byte[] known = verdicts;
+    /** Few verdicts change, so a loop with no division or branch, which the compiler vectorises, first looks for any. */
+    private void sweep(int from, int to, GroupSet changed) {
         long share = quantile.billionths();
-        // The least reading has rank 1, even for the quantile 0.
-        long slack = share == 0 ? 1 : 0;
-        int group = from;
-        for (; group < known.length; group++) {
-            long total = low[group] + high[group];
-            long present = -total >>> 63;
-            long tooFewAtMost = (low[group] * BILLION - total * share - slack) >>> 63;
-            if (present << tooFewAtMost != known[group]) {
-                break;
+        long differences = 0;
+        for (int group = from; group < to; group++) {
+            differences |= quickVerdict(atMost[group], above[group], share) ^ verdicts[group];
+        }
+        for (int group = from; differences != 0 && group < to; group++) {
+            if (quickVerdict(atMost[group], above[group], share) != verdicts[group]) {
+                judge(group, changed);
             }
         }
-        return group;
+    }
+
+    /** Right while a billion times the readings fits a long. */
+    private static long quickVerdict(long low, long high, long share) {
+        long total = low + high;
+        long present = -total >>> 63;
+        // The least reading has rank 1, even for the quantile 0.
+        long slack = (share - 1) >>> 63;
+        return present + (present & (low * BILLION - total * share - slack) >>> 63);
     }
 
     void write(ByteWriter out) {
