@@ -55,6 +55,8 @@ Simulated time hides CPU, so these came from a JFR profile of `ScaleBenchmark`, 
 - With a zone away, each survey looked through all nodes for a third zone for each part. A route searched the nodes for each partition, and a status
   searched the parts for each draining node.
 
+With all 1,000 nodes asked for their status at once, each answer took about 1 ms of real CPU, the controller's share included, and is 167 KB as JSON.
+
 ## Under faults
 
 `ScaleBenchmark` with `-Dscale.pauses=N` pauses each control node and then random ones, for 2 s each, and then kills a zone of three. Every result arrived.
