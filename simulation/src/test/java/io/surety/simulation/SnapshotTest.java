@@ -8,8 +8,8 @@ import io.surety.platform.sim.SimulatedMachine;
 import io.surety.storage.SegmentLimits;
 import io.surety.storage.SlideLog;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A snapshot takes the place of a log, so the slides that the log went into must be on two disks first. */
@@ -46,8 +46,9 @@ class SnapshotTest {
         assertThat(live.checkedLabels("outliers")).allMatch(label -> label.startsWith("exact"));
     }
 
-    @Test
-    void aControlReplicaTakesASnapshotOnlyWithItsResultsWhileTheThirdIsDown() {
+    @ParameterizedTest
+    @CsvSource({"control, (results|globals)-.*, 4", "partition-1-0, blocks-1-0, 1"})
+    void whileTheThirdIsDownASnapshotIsTakenOnlyWithWhatItStandsOn(String group, String feedNames, int feedCount) {
         live.start("outliers priority: 0");
         SimulatedMachine laggard = cluster.machine(1);
         live.simulation.network().isolate(laggard.address());
@@ -55,7 +56,7 @@ class SnapshotTest {
         live.apply("added priority: 0");
         live.run(30);
         cluster.machine(2).kill();
-        String snapshot = "raft/snapshots/control.snapshot";
+        String snapshot = "raft/snapshots/" + group + ".snapshot";
         long bytesBefore = laggard.disk().size(snapshot);
 
         live.simulation.network().healAll();
@@ -64,12 +65,12 @@ class SnapshotTest {
         laggard.powerLoss();
 
         List<String> feeds = laggard.disk().paths().stream()
-                .filter(path -> path.matches("feeds/(results|globals)-.*/log/.*"))
+                .filter(path -> path.matches("feeds/" + feedNames + "/log/.*"))
                 .map(path -> path.substring(0, path.lastIndexOf('/')))
                 .distinct()
                 .toList();
         Platform platform = laggard.boot();
-        assertThat(feeds).hasSize(4).allSatisfy(feed -> {
+        assertThat(feeds).hasSize(feedCount).allSatisfy(feed -> {
             try (SlideLog log = SlideLog.open(platform.disk(), feed, platform.mainLoop())) {
                 assertThat(log.heldThrough(leftAt + 5)).as(feed).isGreaterThan(leftAt + 10);
             }
