@@ -99,6 +99,7 @@ final class TrafficMeter {
             case ASK_IDENTITY, IDENTITY -> "forming";
             case PING, PONG -> "pings";
             case CONSENSUS -> "raft";
+            case ENQUIRY -> "enquiries";
             case REQUEST -> {
                 ByteReader body = bodyOf(message);
                 long call = body.getLong();

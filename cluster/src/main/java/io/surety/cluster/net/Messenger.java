@@ -28,7 +28,8 @@ public final class Messenger {
         PONG,
         CONSENSUS,
         REQUEST,
-        REPLY
+        REPLY,
+        ENQUIRY
     }
 
     /** Takes the messages of one kind. */

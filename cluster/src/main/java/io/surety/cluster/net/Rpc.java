@@ -1,5 +1,6 @@
 package io.surety.cluster.net;
 
+import io.surety.platform.Clock;
 import io.surety.platform.Loop;
 import io.surety.platform.Network;
 import io.surety.platform.Platform;
@@ -19,15 +20,21 @@ import java.util.function.Function;
 /** Requests and replies between nodes, this one included. Any loop may call; handlers start on the main loop. */
 public final class Rpc {
     private static final long TIMEOUT_MS = 10_000;
+    /** Longer than a call waits for the next slide, so that a healthy cluster makes few enquiries. */
+    private static final long ENQUIRE_AFTER_MS = 1_200;
+
+    private static final long ENQUIRY_PERIOD_MS = 400;
     private static final int REMEMBERED_REQUESTS = 8_192;
     private static final ErrorCode[] CODES = ErrorCode.values();
 
     private final Loop loop;
+    private final Clock clock;
     private final Messenger messenger;
     private final Peers peers;
     private final Map<String, Service<?, ?>> services = new HashMap<>();
     private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
     private final LinkedHashSet<Long> recentRequests = new LinkedHashSet<>();
+    private final LinkedHashMap<Long, Long> unansweredSinceMs = new LinkedHashMap<>();
     private long nextCallId;
 
     private record Service<Q, A>(Method<Q, A> method, Function<Q, CompletableFuture<A>> handler) {
@@ -36,7 +43,7 @@ public final class Rpc {
         }
     }
 
-    private record Call<A>(String node, Codec<A> codec, CompletableFuture<A> result) {
+    private record Call<A>(String node, Network.Lane lane, long sentMs, Codec<A> codec, CompletableFuture<A> result) {
         void complete(ByteReader reply) {
             if (reply.getBoolean()) {
                 result.complete(codec.read(reply));
@@ -49,12 +56,15 @@ public final class Rpc {
 
     public Rpc(Platform platform, Messenger messenger, Peers peers) {
         this.loop = platform.mainLoop();
+        this.clock = platform.clock();
         this.messenger = messenger;
         this.peers = peers;
         // Ids start at random, so that no reply to another run or node is taken for this one's.
         this.nextCallId = platform.random().nextLong();
         messenger.handle(Messenger.Kind.REQUEST, this::onRequest);
         messenger.handle(Messenger.Kind.REPLY, this::onReply);
+        messenger.handle(Messenger.Kind.ENQUIRY, this::onEnquiry);
+        loop.schedule(ENQUIRY_PERIOD_MS, this::enquire);
         peers.onUnreachable(this::abandonCallsTo);
         peers.watchWhileAwaited(() -> calls.values().stream().map(Call::node));
     }
@@ -63,7 +73,7 @@ public final class Rpc {
         services.put(method.name(), new Service<>(method, handler));
     }
 
-    /** Fails as soon as the node stops answering pings. The request may have run even so. */
+    /** Fails once the node stops answering pings, or the request or its reply proves lost. The request may have run even so. */
     public <Q, A> CompletableFuture<A> call(String node, Method<Q, A> method, Q request) {
         return Async.call(
                 loop,
@@ -122,7 +132,7 @@ public final class Rpc {
                 method.lane(),
                 Messenger.Kind.REQUEST,
                 out -> method.request().write(out.putLong(id).putString(method.name()), request));
-        calls.put(id, new Call<>(node, method.reply(), result));
+        calls.put(id, new Call<>(node, method.lane(), clock.monotonicMs(), method.reply(), result));
         loop.when(result, _ -> {}, _ -> calls.remove(id));
         return result;
     }
@@ -140,7 +150,49 @@ public final class Rpc {
         if (service == null) {
             refuse(from, id, SuretyException.unavailable("node " + peers.self() + " does not serve " + name));
         } else {
+            noteUnanswered(id);
             answer(from, id, service, message);
+        }
+    }
+
+    private void noteUnanswered(long id) {
+        long nowMs = clock.monotonicMs();
+        unansweredSinceMs.put(id, nowMs);
+        while (nowMs - unansweredSinceMs.firstEntry().getValue() > TIMEOUT_MS) {
+            unansweredSinceMs.pollFirstEntry();
+        }
+    }
+
+    /** A connection that breaks and is made again loses messages, though its node never seems silent. */
+    private void enquire() {
+        long sentByMs = clock.monotonicMs() - ENQUIRE_AFTER_MS;
+        record Route(String node, Network.Lane lane) {}
+        Map<Route, List<Long>> overdue = new LinkedHashMap<>();
+        calls.forEach((id, call) -> {
+            if (call.sentMs <= sentByMs) {
+                overdue.computeIfAbsent(new Route(call.node, call.lane), _ -> new ArrayList<>())
+                        .add(id);
+            }
+        });
+        // The enquiry follows its requests on their lane, and its answer follows their replies.
+        overdue.forEach((route, ids) -> messenger.send(route.node, route.lane, Messenger.Kind.ENQUIRY, out -> {
+            out.putBoolean(route.lane == Network.Lane.BULK);
+            ids.forEach(out::putLong);
+        }));
+        loop.schedule(ENQUIRY_PERIOD_MS, this::enquire);
+    }
+
+    private void onEnquiry(String from, ByteReader message) {
+        Network.Lane lane = message.getBoolean() ? Network.Lane.BULK : Network.Lane.URGENT;
+        while (message.remaining() > 0) {
+            long id = message.getLong();
+            if (!unansweredSinceMs.containsKey(id)) {
+                refuse(
+                        from,
+                        lane,
+                        id,
+                        SuretyException.unavailable("a message to or from " + peers.self() + " was lost"));
+            }
         }
     }
 
@@ -158,6 +210,7 @@ public final class Rpc {
 
     /** A reply that is too large must not halt this node, or the caller would halt each replica in turn. */
     private <A> void reply(String node, long id, Method<?, A> method, A reply) {
+        unansweredSinceMs.remove(id);
         try {
             messenger.send(
                     node,
@@ -170,9 +223,14 @@ public final class Rpc {
     }
 
     private void refuse(String node, long id, SuretyException refusal) {
+        refuse(node, Network.Lane.URGENT, id, refusal);
+    }
+
+    private void refuse(String node, Network.Lane lane, long id, SuretyException refusal) {
+        unansweredSinceMs.remove(id);
         messenger.send(
                 node,
-                Network.Lane.URGENT,
+                lane,
                 Messenger.Kind.REPLY,
                 out -> out.putLong(id)
                         .putBoolean(false)

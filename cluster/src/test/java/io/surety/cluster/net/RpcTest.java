@@ -39,6 +39,26 @@ class RpcTest {
     }
 
     @Test
+    void aCallWhoseRequestOrReplyIsLostFailsSoonThoughItsNodeNeverSeemsSilent() {
+        for (int muted = 0; muted < 2; muted++) {
+            Mesh mesh = new Mesh(4, 2);
+            Rpc caller = mesh.node(0).rpc();
+            CompletableFuture<String> slow = caller.call("n1", Mesh.NAME, false);
+            mesh.simulation.runFor(10);
+            int sender = muted;
+            mesh.cut(node -> node == sender, node -> node != sender);
+            CompletableFuture<byte[]> lost = caller.call("n1", Mesh.ZEROS, 3L);
+            mesh.simulation.runFor(10);
+            mesh.simulation.network().healAll();
+
+            mesh.simulation.runFor(1_700);
+            assertThat(lost).isCompletedExceptionally();
+            assertThat(lost.exceptionNow()).hasMessageContaining("was lost");
+            assertThat(slow).isNotDone();
+        }
+    }
+
+    @Test
     void aRelayedQuestionGoesRoundSilentNodes() {
         Mesh mesh = new Mesh(3, 120);
         List<String> all = mesh.those(_ -> true).stream().map(Mesh::id).toList();
