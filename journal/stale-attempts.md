@@ -32,7 +32,7 @@ node or on the wire between two. `ClusterTest` holds one up for seconds, and the
 The horizon closes this with no change to any protocol, if the node that takes a batch in sets it: its own view of the stream's clock.
 A row past the horizon is not saved. It is not refused either, unless it is past the partition's clock too, because that node's view of a
 manual clock can be a moment old. It is handed back, as at a split. The node sends it on with a new horizon, but only within its 2 s, and only
-while it has not told the sender "unknown". This costs 8 bytes a batch in the log.
+while it has neither lost an attempt nor told the sender "unknown". This costs 8 bytes a batch in the log.
 
 Remembering refused identities would cover every case, and is wrong: a row that is sent again once its time has come must be saved.
 

@@ -73,8 +73,7 @@ final class IngestRouter {
         private final StreamEntry stream;
         private final Loop loop;
         private final long deadlineMs;
-        /** Used on the main loop, where replies arrive. */
-        private boolean resent;
+        private volatile boolean resent;
 
         /** The stream's clock at a moment when the sender was still waiting. No row that was in the future then is saved. */
         private volatile long enteredMs;
@@ -157,7 +156,8 @@ final class IngestRouter {
                             return Async.<Verdicts>unavailable(
                                     "a partition of " + stream.name() + " is being split, or the batch was held up");
                         }
-                        enteredMs = clockMs;
+                        // After a lost attempt, the sender may have given up and had another answered.
+                        enteredMs = resent ? enteredMs : clockMs;
                         return shareOut(decode(batch).select(rows));
                     })
                     .thenApply(rest -> {
