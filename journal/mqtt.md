@@ -29,3 +29,36 @@ acknowledgement must mean that the readings have their verdicts.
 Every result was right in all three; 18,000 homes simply did not fit in the CPU. We expected to have to replace the CSV parser that is
 opened for each message. The profile of the first 45 s put that at a fifth of the MQTT threads' time, about the same as writing the
 acknowledgements, and all those threads together at a third of the JIT compiler's. So it stayed, and runs this short mostly measure a cold JVM.
+
+## The whole fleet
+
+The homes now live in child processes of 15,000 each, so 60,000 fit. All runs are `surety bench reconnect --node-count 4 --window 5` for 20 to 40 s, in a
+network namespace, on 32 cores that other work kept at a load average of 30 to 180. From the third row of the table on, nodes were told that they had four
+processors. Every result of every run was right. Times swing with the other work, so the profiles, which count CPU time, say more than they do.
+
+The first run with TLS took 16 s to reconnect and then never caught up. Its profile showed that we had been wrong twice.
+
+- **The parser that stayed was the largest cost, through the collector.** Opening it took an eighth of the MQTT threads' time, but it
+  allocates a stream's buffers for each message of a few hundred bytes. In 20 s, the four nodes' collectors used 79 CPU-seconds and their MQTT
+  threads 78. A message is now parsed from a string of its own size. In a later run one node's collector took about 2 CPU-seconds in 10, beside 7 for MQTT.
+- **Handshakes were not what the nodes lacked CPU for.** A node's share of the fleet's took 2 to 3 CPU-seconds. The homes' side was dearer: BoringSSL offers
+  a post-quantum key exchange by default, and the kernel searched long for free ports on one source address. The benchmark's homes now offer X25519
+  and use 250 addresses. That changes the benchmark and not the product, whose nodes still take either exchange.
+
+| change | plain: all back after | refused as late | TLS: all back after | refused as late |
+| --- | --- | --- | --- | --- |
+| none | 6.9 s | 23,000 | | |
+| a thread of its own for accepting | | | 16.4 s | 4,200,000 |
+| small buffers, one write for a backlog's acknowledgements, handshakes on their own threads (ae4a032) | 11.3, 3.6 s | 1,900,000; 0 | 24.6, 13.5 s | 5,300,000; 1,400,000 |
+| cheaper homes | 3.4 s | 0 | 4.8, 8.1, 10.6 s | 0; 111,000; 614,000 |
+| the same, but handshakes on the MQTT threads, each run next to one of the row above | | | 9.4, 21.8 s | 548,000; 8,500,000 |
+| `somaxconn` 32,768 in place of 4,096 | 3.8, 3.0 s | 12,000; 0 | 7.4 to 24.6 s in nine runs | 167,000 to 7,200,000 |
+| that, with `-Xms2g` and a young generation of 768 MB | | | 13.0, 21.7 s | 918,000; 8,000,000 |
+
+Handshakes on their own threads won all three pairs (a third, with the longer queue, was 13.1 against 16.0 s), though the load differed within each.
+The longer accept queue ends the overflows, of which there were 3,000 to 14,000 a run, but did not measurably shorten a reconnection. The larger
+heap cut the nodes from about 7 cores to 5 and doubled their memory: with the default, each paused about 360 times, for 6 s in all.
+Session resumption was not built: a home that moves to another node would need ticket keys shared between nodes, to save at most the smallest of these costs.
+
+A node that runs out of open files halts at its next data file, and only 100,000 connections were refused. Clients now get a share of the limit. With a
+limit of 2,000 and 3,000 connections, a node held 1,828 files and went on serving.

@@ -32,5 +32,5 @@ Handshakes are the larger cost. With 9,000 homes reconnecting at once over TLS (
 | **BoringSSL, through Netty** | 26.8 s | 881,000 | 2.9 | 3,715 |
 
 We expected far more from BoringSSL, and it did nothing for the steady job. The homes' own handshakes use the JDK's TLS on the same five
-cores, which probably hides much of the gain. It stays for the reconnection, on that thin evidence. Handshakes still share threads
-with homes that are already connected.
+cores, which probably hides much of the gain. It stays for the reconnection, on that thin evidence. [mqtt.md](mqtt.md#the-whole-fleet) has the later
+profile, with 60,000 homes.
