@@ -20,7 +20,7 @@ About 750 MB is live in each node. The rest was G1's room to spare.
 | marking from 55% or 60% of the heap | Small when steady. Flat out, the heap ratchets up and stays there. |
 | marking from 40%, 10% to 25% free, garbage cleared within two mixed collections | 4.3 GB steady and 4.9 GB flat out. Chosen. |
 | ZGC, Shenandoah | Slower and larger: see the baseline. |
-| transparent huge pages | 5% to 24% more readings per CPU-second on the same machine, but the resident size ballooned. Not adopted. |
+| transparent huge pages | 5% to 24% more readings per CPU-second on the same machine, but the resident size ballooned. Adopted [later](#less-work-for-each-reading). |
 
 What keeps a flood within the heap is in [heap-limits.md](heap-limits.md).
 
@@ -42,9 +42,9 @@ So CPU is 7% worse flat out and about 15% worse when steady, while memory is a s
 loss: on four machines one build took 1.00, 0.89, 1.07 and 1.33 cores, and with the baseline's heap settings 0.83, 0.83, 0.94 and 1.34, for 1.2 GB more.
 The rest is not explained.
 
-## Flat out: missed
+## The first profile
 
-It is 1.4 to 1.5 million with the hour's window, under a third of the target, and no better than the baseline. The profile has no peak:
+At `1c60e48` it was 1.4 to 1.5 million with the hour's window, under a third of the target, and no better than the baseline. The profile had no peak:
 
 | | share of CPU |
 | --- | --- |
@@ -57,17 +57,64 @@ It is 1.4 to 1.5 million with the hour's window, under a third of the target, an
 | JIT compilation | 6% |
 | snapshots | 4% |
 
-Five million a CPU-second is 200 ns a reading, or 67 ns on each replica. Applying alone takes 75 ns on each.
+Five million a CPU-second is 200 ns a reading, or 67 ns on each replica. I reckoned then that 2.1 million was the floor.
 
-| design | would save | state |
+## Less work for each reading
+
+Two things were hidden by that table. A replica allocated about 130 bytes a reading, and the keys were three quarters of the log, so both
+were paid for under several headings. Trials were single runs of `flat-out --window 300 --seconds 600` or a little shorter, on a shared machine with a load average of 30 to
+100. Figures are ns for a reading at one replica, by thread, of about 185 at first. The "after" of the first two rows is from a profile that also had huge pages.
+
+| attempt | outcome | |
 | --- | --- | --- |
-| The leader resolves key ids, and the log carries those. | about 16% | Not built. It changes the log's format, and a new leader must resolve again. |
-| [Two hot replicas](owners-or-partitions.md) of the keyed operators | about 5% | Rejected: it costs most just after a fault. |
-| Count each slide on one replica. | under 8% | Not built. Another replica's counts would not be ready when that one pauses. |
+| [The log carries key ids](key-lookup.md#once-at-the-leader) (`6e8c927`) | 7.4 bytes a reading became 1.9; judging 22 ns became 12. | kept |
+| Counts are taken from a block a few pages at a time, and arrays of key ids are reused (`3297dd5`) | With the above, allocation fell to under half, and collection from 27 ns to 16. | kept |
+| A threshold starts from an estimate, not from 64 evaluations | 1.6 ns became too small to see. | kept |
+| Huge pages for the whole heap (`a5a4cc2`) | Workers 96 ns to 74, main loop 18 to 14; resident 10% more. A JVM cannot give them to some arrays alone. | kept |
+| Less inlining | The compiler's 24 ns became 11, with the workers unchanged. The main loop went from 18 to 22. | kept |
+| No concurrent refinement | Its thread's 2.6 to 5.5 ns, mostly spinning on a lock, went. Pauses cost the same. | kept |
+| A vectorised search for changed verdicts (`74ad787`) | Globals to rows, in `KeyedBenchmark`: 0.18 to 0.22 ms became 0.12 to 0.16. | kept |
+| Later compilation by C2 | The compiler 24 to 13, but workers 96 to 103 and the main loop 18 to 25. | no |
+| Six mixed collections a cycle, and tenuring at 1 | Collection 13 to 10, for 3% more memory. | no |
+| Entries of 65,536 rows in place of 16,384 | None. | no |
+| Radix digits of 12 bits; three numbers from each load when unpacking | None, in `IngestBenchmark`. | no |
+| Unpacking with the Vector API, eight numbers at a time | Reading a block: 3.6 ns to 2.4 and 2.8. That is about 3% of a node. The API is still incubating, and the loop needs AVX-512. | no |
 
-All three together would give about 2.1 million, which is the floor that I believe in for three full replicas on these machines.
+The losers were edits of a few lines, and were not committed. An AOT cache was not tried.
+
+`88ba0ad` and `a5a4cc2` then ran alternately on a machine with 32 cores, each run with these four clusters side by side and `-Xmx4g`. They slow each other, so the
+figures are lower than those of a cluster alone. Other changes landed between the two commits as well, among them fewer pings.
+
+| | `88ba0ad` | `a5a4cc2` |
+| --- | --- | --- |
+| `flat-out --window 600 --seconds 900`: million per CPU-second | 1.17, 1.18, 1.40 | 1.86, 2.03, 1.92 |
+| resident, GB | 3.9, 3.9, 3.9 | 3.3, 3.3, 3.3 |
+| `flat-out --window 60 --seconds 240 --protocol http`: million per CPU-second | 0.37, 0.37, 0.43 | 0.51, 0.61, 0.56 |
+| `steady --window 300 --seconds 60`: cores | 1.19, 1.21, 1.14 | 0.85, 0.80, 0.87 |
+| delay p99, ms | 217, 160, 103 | 79, 85, 90 |
+| resident, GB | 3.1, 3.0, 2.9 | 2.7, 2.8, 2.8 |
+| `faults --window 120 --faults 12 --seconds 60`: worst delay, ms | 465, 682, 541 | 457, 298, 121 |
+
+No answer was wrong, but the first `faults` run of `88ba0ad` was stopped before its check. Huge pages were not tried on a machine that is short of
+memory, where the kernel may stall to gather one. `-XX:-UseTransparentHugePages` turns them off.
+
+## Still missed
+
+On the shared machine, short runs gave 1.8 million before and 2.3 to 2.9 million after. The profile of one, at 132 ns:
+
+| | ns | | ns |
+| --- | --- | --- | --- |
+| keyed operators | 22 | the JIT compiler, since the run is short | 18 |
+| sealing blocks | 15 | garbage collection | 16 |
+| counting, merging and windows | 13 | the main loop | 14 |
+| numbering and judging | 12 | the log and forced writes | 9 |
+
+The left column alone is nearly the target's 67 ns, and is many passes over the readings at 1 to 3 ns each. I now believe in about 3.5 million for three full replicas in a long run.
+
+| design | would save, by that profile | why not |
+| --- | --- | --- |
+| One replica seals and counts, and the others fetch its block | under 12 ns, less the cost of sending 2 more bytes a reading | It puts a hop before every result, and a timeout when that replica pauses. |
+| [Two hot replicas](owners-or-partitions.md) of the keyed operators | 7 ns | It costs most just after a fault. |
+
 Five million would need followers that only store the log. A fault would then mean replaying it, and the delay through faults
-matters more.
-
-Text over HTTP gives 0.54 million against 1.5. It pays for all of the above and for [parsing](text-parsing.md), so it cannot
-reach its target before the native path is well past it.
+matters more. Text over HTTP pays for all of the above, for [parsing](text-parsing.md) and for smaller batches, and is at about a third of its target.

@@ -51,6 +51,33 @@ that they changed. That was measured only together with the rest:
 **A misleading first figure.** Run alone on fresh nodes, the old `plug_medians` gave 159,000, against 226,000 after other
 tasks had warmed them. The JIT compiler took 23% of the CPU in a profile of a fresh run. So both columns come from the same sequence of tasks.
 
+## Reading a band without merging
+
+With a true hour of `moving`, 43% of a slide went on reloading bands, nearly all of it in merging the key's log first: a few dozen
+changes, spread over most of its leaves. Now the log is laid over the few values that are read from the tree, and merges only when full (`b4b71ff`).
+
+Variants ran side by side on a busy machine, so compare only within a row. The figures are ns a reading to slide.
+
+| attempt | before | after | |
+| --- | --- | --- | --- |
+| Copy a leaf's untouched values without recoding them | 799 | 695 | Kept. |
+| That, with leaves of 448 or 960 bytes in place of 112 | 822 | 881, 903 | The heap fell from 52 MB to 38 and 37. 240 bytes was kept. |
+| No merge for a reload | 827 | 624 to 680 | But every key's log then filled in the same slide, and p99 went from 17 ms to 70. |
+| **All that, with logs twice as large and of staggered sizes** | 997, 774; `realistic` 316 | 806, 680; 252 | 45 MB, and p99 no worse than before. |
+| The same with bands of 32 | as above | 905, 718; 328 | Not kept. |
+
+I expected to halve the cost, and gained 12% to 20%. What remains is spread out: merging, sorting the log, and a cache miss on each append to it.
+
+On nodes, old and new ran side by side with 50,000 plugs, `--window 120 --seconds 240`. This includes the gains of [cost.md](cost.md).
+
+| readings a CPU-second | before | after |
+| --- | --- | --- |
+| `plug_medians` | 246,000 | 273,000 |
+| `typical_plug` | 164,000 | 193,000 |
+| `service_latency` | 374,000 | 490,000 |
+
+The dry run gave 24 MB for the 52 that the benchmark held on `moving`: it left out the logs, and took the sizes of `realistic`. It now gives 52 for 45.
+
 ## Considered, and not built
 
 - **No tree: reload a band from the blocks,** as thresholds do. Among thousands of keys some band runs out at every
@@ -60,7 +87,6 @@ tasks had warmed them. The JIT compiler took 23% of the CPU in a profile of a fr
 
 ## What is left
 
-- These two tasks are still the slowest, at about half of the outliers. Their rows change often, and each passes through
+- These two tasks are still the slowest, at a quarter to a half of the outliers, which have gained more. Their rows change often, and each passes through
   the stages as an object. With a 120 s window, `plug_medians` sends 81 MB of results where the outliers send 0.5.
 - A restart loads the window from blocks, with no checkpoint.
-- The dry run reckons 0.5 bytes a reading, which is `realistic`; `moving` takes about three times that.

@@ -34,6 +34,12 @@ Through a real socket, with a gateway that answers at once, counting the whole p
 
 So CSV leaves about 290 ns a reading for the cluster. NDJSON leaves under 80, and will miss the target. Tiny requests cost about 170 µs each, which has not been profiled.
 
+## Parsing was not the cost
+
+In `flat-out --protocol http`, parsing and encoding took 16% of the nodes' CPU. Each request of 2,000 rows became 12 batches, in two rounds,
+since its first 1,000 rows were read apart to see whether it was small. Each batch also asked the kernel for the disk's free space, 1.3% in all.
+Requests of under 4,096 rows now share batches, and the free space is kept for 50 ms. These were measured only [with other changes](cost.md).
+
 ## What is written by hand
 
 - Plain decimals are summed in a `long`, with `BigDecimal` for every other form and as the model in a random test.
