@@ -47,18 +47,16 @@ A profile is less noisy than a clock. `KeyedBenchmark` with `-Dwindow=60 -Dheld=
 | of which, judging every plug again because the median moved | 416 | 3 |
 | of which, the plugs' own medians | 681 | 637 |
 
-Thread CPU time in ns a reading, exact and held by turns in one JVM on a busy machine, leaving out the first pair:
+Thread CPU time in ns a reading, on a quiet 32-core EPYC. Exact and held ran by turns in one JVM, five times each, and the first pair is left out.
 
-| plan | exact | held | saved |
+| plan | exact | held | saved, by the medians |
 | --- | --- | --- | --- |
-| every median kept, 60 s, within 0.05 | 638, 707 | 471, 705 | 26% by the profile |
-| every median kept, an hour, within 0.001, 10,000 plugs | 872, 887 | 815, 832 | 6% |
-| the same on `drift` | 932 | 894 | 4%; the first pair had it 12% dearer |
-| Voltline's, 60 s, within 0.01, 66,667 plugs | 13.6, 21.3, 22.9 | 10.7, 17.1, 18.5 | 20% |
-| Voltline's, an hour, within 0.001 | 17.1, 13.8 | 14.2, 12.5 | 9% to 17% |
+| every median kept, 60 s, within 0.05, 25,000 plugs | 645 to 725 | 509 to 578 | 19% |
+| every median kept, an hour, within 0.001, 10,000 plugs | 777 to 843 | 673 to 794 | 12%, and the ranges overlap |
+| Voltline's, an hour, within 0.001, 66,667 plugs | 16.2 to 18.0 | 15.1 to 16.8 | 6%, and the ranges overlap |
 
-So the saving is real but modest, and is nothing where the quantile sits on a tie or runs away. I had guessed a half. The rest is the
-cost of taking each reading in and out, which no error in a global quantile can spare.
+On a busy machine, Voltline's plan at 60 s and 0.01 saved 20% in each of three pairs, and `drift` saved nothing that could be told from noise.
+So the saving is real but modest. I had guessed a half. The rest is the cost of taking each reading in and out, which no error in a global quantile can spare.
 
 **F. Approximate each key's own quantile.** The definition allows it, and most of what is left is rows that change by a milliwatt. Not built:
 a held value depends on where a replica started, and replicas must write the same bytes.

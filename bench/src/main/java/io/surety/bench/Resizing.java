@@ -15,6 +15,9 @@ import tools.jackson.databind.json.JsonMapper;
 final class Resizing {
     private static final Duration PATIENCE = Duration.ofMinutes(10);
     private static final Duration POLL = Duration.ofSeconds(1);
+    /** A node is not removed while the others still take it to be running. */
+    private static final Duration UNTIL_MISSED = Duration.ofSeconds(3);
+
     /** Longer than the controller's two looks before a split. */
     private static final long QUIET_MS = 25_000;
 
@@ -52,6 +55,7 @@ final class Resizing {
                         .anyMatch(node -> node.required("state").asString().equals("drained")));
         report.put("drain_s", (System.currentTimeMillis() - startedMs) / 1e3, 0);
         cluster.kill(cluster.indexOf(leaving));
+        Thread.sleep(UNTIL_MISSED);
         api.removeNode(leaving);
         long removedAtMs = System.currentTimeMillis();
         await("the removal to pass", _ -> System.currentTimeMillis() - removedAtMs > 10_000);
