@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** The CPU and memory that nodes report from now on. A node that is killed takes under a second's CPU time with it. */
 public final class UsageMeter implements AutoCloseable {
@@ -15,15 +16,17 @@ public final class UsageMeter implements AutoCloseable {
     public record Usage(double cpuSeconds, double residentBytes) {}
 
     private final ClusterApi api;
+    private final Duration interval;
     private final List<NodeMeter> meters = new ArrayList<>();
     private final List<Thread> samplers;
 
     public UsageMeter(ClusterApi api) throws IOException, InterruptedException {
-        this(api, api.urls());
+        this(api, api.urls(), INTERVAL);
     }
 
-    /** Meters only these of the cluster's nodes. */
-    public UsageMeter(ClusterApi api, List<String> urls) throws IOException, InterruptedException {
+    /** Meters only these of the cluster's nodes, each once in an interval, but out of step. */
+    public UsageMeter(ClusterApi api, List<String> urls, Duration interval) throws IOException, InterruptedException {
+        this.interval = interval;
         this.api = api;
         for (String url : urls) {
             meters.add(new NodeMeter(url));
@@ -41,7 +44,7 @@ public final class UsageMeter implements AutoCloseable {
         return latest();
     }
 
-    /** As the nodes last said, about a second ago. It does not wait for a node that is away. */
+    /** As the nodes last said. It does not wait for a node that is away. */
     public Usage latest() {
         Usage total = new Usage(0, 0);
         for (NodeMeter meter : meters) {
@@ -67,9 +70,11 @@ public final class UsageMeter implements AutoCloseable {
         }
 
         void keepSampling() {
-            while (true) {
+            Duration wait = interval.multipliedBy(ThreadLocalRandom.current().nextLong(100))
+                    .dividedBy(100);
+            for (; ; wait = interval) {
                 try {
-                    Thread.sleep(INTERVAL);
+                    Thread.sleep(wait);
                     sample();
                 } catch (IOException | SuretyException _) {
                     // The node is down; its next answer accounts for the time since it started.

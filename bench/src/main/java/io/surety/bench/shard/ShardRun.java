@@ -19,6 +19,7 @@ import io.surety.protocol.SuretyException;
 import io.surety.workload.Schedule;
 import io.surety.workload.Trace;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -35,6 +36,9 @@ public final class ShardRun {
     private static final int GRACE_SECONDS = 40;
     /** Checking takes cores, which the shard may share with a node that is still being timed. */
     private static final int QUIET_SECONDS = 3;
+
+    /** Each reading of a node's metrics is also a call to the controller. */
+    private static final Duration METER_INTERVAL = Duration.ofSeconds(5);
 
     private final Plan plan;
     private final int shard;
@@ -78,7 +82,7 @@ public final class ShardRun {
         Schedule schedule =
                 new Schedule(trace, plan.profile().delivery(), plan.batchPlugs(), plan.startSecond(), plan.endSecond());
         try (Sink sink = awaitStream();
-                UsageMeter meter = new UsageMeter(api, meteredUrls);
+                UsageMeter meter = new UsageMeter(api, meteredUrls, METER_INTERVAL);
                 Feeder feeder = new Feeder(trace, schedule, sink, List.of(ledger, tally))) {
             plan.tasks(shard).forEach(task -> records.add(new TaskRecord(task, trace, plan.firstEnd(), findings)));
             progress.accept(trace.plugCount() + " plugs are ready, " + (plan.startSecond() - nowSecond()) + " s early");
@@ -114,8 +118,11 @@ public final class ShardRun {
     }
 
     private void subscribe(TaskRecord record, int connections) {
+        // Joining rows is work for a node, so each task is followed at another, from the middle of the shard's own.
+        List<String> urls = new ArrayList<>(api.urls());
+        Collections.rotate(urls, -(meteredUrls.size() / 2 + subscribers.size()));
         Results.Builder request = Results.of(
-                        api.urls(), api.credentials(), record.task().name())
+                        urls, api.credentials(), record.task().name())
                 .from(plan.firstEnd())
                 .connections(connections);
         if (record.task().shape() == Task.Shape.OUTLIERS && plan.shards() > 1) {

@@ -1,5 +1,6 @@
 package io.surety.cluster.root;
 
+import io.surety.cluster.api.Achieved;
 import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.StreamEntry;
@@ -8,13 +9,19 @@ import io.surety.cluster.control.ControlCalls;
 import io.surety.cluster.control.ControlReplica;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.net.ClusterClock;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a root running for every started task, for as long as this node leads the control group. */
 public final class Roots implements ControlReplica.TaskRoots {
+    private record Newest(long taskId, long windowEnd) {}
+
+    private final Map<Newest, @Nullable Achieved> sums = new HashMap<>();
+    private long summedInSecond;
     private final NodeServices services;
     private final ControlReplica control;
     private final Map<Long, StreamRoots> streams = new TreeMap<>();
@@ -86,6 +93,17 @@ public final class Roots implements ControlReplica.TaskRoots {
                 newest,
                 lagSeconds,
                 waitingFor,
-                newest == null ? null : RecentLabels.of(control.machine(), task, newest));
+                newest == null ? null : achieved(task, newest));
+    }
+
+    /** Every node asks for the status, and a sum reads a minute of results on the loop that the roots run on. */
+    private @Nullable Achieved achieved(TaskEntry task, long newest) {
+        long second = services.links().clock().nowMs() / 1000;
+        if (second != summedInSecond) {
+            summedInSecond = second;
+            sums.clear();
+        }
+        return sums.computeIfAbsent(
+                new Newest(task.id(), newest), _ -> RecentLabels.of(control.machine(), task, newest));
     }
 }

@@ -14,10 +14,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
-/** Logs how a node's status changes, with the causes. Every node tells the whole story, so any one log will do. */
+/** Logs how a node's status changes, with the causes. In a small cluster, any one node's log tells the whole story. */
 public final class StatusLog {
     private static final Logger LOG = LoggerFactory.getLogger(StatusLog.class);
     private static final long PERIOD_SECONDS = 2;
+    private static final int LOOKS_A_PERIOD = 20;
     private static final long REMINDER_MS = 10_000;
     private static final String KEEPS_ITS_CONTRACT = "";
 
@@ -27,6 +28,7 @@ public final class StatusLog {
     private List<ClusterStatus.Decision> decisions = List.of();
     private List<String> reasons = List.of();
     private long remindAtMs;
+    private int periodsToWait;
     private boolean serving;
     private boolean whole = true;
 
@@ -38,11 +40,18 @@ public final class StatusLog {
     public static void start(Gateway gateway, ScheduledExecutorService executor) {
         StatusLog log = new StatusLog(
                 System.currentTimeMillis(), (level, line) -> LOG.atLevel(level).log(line));
-        var _ = executor.scheduleWithFixedDelay(
-                () -> log.note(gateway.status().join(), System.currentTimeMillis()),
-                1,
-                PERIOD_SECONDS,
-                TimeUnit.SECONDS);
+        var _ = executor.scheduleWithFixedDelay(() -> log.lookIfDue(gateway), 1, PERIOD_SECONDS, TimeUnit.SECONDS);
+    }
+
+    /** Each look is a call to the controller, so the other nodes of a large cluster look less often. */
+    private void lookIfDue(Gateway gateway) {
+        if (--periodsToWait > 0) {
+            return;
+        }
+        ClusterStatus status = gateway.status().join();
+        note(status, System.currentTimeMillis());
+        boolean controls = status.node().id().equals(status.controller());
+        periodsToWait = controls ? 1 : Math.ceilDiv(status.nodes().size(), LOOKS_A_PERIOD);
     }
 
     void note(ClusterStatus status, long nowMs) {
