@@ -33,7 +33,19 @@ methods of its `impl` classes, so the version is pinned and an upgrade needs the
 | installing a snapshot visits every skipped index | the core is rebuilt, as at a restart |
 | a replica stops when it applies its own removal | no change is labelled a removal, so a node can be added again |
 | learns no term from a refused pre-vote | we do; without that a test's two live replicas never elected a leader |
+| commits on two of four voters | a leader's first commit needs three; see below |
 | logs exceptions and carries on | failures in our callbacks and in its append handler halt the node; its vote and acknowledgement handlers still only log |
+
+## Two of four is not always enough
+
+With an even number of voters MicroRaft commits on half, since every election needs more than half. That holds within one
+set of members, and fails across a change. Leader A of A, B, C and D appends D's removal and is cut off. D is elected, and commits with B alone.
+A and C are a majority of A's three, and C has nothing newer, so A is elected and overwrites what was acknowledged.
+
+Every move of a replica passes through four voters, yet no seeded run had met this: it takes two cuts, the second within a round trip of
+an election. It was found by reading `logReplicationQuorumSize`, and `MembershipTest` then lost acknowledged commands on its first run.
+Once three of the four hold an entry of the new term, no older log can win under any members one change away. So only the
+first commit needs three, which costs no availability: the election just needed three as well.
 
 ## Who stands first
 

@@ -3,6 +3,7 @@ package io.surety.consensus;
 import static io.surety.consensus.TestCluster.FOUNDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.platform.sim.NetworkConditions;
 import io.surety.platform.sim.SimulatedDisk;
 import io.surety.platform.sim.SimulatedMachine;
 import java.util.List;
@@ -84,6 +85,34 @@ class MembershipTest {
         assertThat(cluster.node(forgetful).group().status().waitingFor()).contains("word from " + leaving);
         cluster.start(leaving, false);
         cluster.assertConverges(List.of(leader, forgetful));
+    }
+
+    /** Only the old leader holds the change from four voters to three, so it and one other can still elect it. */
+    @Test
+    void halfOfFourVotersCannotCommitWhatTheOtherHalfCouldUndo() {
+        List<String> four = List.of("a", "b", "c", "d");
+        cluster.start("d", false);
+        moveTo(four);
+        cluster.sim.network().setConditions(new NetworkConditions(2000, 2000, 0, 0, 0));
+        cluster.stopClient();
+        cluster.steer(four, "d");
+        cluster.node("a").group().steer(FOUNDERS, "a");
+        cluster.sim.network().isolate("a");
+        while (!"d".equals(cluster.node("d").group().status().leader())) {
+            assertThat(cluster.sim.elapsedMs()).isLessThan(60_000);
+            cluster.run(1);
+        }
+
+        cluster.sim.network().isolate("c");
+        cluster.sim.network().heal("a", "c");
+        cluster.sim.network().heal("c", "a");
+        cluster.startClient(10);
+        cluster.run(3000);
+
+        assertThat(cluster.leader()).isEqualTo("a");
+        cluster.sim.network().healAll();
+        cluster.steer(FOUNDERS, "a");
+        cluster.assertConverges(FOUNDERS);
     }
 
     @Test

@@ -225,13 +225,22 @@ public final class RaftCore {
         handle(Models.response(from, accepted));
     }
 
-    /** Counts the leader's own copy of entries up to here. */
+    /** Counts the leader's own copy of entries up to here. Call it again after each follower's answer. */
     public void savedUpTo(long index) {
         LeaderState leader = node.state().leaderState();
-        if (index > leader.flushedLogIndex()) {
+        if (index > leader.flushedLogIndex() && !needsTrueMajority()) {
             leader.flushedLogIndex(index);
             run(node::tryAdvanceCommitIndex);
         }
+    }
+
+    /**
+     * MicroRaft commits on half of four voters, but the other half can elect an earlier leader that holds a change of
+     * members. A majority holding an entry of this term rules that out, so until then the leader's copy is not counted.
+     */
+    private boolean needsTrueMajority() {
+        return node.state().logReplicationQuorumSize() < node.state().leaderElectionQuorumSize()
+                && !hasCommittedInTerm();
     }
 
     public long matchIndex(String follower) {

@@ -155,6 +155,7 @@ final class FollowerLink {
                 awaitedSequence = 0;
             }
             core.receive(node, accepted);
+            core.savedUpTo(seat.durability().durableIndex());
         }
     }
 
