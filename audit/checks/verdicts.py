@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from audit.checks.evidence import ACKNOWLEDGED, Evidence
 from audit.job import AHEAD_S, LATENESS_S, MAX_RATE
-from audit.record import NewLeader, Reading
+from audit.record import NewLeader, Publish, Reading
 
 FOR_GOOD = ("late", "conflict")
 STATUS_LAG_S = 3
@@ -55,12 +55,13 @@ def refused_never_counts(evidence: Evidence) -> Iterator[str]:
 
 
 def duplicates_and_conflicts_have_a_cause(evidence: Evidence) -> Iterator[str]:
-    """A node resends when a partition changes leader, so a first send may then be a duplicate of itself."""
+    """A node retries an MQTT message through an election, so its first send may be a duplicate of itself."""
     elections = [each for each in evidence.all(NewLeader) if each.stream == evidence.stream]
     unanswered_since: dict[Reading, float] = {}
     unanswered = defaultdict(list)
     for send in evidence.sends:
-        if send.status != 200 or any(e.start - STATUS_LAG_S < send.received and send.sent < e.end for e in elections):
+        near_election = any(e.start - STATUS_LAG_S < send.received and send.sent < e.end for e in elections)
+        if send.status != 200 or (isinstance(send, Publish) and near_election):
             unanswered[send.batch].append(send.sent)
     for batch, times in sorted(unanswered.items(), key=lambda item: -min(item[1])):
         unanswered_since.update(dict.fromkeys(evidence.batches[batch], min(times)))

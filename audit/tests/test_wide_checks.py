@@ -176,8 +176,8 @@ class WideChecksTest(unittest.TestCase):
     def test_a_contract_holds_only_from_its_slide(self) -> None:
         self.assertEqual(breaches([*wide_record(), Applied(T, T, TIGHTENED, SLIDE + 1, at_first_try=True)]), set())
 
-    def test_only_a_new_leader_explains_a_duplicate_at_first_send(self) -> None:
-        events = [*wide_record(), Batch(2, [NEW]), send(2, T, duplicate=1)]
+    def test_only_a_new_leader_explains_a_duplicate_at_first_publish(self) -> None:
+        events = [*wide_record(), Batch(2, [NEW]), Publish(**vars(send(2, T, duplicate=1)))]
         for election, explains in [
             (NewLeader(T + 1, T + 2, CHECKED), True),
             (NewLeader(T + 1, T + 2, NAMED), False),
@@ -186,6 +186,10 @@ class WideChecksTest(unittest.TestCase):
         ]:
             with self.subTest(election=election):
                 self.assertNotEqual("duplicates_and_conflicts_have_a_cause" in breaches([*events, election]), explains)
+
+    def test_nothing_explains_a_duplicate_at_first_send_over_http(self) -> None:
+        events = [*wide_record(), Batch(2, [NEW]), send(2, T, duplicate=1), NewLeader(T + 1, T + 2, CHECKED)]
+        self.assertIn("duplicates_and_conflicts_have_a_cause", breaches(events))
 
     def test_a_deleted_task_is_not_found(self) -> None:
         ended = replace(following("guest"), error=NOT_FOUND)
