@@ -58,7 +58,17 @@ Through the same 40 pauses at 60 nodes, the worst result delay was 333 ms either
 ## What it costs
 
 - Answers grow by a byte a node: 180 KB a second in and out at 1,000 nodes. Their number does not grow.
-- Beyond seven nodes, "in touch with a majority" includes through others. A node that keeps one good link among its 24 candidates serves on.
-  Telling otherwise takes a message to half the cluster. `CutOffNodesFallSilent` allows for that only where nodes are too many to all be neighbours.
+- Beyond seven nodes, "in touch with a majority" includes through others. Telling otherwise takes a message to half the cluster.
+  `CutOffNodesFallSilent` allows for that only where nodes are too many to all be neighbours. The table shows one node of a simulated cluster that
+  lost all but a few random links for 8 s. What it delivered was always what another node delivered, but it could stall without ending its subscription.
+
+  | nodes | links left | subscription ended, after | stayed open |
+  | --- | --- | --- | --- |
+  | 12 | 4 | 5 of 5, 1.5 s at most | |
+  | 16 | 6 | 4 of 5, 2.0 s at most | once, with every result |
+  | 30 | 10 | 5 of 5, 2.8 s at most | |
+  | 60 | 1 | 8 of 8, 2.0 s at most | |
+  | 60 | 12 | 2 of 5, 2.2 s | **three times, with no result** |
+
 - A paused node that nobody here was waiting for counts as reachable for 1.2 s. The first call to it takes 300 ms to fail.
 - Cluster time is the median of seven clocks, and not the same seven everywhere. Nodes differ by as much as the right clocks do.
