@@ -98,6 +98,16 @@ figures are lower than those of a cluster alone. Other changes landed between th
 No answer was wrong, but the first `faults` run of `88ba0ad` was stopped before its check. Huge pages were not tried on a machine that is short of
 memory, where the kernel may stall to gather one. `-XX:-UseTransparentHugePages` turns them off.
 
+Each profile then ran once, with `flat-out --window 120 --seconds 240`, at a load average of 40 to 120. Every answer was right.
+
+| profile | million per CPU-second | profile | |
+| --- | --- | --- | --- |
+| `realistic` | 2.14 | `surge` | 1.33 |
+| `one-value` | 2.11 | `churn` | 1.33 |
+| `moving` | 1.96 | `hot-range` | 1.13 |
+| `huge-homes` | 1.73 | `messy` | 1.08 |
+| `drift` | 1.61 | `outage` | 1.04 |
+
 ## Still missed
 
 On the shared machine, short runs gave 1.8 million before and 2.3 to 2.9 million after. The profile of one, at 132 ns:

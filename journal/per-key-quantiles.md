@@ -76,6 +76,9 @@ On nodes, old and new ran side by side with 50,000 plugs, `--window 120 --second
 | `typical_plug` | 164,000 | 193,000 |
 | `service_latency` | 374,000 | 490,000 |
 
+A later run of all the examples, on a busier machine than the first table's, had `plug_medians` at 250,000 and `typical_plug` at 210,000, against 870,000 for `outliers_1h`.
+So the gap to the outliers did not narrow.
+
 The dry run gave 24 MB for the 52 that the benchmark held on `moving`: it left out the logs, and took the sizes of `realistic`. It now gives 52 for 45.
 
 ## Considered, and not built
@@ -87,6 +90,6 @@ The dry run gave 24 MB for the 52 that the benchmark held on `moving`: it left o
 
 ## What is left
 
-- These two tasks are still the slowest, at a quarter to a half of the outliers, which have gained more. Their rows change often, and each passes through
+- These two tasks are still the slowest, at about a quarter of the outliers, which have gained more. Their rows change often, and each passes through
   the stages as an object. With a 120 s window, `plug_medians` sends 81 MB of results where the outliers send 0.5.
 - A restart loads the window from blocks, with no checkpoint.
