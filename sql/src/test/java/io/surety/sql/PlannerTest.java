@@ -90,6 +90,13 @@ class PlannerTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"SUM(load) AS load", "-MAX(plug) AS load", "-home AS load"})
+    void anAggregateInOrderByReadsColumnsAndNotSelectedNames(String selected) {
+        String query = "SELECT " + selected + " FROM $W r GROUP BY window_end, home ORDER BY %s DESC LIMIT 3";
+        assertThat(plan(query.formatted("SUM(load) + 1"))).isEqualTo(plan(query.formatted("SUM(r.load) + 1")));
+    }
+
+    @ParameterizedTest
     @ValueSource(
             strings = {
                 "select HOME, sum(Load) from $W group by WINDOW_END, home;",
@@ -132,6 +139,9 @@ class PlannerTest {
             SELECT SUM(load * 0.0000000000000001) FROM $W GROUP BY window_end        | needs 19 decimal places
             SELECT MIN(window_end) FROM $W GROUP BY window_end                       | single readings cannot be combined
             SELECT CAST(m AS VARCHAR) FROM $P                                        | CAST can give
+            SELECT CAST(MAX(ts) AS TIMESTAMP(0)) FROM $W GROUP BY window_end         | CAST can give
+            SELECT CAST(m AS BIGINT FORMAT '9') FROM $P                              | FORMAT is not supported
+            SELECT PERCENTILE_DISC(0.9) WITHIN GROUP (ORDER BY ts DESC) FROM $W GROUP BY window_end | DESC needs a number
             SELECT SUM(m) OVER (PARTITION BY home) FROM $P                           | OVER is not supported
             SELECT DISTINCT home FROM $P                                             | DISTINCT is not supported
             SELECT home FROM $P UNION ALL SELECT home FROM $P                        | UNION is not supported

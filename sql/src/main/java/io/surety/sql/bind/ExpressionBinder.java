@@ -84,7 +84,7 @@ final class ExpressionBinder {
                         .reduce(Terms::coalesce)
                         .orElseThrow();
             case NULLIF -> Terms.choose(compare(Operator.EQUAL, call), Literals.NULL, operand(call, 0));
-            case CAST -> cast(operand(call, 0), call.operand(1));
+            case CAST -> cast(call);
             case FLOOR -> whole(Operator.FLOOR, operand(call, 0));
             case CEIL -> whole(Operator.CEIL, operand(call, 0));
             case TIMESTAMP_DIFF -> timestampDifference(call);
@@ -197,16 +197,28 @@ final class ExpressionBinder {
         return Call.of(operator, type.kind() == ColumnType.Kind.DECIMAL ? Terms.decimal(0) : type, value);
     }
 
-    private static Expression cast(Expression value, SqlDataTypeSpec target) {
+    private Expression cast(SqlCall call) {
+        if (call.operandCount() > 2) {
+            throw new Refusal("CAST with a FORMAT is not supported");
+        }
+        Expression value = operand(call, 0);
+        SqlDataTypeSpec target = call.operand(1);
         ColumnType type = switch (target.getTypeName().toString().toUpperCase(Locale.ROOT)) {
             case "BIGINT" -> ColumnType.BIGINT;
             case "DOUBLE", "FLOAT" -> ColumnType.DOUBLE;
             case "BOOLEAN" -> ColumnType.BOOLEAN;
-            case "TIMESTAMP" -> ColumnType.TIMESTAMP;
+            case "TIMESTAMP" -> timestamp((SqlBasicTypeNameSpec) target.getTypeNameSpec());
             case "DECIMAL" -> decimal((SqlBasicTypeNameSpec) target.getTypeNameSpec());
             default -> throw new Refusal("CAST can give BIGINT, DECIMAL(p,s) or DOUBLE");
         };
         return Terms.cast(value, type);
+    }
+
+    private static ColumnType timestamp(SqlBasicTypeNameSpec spec) {
+        if (spec.getPrecision() >= 0 && spec.getPrecision() < 3) {
+            throw new Refusal("CAST can give a TIMESTAMP only with its milliseconds");
+        }
+        return ColumnType.TIMESTAMP;
     }
 
     private static ColumnType decimal(SqlBasicTypeNameSpec spec) {

@@ -155,6 +155,9 @@ final class Grouping {
         if (overReadings && type.equals(ColumnType.DOUBLE)) {
             throw new Refusal("readings are aggregated as exact numbers; CAST the argument to DECIMAL");
         }
+        if (call.descending() && type.equals(ColumnType.TIMESTAMP)) {
+            throw new Refusal("PERCENTILE_DISC with DESC needs a number; order timestamps upwards");
+        }
         return switch (call.function()) {
             case "SUM" -> register(Kind.SUM, value, filter, call, Terms.widen(Terms.numeric(type)));
             case "AVG" ->

@@ -118,7 +118,7 @@ final class QueryBinder {
             fields.add(new Field(SqlValidatorUtil.alias(item, fields.size()), binder.bind(item)));
         }
         Expression having = condition(binder, select.getHaving());
-        List<Source.SortKey> order = order(select, binder);
+        List<Source.SortKey> order = order(select, scope, binder);
         if (grouping != null) {
             Grouping.Result grouped = grouping.finish(globals);
             UnaryOperator<Expression> adapt = grouped.adapt();
@@ -133,12 +133,12 @@ final class QueryBinder {
     }
 
     /** Rows come in any order, so an ORDER BY matters only to a LIMIT. */
-    private List<Source.SortKey> order(SqlSelect select, ExpressionBinder binder) {
+    private List<Source.SortKey> order(SqlSelect select, Scope scope, ExpressionBinder binder) {
         List<Source.SortKey> order = new ArrayList<>();
         if (select.getOrderList() != null && (select.getFetch() != null || select.getOffset() != null)) {
             for (SqlNode node : select.getOrderList()) {
                 OrderItem item = OrderItem.of(node);
-                Expression value = binder.bind(sql.expandOrder(select, item.value()));
+                Expression value = binder.bind(sql.expandOrder(select, item.value(), scope));
                 if (value.readsInput()) {
                     order.add(new Source.SortKey(value, item.descending(), item.nullsFirst()));
                 }

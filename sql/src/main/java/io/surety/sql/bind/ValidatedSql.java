@@ -15,6 +15,8 @@ import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.rel.type.RelDataTypeSystem;
 import org.apache.calcite.runtime.CalciteContextException;
 import org.apache.calcite.schema.impl.AbstractTable;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
@@ -31,9 +33,11 @@ import org.apache.calcite.sql.type.ReturnTypes;
 import org.apache.calcite.sql.type.SqlTypeFactoryImpl;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.util.SqlOperatorTables;
+import org.apache.calcite.sql.util.SqlShuttle;
 import org.apache.calcite.sql.validate.SqlConformanceEnum;
 import org.apache.calcite.sql.validate.SqlValidator;
 import org.apache.calcite.sql.validate.SqlValidatorUtil;
+import org.jspecify.annotations.Nullable;
 
 /** A query that Calcite has parsed and validated: every column is qualified, stars are expanded, grouping is legal. */
 final class ValidatedSql {
@@ -83,8 +87,29 @@ final class ValidatedSql {
     }
 
     /** An ORDER BY item, with the select list's names and numbers replaced by what they stand for. */
-    SqlNode expandOrder(SqlSelect select, SqlNode item) {
-        return validator.expandOrderExpr(select, item);
+    SqlNode expandOrder(SqlSelect select, SqlNode item, Scope from) {
+        if (!AggregateCall.occursIn(item)) {
+            return validator.expandOrderExpr(select, item);
+        }
+        // Calcite prefers a selected name even inside an aggregate, where SQL means the column.
+        return Objects.requireNonNull(item.accept(new SqlShuttle() {
+            private int aggregates;
+
+            @Override
+            public @Nullable SqlNode visit(SqlCall call) {
+                int entered = AggregateCall.isAggregate(call) ? 1 : 0;
+                aggregates += entered;
+                SqlNode expanded = super.visit(call);
+                aggregates -= entered;
+                return expanded;
+            }
+
+            @Override
+            public SqlNode visit(SqlIdentifier name) {
+                boolean isColumn = aggregates > 0 && (name.isStar() || from.find(name) != null);
+                return isColumn ? name : validator.expandOrderExpr(select, name);
+            }
+        }));
     }
 
     private static SqlNode parse(String sql) {
