@@ -29,10 +29,18 @@ final class MqttClient implements AutoCloseable {
     private final Socket socket;
 
     MqttClient(int port, MqttVersion version, String id) throws IOException {
-        socket = new Socket(InetAddress.getLoopbackAddress(), port);
+        this(port);
         send(MqttMessageBuilders.connect().protocolVersion(version).clientId(id).build());
-        assertThat(((MqttConnAckMessage) read()).variableHeader().connectReturnCode())
-                .isEqualTo(MqttConnectReturnCode.CONNECTION_ACCEPTED);
+        assertThat(readConnAck()).isEqualTo(MqttConnectReturnCode.CONNECTION_ACCEPTED);
+    }
+
+    /** Sends no CONNECT. */
+    MqttClient(int port) throws IOException {
+        socket = new Socket(InetAddress.getLoopbackAddress(), port);
+    }
+
+    MqttConnectReturnCode readConnAck() throws IOException {
+        return ((MqttConnAckMessage) read()).variableHeader().connectReturnCode();
     }
 
     void send(MqttMessage message) throws IOException {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttMessageIdVariableHeader;
@@ -16,6 +17,8 @@ import io.netty.handler.codec.mqtt.MqttVersion;
 import io.surety.protocol.SuretyException;
 import io.surety.server.access.Access;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -24,6 +27,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class MqttTest {
@@ -148,6 +153,36 @@ class MqttTest {
                 .payload(Unpooled.EMPTY_BUFFER)
                 .build());
         assertThat(client.readDisconnect()).isEqualTo(MqttReasonCodes.Disconnect.QOS_NOT_SUPPORTED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "protocol level 6,           100d00044d51545406020000000161,         01",
+        "a session with no id,       100c00044d515454040000000000,           02",
+        "a control character in it,  100e00044d5154540402000000026101,       02",
+        "an authentication method,   101200044d515454050200000415000178000161, 8c"
+    })
+    void refusesAConnectWithTheCodeThatTheSpecificationGives(String what, String packet, String code)
+            throws IOException {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.mqttPort())) {
+            socket.getOutputStream().write(HexFormat.of().parseHex(packet));
+            assertThat(HexFormat.of().formatHex(socket.getInputStream().readNBytes(4)))
+                    .as(what)
+                    .matches("20..00" + code);
+        }
+    }
+
+    @Test
+    void refusesAClientIdThatIsTooLong() throws IOException {
+        connect(MqttVersion.MQTT_5, "a".repeat(256));
+        try (MqttClient client = new MqttClient(server.mqttPort())) {
+            client.send(MqttMessageBuilders.connect()
+                    .protocolVersion(MqttVersion.MQTT_5)
+                    .clientId("a".repeat(257))
+                    .build());
+            assertThat(client.readConnAck())
+                    .isEqualTo(MqttConnectReturnCode.CONNECTION_REFUSED_CLIENT_IDENTIFIER_NOT_VALID);
+        }
     }
 
     @Test

@@ -18,12 +18,17 @@ import io.netty.handler.codec.mqtt.MqttReasonCodes;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.surety.server.access.Role;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A client whose CONNECT was accepted, and how its version of the protocol is told things. */
 final class Device {
     static final int MAX_PACKET_BYTES = 256 << 10;
     static final int MAX_UNANSWERED = 32;
+    static final int MAX_ID_CHARS = 256;
+
+    /** An id becomes part of a topic's name, and a subscriber may disconnect when it is sent one of these. */
+    private static final Pattern NOT_IN_A_TOPIC = Pattern.compile("[+#\\p{Cc}\\p{IsNoncharacter_Code_Point}]");
 
     private static final int MAX_REASON_CHARS = 300;
     /** More than any packet's headers take. */
@@ -54,6 +59,22 @@ final class Device {
 
     static boolean isVersion5(MqttConnectMessage connect) {
         return connect.variableHeader().version() == MqttVersion.MQTT_5.protocolLevel();
+    }
+
+    /** Why a CONNECT cannot be accepted whatever its token, if it cannot. */
+    static @Nullable MqttConnectReturnCode objectionTo(MqttConnectMessage connect) {
+        String id = connect.payload().clientIdentifier();
+        // Netty checks an id's length only in version 3.1.
+        boolean unusable =
+                id.length() > MAX_ID_CHARS || NOT_IN_A_TOPIC.matcher(id).find();
+        if (!isVersion5(connect)) {
+            boolean namelessSession = id.isEmpty() && !connect.variableHeader().isCleanSession();
+            return unusable || namelessSession ? MqttConnectReturnCode.CONNECTION_REFUSED_IDENTIFIER_REJECTED : null;
+        }
+        if (connect.variableHeader().properties().getProperty(MqttProperties.AUTHENTICATION_METHOD) != null) {
+            return MqttConnectReturnCode.CONNECTION_REFUSED_BAD_AUTHENTICATION_METHOD;
+        }
+        return unusable ? MqttConnectReturnCode.CONNECTION_REFUSED_CLIENT_IDENTIFIER_NOT_VALID : null;
     }
 
     String rejectionTopic() {

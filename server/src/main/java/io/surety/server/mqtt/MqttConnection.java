@@ -22,6 +22,7 @@ import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import io.netty.handler.codec.mqtt.MqttSubAckMessage;
 import io.netty.handler.codec.mqtt.MqttSubAckPayload;
 import io.netty.handler.codec.mqtt.MqttSubscribeMessage;
+import io.netty.handler.codec.mqtt.MqttUnacceptableProtocolVersionException;
 import io.netty.handler.codec.mqtt.MqttUnsubscribeMessage;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
@@ -64,7 +65,9 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
             return;
         }
         Throwable malformed = message.decoderResult().cause();
-        if (malformed != null) {
+        if (device == null && malformed instanceof MqttUnacceptableProtocolVersionException) {
+            refuse(context, MqttConnectReturnCode.CONNECTION_REFUSED_UNACCEPTABLE_PROTOCOL_VERSION);
+        } else if (malformed != null) {
             end(
                     context,
                     malformed instanceof TooLongFrameException
@@ -82,15 +85,10 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
 
     private void connect(ChannelHandlerContext context, MqttConnectMessage connect) {
         boolean version5 = Device.isVersion5(connect);
-        String id = connect.payload().clientIdentifier();
         byte[] password = connect.payload().passwordInBytes();
-        // The id becomes part of a topic's name.
-        if (id.contains("+") || id.contains("#")) {
-            refuse(
-                    context,
-                    version5
-                            ? MqttConnectReturnCode.CONNECTION_REFUSED_CLIENT_IDENTIFIER_NOT_VALID
-                            : MqttConnectReturnCode.CONNECTION_REFUSED_IDENTIFIER_REJECTED);
+        MqttConnectReturnCode objection = Device.objectionTo(connect);
+        if (objection != null) {
+            refuse(context, objection);
             return;
         }
         try {

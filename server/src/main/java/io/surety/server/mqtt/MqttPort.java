@@ -16,7 +16,6 @@ import java.util.concurrent.ScheduledExecutorService;
 
 /** What a node's MQTT connections share. */
 public final class MqttPort {
-    private static final int MAX_CLIENT_ID_CHARS = 256;
     /** Small reads, so that little arrives after a connection is told to wait. */
     private static final int MAX_READ_BYTES = 4096;
 
@@ -46,7 +45,7 @@ public final class MqttPort {
                 // keeping up.
                 new FlushConsolidationHandler(Device.MAX_UNANSWERED, true),
                 partial,
-                new MqttDecoder(Device.MAX_PACKET_BYTES, MAX_CLIENT_ID_CHARS),
+                new MqttDecoder(Device.MAX_PACKET_BYTES, Device.MAX_ID_CHARS),
                 MqttEncoder.INSTANCE,
                 new MqttConnection(this, partial));
     }
