@@ -78,7 +78,8 @@ The results sampled in that time were on time, except while a task was being res
   566 ms at most; for `outliers_24h` that was in the import's first two seconds. Before the two fixes to moves and the new
   pacing, 23 had.
 - `surety bench resize --window 120`, 3 nodes to 6 and then a drain, with no exact task late: at 100,000 readings/s on 4 busy cores, before the longer rests,
-  the worst delay was 705 ms and the split took 10 s. At 400,000 on 8, with them, it was 238 ms and the split took 60 s.
+  the worst delay was 705 ms and the split took 10 s. At 400,000 on 8, with them, it was 238 ms and the split took 60 s. With `--window 300` on quiet two-core nodes the split
+  took 112 s, so the longer rests slow it even where there is CPU to spare.
 - 550 seeded scenarios with faults split 1,238 partitions, and broke no check.
 
 ## A second that fits in no message
