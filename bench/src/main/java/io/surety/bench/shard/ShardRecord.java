@@ -76,7 +76,7 @@ public record ShardRecord(
             }
             return JsonMapper.shared().treeToValue(json, ShardRecord.class);
         } catch (JacksonException | ZipException | EOFException e) {
-            throw new IOException(file + " is not a shard's record: " + e.getMessage(), e);
+            throw new IOException(file + " is not a shard's record, or its shard failed to start: " + e, e);
         }
     }
 }

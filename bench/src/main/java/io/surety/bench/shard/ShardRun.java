@@ -74,6 +74,7 @@ public final class ShardRun {
 
     public ShardRecord run(int connections) throws IOException, InterruptedException {
         if (shard == 0) {
+            requireBefore(plan.firstEnd() - 1, "shard 0 began");
             var _ = Site.requireUnused(api, plan.voltline());
             api.apply(plan.voltline().manifest("wall"), false);
             requireBefore(plan.firstEnd() - 1, "the manifest was applied");
