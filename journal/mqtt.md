@@ -55,8 +55,11 @@ The first run with TLS took 16 s to reconnect and then never caught up. Its prof
 | `somaxconn` 32,768 in place of 4,096 | 3.8, 3.0 s | 12,000; 0 | 7.4 to 24.6 s in nine runs | 167,000 to 7,200,000 |
 | that, with `-Xms2g` and a young generation of 768 MB | | | 13.0, 21.7 s | 918,000; 8,000,000 |
 
+Four later runs, at loads of 60 to 150, took 20.3 s plain and 17.1, 22.5 and 33.2 s with TLS. The nodes do not shed late messages
+cheaply, so when short of CPU they stay behind for tens of seconds.
+
 Handshakes on their own threads won all three pairs (a third, with the longer queue, was 13.1 against 16.0 s), though the load differed within each.
-The longer accept queue ends the overflows, of which there were 3,000 to 14,000 a run, but did not measurably shorten a reconnection. The larger
+The longer accept queue ends the overflows, of which each run had thousands, but did not measurably shorten a reconnection. The larger
 heap cut the nodes from about 7 cores to 5 and doubled their memory: with the default, each paused about 360 times, for 6 s in all.
 Session resumption was not built: a home that moves to another node would need ticket keys shared between nodes, to save at most the smallest of these costs.
 
