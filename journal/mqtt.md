@@ -55,7 +55,8 @@ The first run with TLS took 16 s to reconnect and then never caught up. Its prof
 | `somaxconn` 32,768 in place of 4,096 | 3.8, 3.0 s | 12,000; 0 | 7.4 to 24.6 s in nine runs | 167,000 to 7,200,000 |
 | that, with `-Xms2g` and a young generation of 768 MB | | | 13.0, 21.7 s | 918,000; 8,000,000 |
 
-Four later runs, at loads of 60 to 150, took 20.3 s plain and 17.1, 22.5 and 33.2 s with TLS. The nodes do not shed late messages
+Four later runs, at loads of 60 to 150, took 20.3 s plain and 17.1, 22.5 and 33.2 s with TLS. Three at 20 to 50 took 4.4 s plain, with none refused,
+and 6.9 and 7.7 s with TLS, with 41,000 and 122,000. The nodes do not shed late messages
 cheaply, so when short of CPU they stay behind for tens of seconds.
 
 Handshakes on their own threads won all three pairs (a third, with the longer queue, was 13.1 against 16.0 s), though the load differed within each.
