@@ -17,6 +17,7 @@ final class Hearsay {
     private final String self;
     private final Roster roster;
     private final long[] heardAtMs;
+    private final long[] vouchedAtMs;
     private final boolean[] firstHandOnly;
 
     Hearsay(String self, Roster roster) {
@@ -25,6 +26,7 @@ final class Hearsay {
         this.heardAtMs = new long[roster.size()];
         this.firstHandOnly = new boolean[roster.size()];
         Arrays.fill(heardAtMs, NEVER);
+        this.vouchedAtMs = heardAtMs.clone();
         acceptOnlyFirstHand(List.of());
     }
 
@@ -75,10 +77,19 @@ final class Hearsay {
         for (int index = 0; index < ages.length; index++) {
             int number = sameRoster ? index : roster.numberOf(theirs.ids().get(index));
             long age = Byte.toUnsignedInt(ages[index]);
-            if (age != TOO_OLD && number >= 0 && !firstHandOnly[number]) {
-                heardAtMs[number] = Math.max(heardAtMs[number], askedAtMs - age * AGE_UNIT_MS);
+            if (age != TOO_OLD && number >= 0) {
+                vouchedAtMs[number] = Math.max(vouchedAtMs[number], askedAtMs - age * AGE_UNIT_MS);
+                if (!firstHandOnly[number]) {
+                    heardAtMs[number] = Math.max(heardAtMs[number], askedAtMs - age * AGE_UNIT_MS);
+                }
             }
         }
+    }
+
+    /** Whether others have heard of a member since some time, and more than {@code marginMs} after this node did. */
+    boolean answersOnlyOthers(String member, long marginMs, long sinceMs) {
+        int number = roster.numberOf(member);
+        return vouchedAtMs[number] > Math.max(sinceMs, heardAtMs[number] + marginMs);
     }
 
     int others() {

@@ -47,6 +47,9 @@ public final class Peers {
     /** A node that wakes from a pause gets this many pings to renew its lease before it counts as cut off. */
     private static final int GRACE_PINGS = 5;
 
+    /** A time in which a node's answers have arrived without a gap. */
+    private record Spell(long sinceMs, long untilMs) {}
+
     private final Platform platform;
     private final Messenger messenger;
     private final ClusterClock clusterClock;
@@ -56,6 +59,7 @@ public final class Peers {
     private final List<Runnable> cutOffListeners = new ArrayList<>();
     private final Map<String, Long> pingedAtMs = new HashMap<>();
     private final Map<String, Long> answeredPingAtMs = new HashMap<>();
+    private final Map<String, Spell> spells = new HashMap<>();
     private final Map<String, Long> probeUntilMs = new TreeMap<>();
     /** The watched nodes, each with the time at which it will have been silent for too long. */
     private final Map<String, Long> silentAtMs = new TreeMap<>();
@@ -179,9 +183,10 @@ public final class Peers {
         platform.mainLoop().schedule(PING_PERIOD_MS, this::tick);
     }
 
-    /** A spare stands in for each neighbour that is silent, and all of them do once the lease runs low. */
+    /** A spare stands in for each neighbour that is silent, and all of them do once the lease is in doubt. */
     private Set<String> neighbours(long nowMs) {
-        int wanted = leaseEndMs - nowMs < MAJORITY_LEASE_MS - STALE_MS ? candidates.size() : fanOut;
+        boolean inDoubt = leaseEndMs - nowMs < MAJORITY_LEASE_MS - STALE_MS || shunning(nowMs) > 1;
+        int wanted = inDoubt ? candidates.size() : fanOut;
         Set<String> neighbours = new HashSet<>();
         for (int next = 0; next < candidates.size() && wanted > 0; next++) {
             neighbours.add(candidates.get(next));
@@ -241,9 +246,11 @@ public final class Peers {
         }
         answeredPingAtMs.put(from, pong.askedAtMs());
         silentAtMs.computeIfPresent(from, (_, atMs) -> Math.max(atMs, pong.askedAtMs() + REACHABLE_MS));
-        probeUntilMs.remove(from);
-        hearsay.note(from, pong.askedAtMs());
-        hearsay.note(pong.roster(), pong.ages(), pong.askedAtMs());
+        if (showsContact(from, pong.askedAtMs())) {
+            probeUntilMs.remove(from);
+            hearsay.note(from, pong.askedAtMs());
+            hearsay.note(pong.roster(), pong.ages(), pong.askedAtMs());
+        }
         clusterClock.observe(from, pong.wallMs(), pong.askedAtMs());
         if (!reachable(from) || !hasMajority()) {
             review(platform.clock().monotonicMs());
@@ -254,8 +261,27 @@ public final class Peers {
         }
     }
 
+    /** A node that wakes from a pause answers old pings, though the link that brought them may have been cut since. */
+    private boolean showsContact(String from, long askedAtMs) {
+        long nowMs = platform.clock().monotonicMs();
+        Spell last = spells.get(from);
+        long sinceMs = last == null || nowMs - last.untilMs > REACHABLE_MS ? nowMs : last.sinceMs;
+        spells.put(from, new Spell(sinceMs, nowMs));
+        return askedAtMs + PING_PERIOD_MS >= sinceMs;
+    }
+
+    /** How many candidates still answer others, but not this node. */
+    private long shunning(long nowMs) {
+        return candidates.stream()
+                .filter(node -> hearsay.answersOnlyOthers(node, REACHABLE_MS, nowMs - MAJORITY_LEASE_MS))
+                .count();
+    }
+
     private void review(long nowMs) {
-        leaseEndMs = hearsay.majorityHeardAtMs() + MAJORITY_LEASE_MS;
+        // The candidates are a sample of the cluster. If most are out of reach, hearing of them is not enough.
+        leaseEndMs = 2 * shunning(nowMs) > candidates.size()
+                ? Hearsay.NEVER
+                : hearsay.majorityHeardAtMs() + MAJORITY_LEASE_MS;
         Roster roster = hearsay.roster();
         boolean[] recent = new boolean[roster.size()];
         for (int number = 0; number < recent.length; number++) {

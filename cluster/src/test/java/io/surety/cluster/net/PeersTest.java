@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PeersTest {
     private static final int NODES = Integer.getInteger("mesh.nodes", 151);
@@ -49,6 +51,33 @@ class PeersTest {
     void aMinorityThatIsOnlyHeardIsCutOff() {
         mesh.cut(MINORITY.negate(), MINORITY);
         onlyTheMinorityIsCutOff();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5, 10})
+    void aNodeThatKeepsFewLinksIsCutOffThoughItHearsOfAll(int oneIn) {
+        IntPredicate lost = node -> node % oneIn != 0;
+        mesh.cut(node -> node == 0, lost);
+        mesh.simulation.runFor(2_000);
+        for (int look = 0; look < 60; look++) {
+            assertThat(mesh.those(node -> mesh.node(node).peers().cutOff()))
+                    .as("look %d", look)
+                    .containsExactly(0);
+            mesh.simulation.runFor(50);
+        }
+        mesh.simulation.network().healAll();
+        mesh.simulation.runFor(500);
+        keepTheirLeases(_ -> true, 100);
+    }
+
+    @Test
+    void aWakingNodesAnswersToOldPingsRenewNoLease() {
+        Mesh pair = new Mesh(2, 2);
+        pair.machine(1).pause(2_500);
+        pair.simulation.runFor(2_000);
+        pair.cut(node -> node == 0, node -> node == 1);
+        assertThat(pair.simulation.runUntil(pair.node(0).peers()::hasMajority, 2_000))
+                .isFalse();
     }
 
     @Test
