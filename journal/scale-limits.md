@@ -67,6 +67,7 @@ the root's questions, since ranges stop at 16. Messages average about 50 bytes a
 
 42 two-core machines with 84 partitions (`5dc6659`) took Voltline's load with every result right, pauses included. They used 11 to 13 cores for
 work that three nodes do on 0.8, which is the cost of these messages and of small batches. Healthy p99 was 188 ms, against 41 on three nodes of one machine.
+The later runs, on up to 100 machines, are in [large-runs.md](large-runs.md).
 
 ## The limits, in the order that they bite
 
@@ -109,4 +110,4 @@ matter more than the messages, so subscribers can [share them out](../docs/http.
 - A stream has at most 500 partitions, so from 1,500 nodes some hold none, and from 250 they lead fewer than two each.
 - A measure has at most 16 ranges, so 48 replicas hold all its history, whatever the cluster's size.
 - Past `max_rate`, every partition asks every other for allowance: see [rate-limit.md](rate-limit.md). This run stayed far below it.
-- Each sender splits every batch 500 ways, and Raft costs by the entry. This run sent one batch a second to each partition.
+- A sender with every kind of key splits each batch 500 ways: see [sharded-benchmark.md](sharded-benchmark.md). This run sent one batch a second to each partition.
