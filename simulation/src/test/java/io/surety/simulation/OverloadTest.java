@@ -3,6 +3,7 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.cluster.api.ClusterStatus;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,7 +60,8 @@ class OverloadTest {
                 .contains("exact delayed by overload")
                 .endsWith("exact");
         assertThat(exactAtFirst(background)).isLessThanOrEqualTo(exactAtFirst(tolerant));
-        assertThat(onTime(background)).isLessThan(onTime(tolerant));
+        assertThat(Collections.frequency(background, "exact")).isLessThan(Collections.frequency(tolerant, "exact"));
+        assertThat(outOfOrder(tolerant, background)).isEmpty();
         for (List<String> labels : List.of(tolerant, background)) {
             assertThat(labels.stream().dropWhile(label -> !label.endsWith("by overload")))
                     .allMatch(label -> label.equals("exact") || label.endsWith("by overload"));
@@ -98,6 +100,21 @@ class OverloadTest {
                         .max()
                         .orElseThrow())
                 .isBetween(0.08, 0.1);
+        requireOrderUntilBackgroundCatchesUp();
+    }
+
+    /** The nodes stay too busy for tolerant's measured cost to seem to fit, and background is late now and then. */
+    @Test
+    void aTaskLeavesItsFallbackOnceALowerPriorityIsOnTime() {
+        setCost(TOO_SLOW_US * 4 / 3);
+        live.runUntil("the fallback", 60, () -> !live.actions("moved tolerant").isEmpty());
+        live.run(10);
+        setCost(TOO_SLOW_US);
+        live.run(40);
+
+        assertThat(live.actions("").stream().filter(action -> action.matches("(moved|returned) tolerant .*")))
+                .containsExactly("moved tolerant to its fallback", "returned tolerant to its declared quality");
+        requireOrderUntilBackgroundCatchesUp();
     }
 
     @Test
@@ -166,8 +183,23 @@ class OverloadTest {
         }
     }
 
-    private static long onTime(List<String> labels) {
-        return labels.stream().filter(label -> !label.contains("delayed")).count();
+    /** A slide's median is chosen at its close, before anyone can know that background catches up in that slide. */
+    private void requireOrderUntilBackgroundCatchesUp() {
+        List<String> background = live.checkedLabels("background");
+        int firstLate = (int) exactAtFirst(background);
+        int caughtUp =
+                firstLate + background.subList(firstLate, background.size()).indexOf("exact");
+        assertThat(outOfOrder(live.checkedLabels("tolerant"), background)).isSubsetOf(caughtUp);
+    }
+
+    /** The slides at which the higher priority was degraded or late, while the lower was exact and on time. */
+    private static List<Integer> outOfOrder(List<String> higher, List<String> lower) {
+        assertThat(higher).hasSameSizeAs(lower);
+        return IntStream.range(0, higher.size())
+                .filter(slide ->
+                        !higher.get(slide).equals("exact") && lower.get(slide).equals("exact"))
+                .boxed()
+                .toList();
     }
 
     private static long exactAtFirst(List<String> labels) {

@@ -8,9 +8,10 @@ import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.planning.Shortfall;
 import io.surety.storage.MissingSlidesException;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Finds the live tasks whose results come after their ceiling, or so near it that they are about to degrade. */
-final class Strain {
+public final class Strain {
     /** The margins are shares of the time from the close to the ceiling, up to this much of it. */
     private static final long FULL_SLACK_MS = 1_000;
 
@@ -18,23 +19,58 @@ final class Strain {
     /** Takes in the results that were on time only because rows were withheld. */
     private static final double LATE_MARGIN = 0.11;
 
+    /** A result that is less overdue than this often comes together with the next, which is then on time. */
+    private static final long BEHIND_MS = 1_000;
+
     private Strain() {}
 
     static Shortfall of(Draft draft, ControlMachine machine) {
-        return new Shortfall(tasksWithin(STRAINED_MARGIN, draft, machine), tasksWithin(LATE_MARGIN, draft, machine));
+        ClusterMap map = draft.map();
+        long nowMs = draft.clusterTimeMs();
+        int lowest = lowestPriorityServed(map, machine, nowMs);
+        return new Shortfall(
+                tasksWithin(STRAINED_MARGIN, map, machine, nowMs),
+                tasksWithin(LATE_MARGIN, map, machine, nowMs),
+                liveTasks(map).filter(task -> priority(task) <= lowest).toList());
     }
 
-    private static List<TaskEntry> tasksWithin(double margin, Draft draft, ControlMachine machine) {
-        ClusterMap map = draft.map();
+    /** Whether a task was moved to its fallback, and every task of lower priority is still giving way. */
+    public static boolean keepsToFallback(ClusterMap map, ControlMachine machine, TaskEntry task, long nowMs) {
+        return map.overload().degrades(task.id()) && priority(task) <= lowestPriorityServed(map, machine, nowMs);
+    }
+
+    /** The lowest priority of a task that has not given way. One with no keyed operators has nothing to give. */
+    private static int lowestPriorityServed(ClusterMap map, ControlMachine machine, long nowMs) {
+        return liveTasks(map)
+                .filter(task -> task.first() != null && task.plan().keyed() != null)
+                .filter(task -> !map.overload().degrades(task.id()))
+                .filter(task -> {
+                    double margin = task.definition().contract().fallback() == null ? 0 : LATE_MARGIN;
+                    return !isWithin(margin, map, task, machine, nowMs - BEHIND_MS);
+                })
+                .mapToInt(Strain::priority)
+                .min()
+                .orElse(Integer.MAX_VALUE);
+    }
+
+    private static int priority(TaskEntry task) {
+        return task.definition().contract().priority();
+    }
+
+    private static Stream<TaskEntry> liveTasks(ClusterMap map) {
         return map.startedStreams().stream()
                 .filter(stream -> stream.definition().wallClock())
-                .flatMap(stream -> map.tasksOf(stream.id()).stream()
-                        .filter(task -> isWithin(margin, stream, task, machine, draft.clusterTimeMs())))
+                .flatMap(stream -> map.tasksOf(stream.id()).stream());
+    }
+
+    private static List<TaskEntry> tasksWithin(double margin, ClusterMap map, ControlMachine machine, long nowMs) {
+        return liveTasks(map)
+                .filter(task -> isWithin(margin, map, task, machine, nowMs))
                 .toList();
     }
 
-    private static boolean isWithin(
-            double margin, StreamEntry stream, TaskEntry task, ControlMachine machine, long nowMs) {
+    private static boolean isWithin(double margin, ClusterMap map, TaskEntry task, ControlMachine machine, long nowMs) {
+        StreamEntry stream = map.stream(task.streamId()).orElseThrow();
         long ceilingMs = task.definition().contract().ceilingMs();
         long slackMs = Math.clamp(ceilingMs - stream.schema().latenessMs(), 0, FULL_SLACK_MS);
         long limitMs = ceilingMs - Math.round(margin * slackMs);

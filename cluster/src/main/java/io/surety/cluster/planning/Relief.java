@@ -29,6 +29,11 @@ final class Relief {
     /** How long a restored task's replicas may load their windows before a shortage is taken to be lasting. */
     private static final int SURVEYS_TO_LOAD = 10;
 
+    /** How long a task must stay late after the last step, whose backlog takes a while, before quality is given up. */
+    private static final int LEAST_LATE_SURVEYS = 4;
+
+    private static final int MOST_LATE_SURVEYS = 64;
+
     private static final double IDLE = 0.5;
     private static final double FITS = 0.7;
     /** What a task is taken to cost at its declared quality, over its cost on its fallback. */
@@ -43,7 +48,10 @@ final class Relief {
             .thenComparing(task -> task.definition().contract().fallback() == null)
             .thenComparing(Comparator.comparingLong(TaskEntry::id).reversed());
 
-    private List<TaskEntry> lateBefore = List.of();
+    /** By task id, the surveys in a row that have found it late since the last step. */
+    private Map<Long, Integer> lateSurveys = Map.of();
+
+    private int lateNeeded = LEAST_LATE_SURVEYS;
     private int shortSurveys;
     private int surveysGivenToMoves;
     private int surveysLeftToLoad;
@@ -55,9 +63,7 @@ final class Relief {
         List<Part> parts = Part.allOf(draft.map());
         List<String> shortNodes = shortNodes(parts, loads::busy, Loads.SHORT);
         List<TaskEntry> starved = shortNodes.isEmpty() ? List.of() : shortfall.strained();
-        List<TaskEntry> lateTwice =
-                shortfall.late().stream().filter(lateBefore::contains).toList();
-        lateBefore = shortfall.late();
+        List<TaskEntry> stillLate = countLate(shortfall.late());
         boolean loaded = parts.stream()
                 .filter(part -> part.started() && part.kind() == Part.Kind.PARTITION)
                 .allMatch(part -> loads.ready(part, part.placement().replicas()));
@@ -68,12 +74,23 @@ final class Relief {
             shortSurveys = 0;
             declare(draft, loads, shortNodes, starved);
             if (!waitsForMoves(parts, loads)) {
-                giveWay(draft, starved, lateTwice, nowMs);
+                giveWay(draft, starved, stillLate, shortfall.nextToGiveWay(), nowMs);
             }
         }
         if (draft.map().overload().declared()) {
-            comeBack(draft, parts, loads, starved, nowMs);
+            comeBack(draft, parts, loads, starved, shortfall.nextToGiveWay(), nowMs);
         }
+    }
+
+    /** Returns the tasks that have been late for long enough to cost some task its quality. */
+    private List<TaskEntry> countLate(List<TaskEntry> late) {
+        lateSurveys = late.stream()
+                .collect(Collectors.toMap(
+                        TaskEntry::id,
+                        task -> Math.min(MOST_LATE_SURVEYS, lateSurveys.getOrDefault(task.id(), 0) + 1)));
+        return late.stream()
+                .filter(task -> lateSurveys.getOrDefault(task.id(), 0) >= lateNeeded)
+                .toList();
     }
 
     /** One busy replica delays nothing, since the others answer. Returns the busy nodes of a part that has two. */
@@ -144,19 +161,20 @@ final class Relief {
     }
 
     /** The weakest task that has anything left to give first gives up its spare operators, and then its quality. */
-    private void giveWay(Draft draft, List<TaskEntry> starved, List<TaskEntry> late, long nowMs) {
+    private void giveWay(Draft draft, List<TaskEntry> starved, List<TaskEntry> late, List<TaskEntry> next, long nowMs) {
         ClusterMap map = draft.map();
         Overload overload = map.overload();
         TaskEntry task = map.tasks().stream()
                 .filter(each -> each.first() != null && each.plan().keyed() != null)
                 .filter(each -> overload.lightens(each.id())
-                        ? mayDegrade(map, each, late)
+                        ? next.contains(each) && mayDegrade(map, each, late)
                         : starved.stream().anyMatch(other -> yields(each, other)))
                 .min(WEAKEST_FIRST)
                 .orElse(null);
         if (task == null) {
             return;
         }
+        lateSurveys = Map.of();
         calmSurveys = 0;
         calmNeeded = nowMs < relapseUntilMs
                 ? Math.min(MOST_CALM_SURVEYS, 2 * calmNeeded)
@@ -191,12 +209,21 @@ final class Relief {
     }
 
     /** Quality comes back first, and does not wait for weaker tasks to catch up. Spare operators do. */
-    private void comeBack(Draft draft, List<Part> parts, Loads loads, List<TaskEntry> starved, long nowMs) {
+    private void comeBack(
+            Draft draft, List<Part> parts, Loads loads, List<TaskEntry> starved, List<TaskEntry> next, long nowMs) {
         ClusterMap map = draft.map();
         Overload overload = map.overload();
         TaskEntry degraded = strongest(map, overload.onFallback());
         TaskEntry lightened = strongest(map, overload.lightened());
-        if (degraded != null) {
+        if (degraded != null && !next.contains(degraded)) {
+            // This does not wait for calm, so it is the way back to the fallback that gets longer.
+            lateNeeded = Math.min(MOST_LATE_SURVEYS, 2 * lateNeeded);
+            lateSurveys = Map.of();
+            calmSurveys = 0;
+            draft.setOverload(overload.degrading(degraded.id(), false));
+            draft.record(
+                    "returned " + degraded.name() + " to its declared quality", "a task of lower priority is on time");
+        } else if (degraded != null) {
             if (staysCalm(affordsQuality(map, parts, loads, starved, degraded), calmNeeded)) {
                 relapseUntilMs = nowMs + RELAPSE_MS;
                 draft.setOverload(overload.degrading(degraded.id(), false));
@@ -211,6 +238,7 @@ final class Relief {
             }
         } else if (staysCalm(starved.isEmpty(), LEAST_CALM_SURVEYS)) {
             surveysGivenToMoves = 0;
+            lateNeeded = LEAST_LATE_SURVEYS;
             draft.setOverload(Overload.NONE);
             draft.record("ended the overload", "no task is late for want of CPU");
         }

@@ -8,5 +8,6 @@ import java.util.List;
  *
  * @param strained their results come near their ceiling, or later
  * @param late those of them whose results do not make it whole
+ * @param nextToGiveWay the tasks, short of time or not, below whose priority every task has given way
  */
-public record Shortfall(List<TaskEntry> strained, List<TaskEntry> late) {}
+public record Shortfall(List<TaskEntry> strained, List<TaskEntry> late, List<TaskEntry> nextToGiveWay) {}

@@ -80,11 +80,11 @@ final class ContractKeeper {
         this.startedAtMs = clock.nowMs();
     }
 
-    /** The globals to decide, given the exact ones. They differ only for a task that was moved to its fallback. */
-    Globals affordable(TaskEntry task, long windowEnd, Globals exact) {
+    /** The globals to decide, given the exact ones. They differ only for a task that is on its fallback. */
+    Globals affordable(TaskEntry task, long windowEnd, Globals exact, boolean onFallback) {
         exactAtMs = clock.nowMs();
         Contract.Fallback fallback = task.contractAt(windowEnd).contract().fallback();
-        if (fallback == null || !overload.get().degrades(task.id())) {
+        if (fallback == null || !onFallback) {
             held.release(task);
             return exact;
         }

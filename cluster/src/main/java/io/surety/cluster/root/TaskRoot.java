@@ -6,6 +6,7 @@ import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.control.ControlMachine;
 import io.surety.cluster.control.ControlReplica;
 import io.surety.cluster.control.ResultHeader;
+import io.surety.cluster.control.Strain;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.net.ClusterClock;
@@ -151,6 +152,12 @@ final class TaskRoot {
     private Span globalsUpTo(long known) {
         TaskEntry task = task();
         long after = globalsThrough();
+        // Asked at every slide, since the controller's next survey is too late to see a weaker task catch up.
+        boolean onFallback = Strain.keepsToFallback(
+                control.state().map(),
+                control.machine(),
+                task,
+                services.links().clock().nowMs());
         List<Span.Item> items = new ArrayList<>();
         long next = task.resultAfter(after);
         while (next <= known) {
@@ -166,8 +173,8 @@ final class TaskRoot {
             Globals globals = WindowSummary.globalsOf(
                     task.plan(),
                     window -> Objects.requireNonNull(series.get(window)).at(slide));
-            items.add(
-                    new Span.Item(slide, keeper.affordable(task, slide, globals).encode()));
+            items.add(new Span.Item(
+                    slide, keeper.affordable(task, slide, globals, onFallback).encode()));
             if (items.size() == MAX_GLOBALS_PER_DECISION) {
                 return new Span(after, slide, items);
             }
