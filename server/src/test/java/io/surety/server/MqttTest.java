@@ -121,6 +121,16 @@ class MqttTest {
     }
 
     @Test
+    void refusesTheOneLevelWildcardSinceIdsMayHoldSlashes() throws IOException {
+        MqttClient client = connect(MqttVersion.MQTT_3_1_1, "street/7");
+        assertThat(client.subscribe("rejections/+")).isEqualTo(0x80);
+        assertThat(client.subscribe("rejections/#")).isZero();
+        client.publish(1, CSV, reading(1) + "-1,2,0");
+        assertThat(((MqttPublishMessage) client.read()).variableHeader().topicName())
+                .isEqualTo("rejections/street/7");
+    }
+
+    @Test
     void neverAcknowledgesAWrongTopicToAClientThatCannotBeTold() throws IOException {
         MqttClient client = connect(MqttVersion.MQTT_3_1_1, "a");
         client.publish(1, "streams/typo/csv", reading(1));

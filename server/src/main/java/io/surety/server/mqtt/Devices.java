@@ -11,7 +11,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The clients that are connected to this node, and their subscriptions to rejections. Thread-safe. */
 final class Devices {
-    private static final Set<String> EVERYONES_REJECTIONS = Set.of("rejections/#", "rejections/+");
+    private static final String EVERYONES_REJECTIONS = "rejections/#";
     private static final int MAX_WATCHERS = 16;
     private static final WriteBufferWaterMark WATCHER_UNSENT_BYTES = new WriteBufferWaterMark(1 << 20, 1 << 20);
 
@@ -33,7 +33,7 @@ final class Devices {
     MqttReasonCodes.SubAck subscribe(Device device, String filter) {
         if (filter.equals(device.rejectionTopic())) {
             device.hearsRejections = true;
-        } else if (!EVERYONES_REJECTIONS.contains(filter)) {
+        } else if (!filter.equals(EVERYONES_REJECTIONS)) {
             return MqttReasonCodes.SubAck.TOPIC_FILTER_INVALID;
         } else if (device.role == Role.INGEST) {
             return MqttReasonCodes.SubAck.NOT_AUTHORIZED;
@@ -49,7 +49,7 @@ final class Devices {
     void unsubscribe(Device device, String filter) {
         if (filter.equals(device.rejectionTopic())) {
             device.hearsRejections = false;
-        } else if (EVERYONES_REJECTIONS.contains(filter)) {
+        } else if (filter.equals(EVERYONES_REJECTIONS)) {
             watchers.remove(device);
         }
     }
