@@ -16,6 +16,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -94,6 +95,24 @@ class HttpTest {
         assertThat(call(READINGS + "?separator=;&decimal_comma&set=home=9", "ts;load\n1;2,5", CSV))
                 .contains("\"saved\":1");
         assertThat(gateway.saved).containsEntry(List.of(1000L, 9L), 2500L);
+    }
+
+    @Test
+    void readsEveryGzipMemberOrSaysThatItCannot() throws IOException {
+        byte[] first = gzip("ts,home,load\n1,1,1\n");
+        ByteArrayOutputStream members = new ByteArrayOutputStream();
+        members.write(first);
+        members.write(gzip("1,2,1\n"));
+        byte[] both = members.toByteArray();
+        // The code for macOS, which zlib writes and the RFC does not list.
+        both[9] = 19;
+        assertThat(call(READINGS, both, CSV, "Content-Encoding: gzip")).contains(" 200 ", "\"saved\":2");
+        for (int kept = first.length + 1; kept < both.length; kept++) {
+            assertThat(call(READINGS, Arrays.copyOf(both, kept), CSV, "Content-Encoding: gzip"))
+                    .contains(" 400 ", "gzip");
+        }
+        both[first.length] ^= 1;
+        assertThat(call(READINGS, both, CSV, "Content-Encoding: gzip")).contains(" 400 ", "gzip");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.surety.cli.ingest;
 
+import io.surety.server.text.Gzip;
 import io.surety.server.text.TextReader;
 import java.io.BufferedInputStream;
 import java.io.Console;
@@ -61,7 +62,7 @@ public record Source(String path) {
         in.mark(2);
         boolean gzipped = (in.read() | in.read() << 8) == GZIPInputStream.GZIP_MAGIC;
         in.reset();
-        return gzipped ? new GZIPInputStream(in, BUFFER_BYTES) : in;
+        return gzipped ? Gzip.inflate(in) : in;
     }
 
     private boolean isStandardInput() {

@@ -2,6 +2,7 @@ package io.surety.cli.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
@@ -17,6 +18,7 @@ import java.io.OutputStream;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +61,24 @@ class LoaderTest {
         @Override
         public void advanceClock(long nowMs) {
             clocksMs.add(nowMs);
+        }
+    }
+
+    @Test
+    void aDamagedLaterGzipMemberIsAnErrorAndNotTheEnd(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("in.csv.gz");
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
+            out.write("100,1\n".getBytes(UTF_8));
+        }
+        byte[] member = Files.readAllBytes(file);
+        Files.write(file, member, StandardOpenOption.APPEND);
+        try (InputStream in = new Source(file.toString()).open()) {
+            assertThat(in).hasContent("100,1\n100,1\n");
+        }
+        member[0] ^= 1;
+        Files.write(file, member, StandardOpenOption.APPEND);
+        try (InputStream in = new Source(file.toString()).open()) {
+            assertThatIOException().isThrownBy(in::readAllBytes);
         }
     }
 

@@ -8,7 +8,9 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.server.request.MemoryBudget;
+import io.surety.server.text.Gzip;
 import java.io.ByteArrayInputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
@@ -17,7 +19,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
-import java.util.zip.GZIPInputStream;
 
 /** A request's body, held within its size limit and the memory budget. It is inflated by its reader, off the I/O thread. */
 final class Body {
@@ -65,8 +66,16 @@ final class Body {
         InputStream raw = new SequenceInputStream(Collections.enumeration(pieces));
         return !gzip
                 ? raw
-                : new GZIPInputStream(raw, 1 << 14) {
+                : new FilterInputStream(Gzip.inflate(raw)) {
                     private long inflated;
+
+                    @Override
+                    public int read() throws IOException {
+                        int next = super.read();
+                        inflated += next < 0 ? 0 : 1;
+                        checkSize(inflated);
+                        return next;
+                    }
 
                     @Override
                     public int read(byte[] into, int offset, int length) throws IOException {
