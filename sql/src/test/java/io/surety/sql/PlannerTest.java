@@ -104,6 +104,9 @@ class PlannerTest {
                 "SELECT * FROM $P p, $F f WHERE p.window_end = f.window_end AND m > g",
                 "SELECT * FROM $F NATURAL JOIN $P WHERE window_end > TIMESTAMP '2027-01-01 00:00:00'",
                 "SELECT window_end - INTERVAL '3600' SECOND, home FROM $P",
+                "SELECT window_end - INTERVAL '0.001000' SECOND > TIMESTAMP '2027-01-01 00:00:00.123000' FROM $P",
+                "SELECT * FROM (SELECT * FROM $P ORDER BY m LIMIT 9) ORDER BY m DESC LIMIT 3",
+                "SELECT home FROM (SELECT * FROM $P ORDER BY m LIMIT 9) GROUP BY window_end, home LIMIT 3",
                 "SELECT * FROM $P JOIN $F a USING (window_end) JOIN $F b USING (window_end)",
                 "WITH p (w, h, q, v) AS $P SELECT h, MAX(v) FROM p GROUP BY w, h ORDER BY 2 DESC, -h LIMIT 3 OFFSET 1",
                 "WITH lit AS (SELECT * FROM readings WHERE load > 0) SELECT COUNT(*) FROM TUMBLE(TABLE lit, DESCRIPTOR(ts),"
@@ -151,6 +154,12 @@ class PlannerTest {
             SELECT home FROM $P CROSS JOIN $F                                        | must be on window_end
             SELECT home FROM $P FULL JOIN $F USING (window_end)                      | only JOIN and LEFT JOIN
             SELECT home FROM $P ORDER BY m OFFSET 2                                  | OFFSET needs a LIMIT
+            SELECT * FROM (SELECT * FROM $P ORDER BY m DESC)\\nLIMIT 3                | line 2, column 7: a subquery's ORDER BY
+            WITH t AS (SELECT * FROM $P ORDER BY m LIMIT 9) SELECT m FROM t LIMIT 3  | a subquery's ORDER BY
+            SELECT m FROM (SELECT * FROM (SELECT * FROM $P ORDER BY m)) JOIN $F USING (window_end) LIMIT 3 | a subquery's ORDER BY
+            SELECT window_end > TIMESTAMP '2027-01-01 00:00:00.0005' FROM $P         | column 21: times are whole milliseconds
+            SELECT window_end + INTERVAL '0.0005' SECOND FROM $P                     | column 21: times are whole milliseconds
+            SELECT window_end - INTERVAL '1:00.001001' MINUTE TO SECOND FROM $P      | times are whole milliseconds
             SELECT home FROM $P LIMIT ?                                              | a whole number
             SELECT COUNT(*) FROM $W JOIN $F USING (window_end) WHERE load > g GROUP BY window_end | single readings
             SELECT PERCENTILE_CONT(0.5) WITHIN GROUP (ORDER BY load) FROM $W GROUP BY window_end  | PERCENTILE_CONT is not
@@ -164,6 +173,7 @@ class PlannerTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             INTERVAL '0' SECOND, INTERVAL '1' HOUR                      | column 58: windows and slides are whole seconds
             INTERVAL '1.5' SECOND, INTERVAL '1' HOUR                    | whole seconds
+            INTERVAL '1.0001' SECOND, INTERVAL '1' HOUR                 | whole milliseconds
             INTERVAL '-1' SECOND, INTERVAL '1' HOUR                     | whole seconds
             INTERVAL '1' HOUR, INTERVAL '1' SECOND                      | takes the slide first
             INTERVAL '1' SECOND, INTERVAL '1' MONTH                     | no fixed length

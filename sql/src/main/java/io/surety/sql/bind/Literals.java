@@ -3,6 +3,7 @@ package io.surety.sql.bind;
 import io.surety.protocol.ColumnType;
 import io.surety.query.plan.Expression.Literal;
 import java.math.BigDecimal;
+import java.util.regex.Pattern;
 import org.apache.calcite.sql.SqlIntervalLiteral;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
@@ -16,6 +17,8 @@ import org.apache.calcite.util.TimestampString;
 final class Literals {
     /** A bare NULL, which takes the type of whatever it meets. */
     static final Literal NULL = Literal.ofNull(ColumnType.BOOLEAN);
+
+    private static final Pattern FINER_THAN_MS = Pattern.compile("\\.[0-9]{3}0*[1-9]");
 
     private Literals() {}
 
@@ -36,8 +39,11 @@ final class Literals {
         return switch (literal.getTypeName()) {
             case BOOLEAN -> Literal.of(literal.booleanValue() ? 1 : 0, ColumnType.BOOLEAN);
             case CHAR -> new Literal(null, literal.getValueAs(String.class), ColumnType.VARCHAR);
-            case TIMESTAMP ->
-                Literal.of(literal.getValueAs(TimestampString.class).getMillisSinceEpoch(), ColumnType.TIMESTAMP);
+            case TIMESTAMP -> {
+                TimestampString time = literal.getValueAs(TimestampString.class);
+                checkWholeMs(literal, time.toString());
+                yield Literal.of(time.getMillisSinceEpoch(), ColumnType.TIMESTAMP);
+            }
             default ->
                 throw new Refusal(
                         literal instanceof SqlIntervalLiteral
@@ -53,11 +59,21 @@ final class Literals {
         if (interval.getTypeName().getFamily() != SqlTypeFamily.INTERVAL_DAY_TIME) {
             throw new Refusal(node, "months and years have no fixed length; use days");
         }
+        checkWholeMs(
+                node,
+                interval.getValueAs(SqlIntervalLiteral.IntervalValue.class).getIntervalLiteral());
         try {
             return interval.getValueAs(Long.class);
         } catch (RuntimeException malformed) {
             // The validator does not look inside the arguments of HOP and TUMBLE.
             throw new Refusal(node, node + " is not a valid interval");
+        }
+    }
+
+    /** Calcite drops finer digits, which could turn a comparison. */
+    private static void checkWholeMs(SqlNode node, String text) {
+        if (FINER_THAN_MS.matcher(text).find()) {
+            throw new Refusal(node, "times are whole milliseconds, and '" + text + "' is finer");
         }
     }
 

@@ -4,9 +4,12 @@ import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.plan.Expression;
 import io.surety.sql.bind.Relation.Field;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.apache.calcite.sql.SqlCall;
@@ -28,6 +31,9 @@ final class QueryBinder {
     private final Windows windows;
     private final List<GlobalValue> globals = new ArrayList<>();
     private final List<Field> shown = new ArrayList<>();
+    /** Rows that a subquery has put in an order, which is not kept. */
+    private final Set<Source> ordered = Collections.newSetFromMap(new IdentityHashMap<>());
+
     private Map<String, Relation> namedQueries = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
     QueryBinder(ValidatedSql sql, List<StreamDefinition> streams) {
@@ -125,7 +131,11 @@ final class QueryBinder {
             relation = grouped.relation().where(having == null ? null : adapt.apply(having));
             fields.replaceAll(field -> new Field(field.name(), adapt.apply(field.value())));
         }
-        return limited(select, relation.withFields(fields), order);
+        Relation result = limited(select, relation.withFields(fields), order);
+        if (select.hasOrderBy()) {
+            ordered.add(result.source());
+        }
+        return result;
     }
 
     private static @Nullable Expression condition(ExpressionBinder binder, @Nullable SqlNode node) {
@@ -147,7 +157,7 @@ final class QueryBinder {
         return order;
     }
 
-    private static Relation limited(SqlSelect select, Relation relation, List<Source.SortKey> order) {
+    private Relation limited(SqlSelect select, Relation relation, List<Source.SortKey> order) {
         if (select.getFetch() == null) {
             if (select.getOffset() != null) {
                 throw new Refusal(select.getOffset(), "OFFSET needs a LIMIT");
@@ -161,6 +171,10 @@ final class QueryBinder {
         }
         if (relation.isGlobal()) {
             return limit > 0 && offset == 0 ? relation : relation.where(Terms.not(Expression.Literal.TRUE));
+        }
+        if (!select.hasOrderBy() && ordered.contains(relation.source())) {
+            throw new Refusal(
+                    select.getFetch(), "a subquery's ORDER BY does not order this LIMIT; give it its own ORDER BY");
         }
         Source first = new Source.First(relation.source(), relation.filter(), order, offset, limit);
         return new Relation(first, null, relation.guard(), relation.keys(), relation.fields());
