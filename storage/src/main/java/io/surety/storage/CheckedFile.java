@@ -1,5 +1,6 @@
 package io.surety.storage;
 
+import io.surety.platform.Crc32c;
 import io.surety.platform.Disk;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
@@ -31,7 +32,7 @@ public final class CheckedFile {
     static byte[] wrap(int formatVersion, byte[] content) {
         ByteWriter out = new ByteWriter(content.length + ENVELOPE_BYTES);
         out.putInt(MAGIC).putInt(formatVersion).putRaw(content, 0, content.length);
-        return out.putInt(Checksum.of(out.reserve(0), 0, out.size())).finish();
+        return out.putInt(Crc32c.of(out.reserve(0), 0, out.size())).finish();
     }
 
     static byte @Nullable [] unwrap(String path, int formatVersion, byte[] stored) {
@@ -40,7 +41,7 @@ public final class CheckedFile {
             int magic = in.getInt();
             int version = in.getInt();
             byte[] content = in.getRaw(stored.length - ENVELOPE_BYTES);
-            if (magic == MAGIC && in.getInt() == Checksum.of(stored, 0, stored.length - Checksum.BYTES)) {
+            if (magic == MAGIC && in.getInt() == Crc32c.of(stored, 0, stored.length - Checksum.BYTES)) {
                 if (version != formatVersion) {
                     throw new IllegalStateException(path + " has format version " + version
                             + ", but this release of Surety reads version " + formatVersion);

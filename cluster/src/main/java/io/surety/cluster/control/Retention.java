@@ -10,7 +10,6 @@ import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
 import io.surety.operators.keyed.KeyedOperators;
-import io.surety.query.plan.KeyedPlan;
 import io.surety.storage.MissingSlidesException;
 import io.surety.storage.Span;
 import java.util.List;
@@ -78,15 +77,14 @@ final class Retention {
         draft.advanceMark(results, expired, decided);
         long oldestNeeded = draft.markOf(results).floor();
         long blocksNeeded = Long.MAX_VALUE;
-        KeyedPlan keyed = task.plan().keyed();
-        if (keyed != null) {
+        if (task.plan().keyed() != null) {
             FeedId rows = FeedId.rows(task.id(), 0);
             long base = KeyedOperators.baseOf(task.plan(), task.start() + 1, task.resultAfter(oldestNeeded));
             draft.advanceMark(rows, Long.MIN_VALUE, survey.onTwoDisks(rows, stream.partitions()));
             long safe = draft.markOf(rows).safe();
             draft.advanceMark(rows, Math.min(base - 1, safe), safe);
             oldestNeeded = Math.min(oldestNeeded, task.resultThrough(safe) - 1);
-            blocksNeeded = task.resultThrough(safe) - keyed.longestWindowSeconds();
+            blocksNeeded = KeyedOperators.readsAfter(task.plan(), safe);
         }
         FeedId globals = FeedId.globals(task.id());
         draft.advanceMark(globals, oldestNeeded - MARGIN_SLIDES, machine.decidedThrough(globals));

@@ -1,5 +1,6 @@
 package io.surety.consensus.store;
 
+import io.surety.platform.Crc32c;
 import io.surety.platform.Disk;
 import io.surety.platform.DiskFile;
 import io.surety.protocol.bytes.ByteReader;
@@ -10,7 +11,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,7 +85,7 @@ final class SegmentFiles {
         }
         byte[] frame = new byte[length];
         stored.read(offset + HEADER_BYTES, frame, 0, length);
-        return checksum(frame, 0, length) == checksum ? frame : null;
+        return Crc32c.of(frame, 0, length) == checksum ? frame : null;
     }
 
     /** Appends one frame and forces it. A segment other than the last one written to must be new. */
@@ -107,7 +107,7 @@ final class SegmentFiles {
         int length = buffer.size() - HEADER_BYTES;
         ByteBuffer.wrap(bytes)
                 .order(ByteOrder.LITTLE_ENDIAN)
-                .putInt(checksum(bytes, HEADER_BYTES, length))
+                .putInt(Crc32c.of(bytes, HEADER_BYTES, length))
                 .putInt(length);
         file.write(position, bytes, 0, buffer.size());
         position += buffer.size();
@@ -120,12 +120,6 @@ final class SegmentFiles {
     /** Safe on any loop. */
     void delete(long segment) {
         disk.delete(path(segment));
-    }
-
-    private static int checksum(byte[] bytes, int offset, int length) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes, offset, length);
-        return (int) crc.getValue();
     }
 
     private static String path(long segment) {

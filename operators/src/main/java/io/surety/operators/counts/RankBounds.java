@@ -49,11 +49,6 @@ public record RankBounds(BigDecimal quantile, long present, long maxMissing) {
         return divideUp(Math.clamp(ranksOff, 0, present), present);
     }
 
-    /** The most that {@link #error} can be for the value at {@link #bestRank}, known before asking for that value. */
-    public double errorWithoutTies() {
-        return error(bestRank() - 1, bestRank());
-    }
-
     private long highestRank() {
         return exactRank(quantile, present + maxMissing);
     }

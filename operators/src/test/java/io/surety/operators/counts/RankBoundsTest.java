@@ -65,8 +65,12 @@ class RankBoundsTest {
             assertThat(errorOf(values[(int) bounds.bestRank() - 1], values, bounds))
                     .as("seed %d", seed)
                     .isEqualTo(least)
-                    .isLessThanOrEqualTo(bounds.errorWithoutTies());
+                    .isLessThanOrEqualTo(errorWithoutTies(bounds));
         }
+    }
+
+    private static double errorWithoutTies(RankBounds bounds) {
+        return bounds.error(bounds.bestRank() - 1, bounds.bestRank());
     }
 
     private static double errorOf(int value, int[] values, RankBounds bounds) {
@@ -87,7 +91,7 @@ class RankBoundsTest {
             }
             assertThat(error).isLessThanOrEqualTo((double) off / present * (1 + 1e-15));
         }
-        assertThat(new RankBounds(HALF, 1000, 2).errorWithoutTies()).isEqualTo(0.001);
+        assertThat(errorWithoutTies(new RankBounds(HALF, 1000, 2))).isEqualTo(0.001);
     }
 
     @Test

@@ -6,8 +6,8 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.surety.platform.Crc32c;
 import io.surety.platform.Network;
-import java.util.zip.CRC32C;
 
 /** A message on a peer connection: its length, a version byte, its CRC32C, then the message. */
 final class Frames {
@@ -22,7 +22,7 @@ final class Frames {
                 .ioBuffer(HEADER_BYTES + message.length)
                 .writeInt(message.length)
                 .writeByte(VERSION)
-                .writeInt(checksum(message))
+                .writeInt(Crc32c.of(message, 0, message.length))
                 .writeBytes(message);
     }
 
@@ -39,15 +39,9 @@ final class Frames {
         }
         int checksum = frame.readInt();
         byte[] message = ByteBufUtil.getBytes(frame);
-        if (checksum != checksum(message)) {
+        if (checksum != Crc32c.of(message, 0, message.length)) {
             throw new CorruptedFrameException("a message failed its checksum");
         }
         return message;
-    }
-
-    private static int checksum(byte[] message) {
-        CRC32C crc = new CRC32C();
-        crc.update(message);
-        return (int) crc.getValue();
     }
 }
