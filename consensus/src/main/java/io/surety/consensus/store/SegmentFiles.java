@@ -109,12 +109,25 @@ final class SegmentFiles {
                 .order(ByteOrder.LITTLE_ENDIAN)
                 .putInt(Crc32c.of(bytes, HEADER_BYTES, length))
                 .putInt(length);
-        file.write(position, bytes, 0, buffer.size());
+        long start = position;
+        file.write(start, bytes, 0, buffer.size());
         position += buffer.size();
         if (bytes.length > MAX_KEPT_BUFFER_BYTES) {
             buffer = new ByteWriter();
         }
-        return file.force();
+        return forceOrCut(file, start);
+    }
+
+    /**
+     * Linux keeps the pages of a failed force readable and calls them clean, so a restart would take them for durable.
+     * The cut may run off the log loop, which starts no write before this one has succeeded.
+     */
+    private static CompletableFuture<Void> forceOrCut(DiskFile file, long durableBytes) {
+        return file.force().whenComplete((_, failure) -> {
+            if (failure != null) {
+                file.truncate(durableBytes);
+            }
+        });
     }
 
     /** Safe on any loop. */
