@@ -49,6 +49,7 @@ public final class Machines {
     }
 
     void kill(int node, long forMs) {
+        noteContacts();
         get(node).kill();
         downUntilMs[node] = Math.max(downUntilMs[node], calls.nowMs() + forMs);
     }
@@ -59,6 +60,7 @@ public final class Machines {
     }
 
     void loseForGood(int node) {
+        noteContacts();
         get(node).kill();
         downUntilMs[node] = Long.MAX_VALUE;
         lost.add(node);
@@ -69,6 +71,7 @@ public final class Machines {
     }
 
     void pause(int node, long forMs) {
+        noteContacts();
         get(node).pause(forMs);
         pausedUntilMs[node] = Math.max(pausedUntilMs[node], calls.nowMs() + forMs);
     }
@@ -79,6 +82,7 @@ public final class Machines {
 
     /** Loses what some nodes send to others. */
     void cut(List<Integer> senders, List<Integer> receivers, long forMs) {
+        noteContacts();
         for (int from : senders) {
             for (int to : receivers) {
                 cutUntilMs[from][to] = Math.max(cutUntilMs[from][to], calls.nowMs() + forMs);
@@ -113,6 +117,7 @@ public final class Machines {
                 }
             }
         }
+        noteContacts();
         IntStream.range(0, cluster.size()).forEach(this::noteCutOff);
         calls.after(WATCH_MS, this::watch);
     }
@@ -160,12 +165,18 @@ public final class Machines {
                 .count();
     }
 
-    private void noteCutOff(int node) {
-        for (int other = 0; other < cluster.size(); other++) {
-            if (runs(node) && runs(other) && cutUntilMs[node][other] == 0 && cutUntilMs[other][node] == 0) {
-                inTouchAtMs[node][other] = calls.nowMs();
+    /** Also called as a fault begins, since a contact that is over before the next look can still renew a lease. */
+    private void noteContacts() {
+        for (int node = 0; node < cluster.size(); node++) {
+            for (int other = 0; other < cluster.size(); other++) {
+                if (runs(node) && runs(other) && cutUntilMs[node][other] == 0 && cutUntilMs[other][node] == 0) {
+                    inTouchAtMs[node][other] = calls.nowMs();
+                }
             }
         }
+    }
+
+    private void noteCutOff(int node) {
         stillAtMs[node] = runs(node) ? stillAtMs[node] : calls.nowMs();
         boolean cutOff =
                 calls.nowMs() - stillAtMs[node] > History.REACTION_MS && 2 * inTouchWith(node) <= fewestMembers(node);
