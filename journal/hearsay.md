@@ -74,7 +74,8 @@ Through the same 40 pauses at 60 nodes, the worst result delay was 333 ms either
   Waiting for spares to be tried one round after another took over 2 s. `PeersTest` leaves a node of 151 a third, a fifth and a tenth of its links.
   A sample can still mislead, when a node keeps just its successors or about half of its links.
 - Seed 910190 showed an older gap. A paused node woke behind a one-way cut, and answered pings from before the cut, which gave a node that was
-  cut off half a second of lease. After a gap in a node's answers, only pings from the last 75 ms now count.
+  cut off half a second of lease. I first let only pings from the last 75 ms count after a gap in a node's answers, and seed 1016759 hit those 75 ms.
+  Now the node is pinged again at once, and only pings sent after the gap count.
 
 - A paused node that nobody here was waiting for counts as reachable for 1.2 s. The first call to it takes 300 ms to fail.
 - Cluster time is the median of seven clocks, and not the same seven everywhere. Nodes differ by as much as the right clocks do.

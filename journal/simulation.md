@@ -71,6 +71,9 @@ seeds of the gentler one had shown neither.
 - That check was too lenient in three other ways. It gave a node 2 s more after a pause, a restart or a stalled worker; it counted a paused
   peer as in touch; and it left nodes that had joined out of the majority. A node now has 0.5 s once it runs again, and none for a stalled
   worker. The system passed the stricter check unchanged.
+- It also looked at who was in touch only every 50 ms. In seeds 920069, 1008799 and 1013953 a node woke a few milliseconds before a cut or
+  another's pause, and rightly renewed its lease. The check now also looks as each fault begins. In the same 20,400 seeds it found two real faults: verdicts that
+  waited for a stalled worker after the majority had been checked (1004414), and [answers to old pings](hearsay.md) (1016759).
 - A row that was refused as `future` could count through an earlier attempt of the same send. The refusal now covers those
   ([stale attempts](stale-attempts.md)).
 - A 410 was judged against a task's first result even where the reply that named it had been lost.

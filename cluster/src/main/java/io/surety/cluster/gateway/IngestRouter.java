@@ -44,9 +44,14 @@ final class IngestRouter {
         PartitionEntry addressed = stream.partition(number)
                 .filter(partition -> ownsAllOpenSlides(stream, partition, delivery.enteredMs))
                 .orElse(null);
-        return addressed != null
+        CompletableFuture<Verdicts> verdicts = addressed != null
                 ? delivery.send(addressed, batch)
                 : Async.call(delivery.loop, () -> delivery.shareOut(delivery.decode(batch)));
+        return verdicts.thenApply(answer -> {
+            // A slow disk or worker can hold a batch for longer than a node that is cut off may go on answering.
+            links.peers().requireMajority();
+            return answer;
+        });
     }
 
     /** Only a guess at what saves work, since a partition hands back any row that is not its own. */
@@ -96,8 +101,6 @@ final class IngestRouter {
                             PartitionCalls.INGEST,
                             new PartitionCalls.Send(enteredMs, batch))
                     .thenCompose(reply -> {
-                        // A slow disk can hold a batch for longer than a node that is cut off may go on answering.
-                        links.peers().requireMajority();
                         Receipt receipt = reply.value();
                         resent |= reply.resent();
                         Verdicts verdicts = receipt.verdicts();

@@ -261,13 +261,17 @@ public final class Peers {
         }
     }
 
-    /** A node that wakes from a pause answers old pings, though the link that brought them may have been cut since. */
+    /** A node that wakes from a pause answers old pings, though their link may be cut by now. So it is asked again. */
     private boolean showsContact(String from, long askedAtMs) {
         long nowMs = platform.clock().monotonicMs();
         Spell last = spells.get(from);
-        long sinceMs = last == null || nowMs - last.untilMs > REACHABLE_MS ? nowMs : last.sinceMs;
+        boolean resumes = last == null || nowMs - last.untilMs > REACHABLE_MS;
+        long sinceMs = last == null || resumes ? nowMs : last.sinceMs;
         spells.put(from, new Spell(sinceMs, nowMs));
-        return askedAtMs + PING_PERIOD_MS >= sinceMs;
+        if (resumes && candidates.contains(from)) {
+            pings.send(from, hearsay.roster(), false);
+        }
+        return askedAtMs >= sinceMs;
     }
 
     /** How many candidates still answer others, but not this node. */
