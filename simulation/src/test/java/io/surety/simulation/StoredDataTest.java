@@ -9,10 +9,25 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Data that a release wrote must open in every later one. Never replace an archive: add one. */
 class StoredDataTest {
+    static List<Path> keptArchives() throws IOException {
+        try (Stream<Path> archives = Files.list(Path.of("src/test/stored"))) {
+            return archives.sorted().toList();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("keptArchives")
+    void whatAnEarlierVersionWroteOpensWhole(Path archive) throws IOException {
+        assertOpensWhole(archive);
+    }
+
     /** To keep this version's formats, copy the archive that this leaves to src/test/stored. */
     @Test
     void thisVersionReadsWhatItWrote() throws IOException {
