@@ -191,7 +191,8 @@ public final class Partition {
             return CompletableFuture.failedFuture(unavailable("is not led by this node"));
         }
         long clockMs = context.clockMs();
-        if (clockMs == Long.MIN_VALUE) {
+        // A manual clock that is behind the log is old news: the stream may even have gone live since.
+        if (clockMs == Long.MIN_VALUE || (!context.wallClock() && clockMs < machine.clockMs())) {
             return CompletableFuture.failedFuture(unavailable("does not know the stream's time yet"));
         }
         CompletableFuture<T> reply = new CompletableFuture<>();

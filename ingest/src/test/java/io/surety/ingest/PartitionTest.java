@@ -137,6 +137,14 @@ class PartitionTest {
     }
 
     @Test
+    void aLeaderThatMissedAChangeOfTheClockGivesNoVerdict() {
+        stream.advance(1000);
+        assertThat(stream.send(fleet(now, 1))).isEqualTo(Verdicts.allSaved(1));
+        stream.manualClockMs -= 1000;
+        assertFails(partition.ingest(fleet(now + 1, 1).encode()), ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
     void oneSecondTakesAQuarterOfTheRoomAtMost() {
         stream.room = new Room(1000, 40);
         assertFails(partition.ingest(fleet(now, 11).encode()), ErrorCode.OVERLOADED);
