@@ -72,6 +72,7 @@ Through the same 40 pauses at 60 nodes, the worst result delay was 333 ms either
 
   So the 24 candidates now serve as a sample. Once two of them answer others and not this node, it pings all, and if most do so it is cut off.
   Waiting for spares to be tried one round after another took over 2 s. `PeersTest` leaves a node of 151 a third, a fifth and a tenth of its links.
+  The price: while a split of 151 nodes healed link by link, three nodes of the majority lost their lease for 76 to 150 ms, so their clients sent again.
   A sample can still mislead, when a node keeps just its successors or about half of its links.
 - Seed 910190 showed an older gap. A paused node woke behind a one-way cut, and answered pings from before the cut, which gave a node that was
   cut off half a second of lease. I first let only pings from the last 75 ms count after a gap in a node's answers, and seed 1016759 hit those 75 ms.

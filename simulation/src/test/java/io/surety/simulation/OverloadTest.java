@@ -189,7 +189,8 @@ class OverloadTest {
         int firstLate = (int) exactAtFirst(background);
         int caughtUp =
                 firstLate + background.subList(firstLate, background.size()).indexOf("exact");
-        assertThat(outOfOrder(live.checkedLabels("tolerant"), background)).isSubsetOf(caughtUp);
+        assertThat(outOfOrder(live.checkedLabels("tolerant"), background))
+                .allMatch(slide -> slide == caughtUp && slide >= firstLate);
     }
 
     /** The slides at which the higher priority was degraded or late, while the lower was exact and on time. */
