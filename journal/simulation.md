@@ -58,6 +58,7 @@ five kept seeds passed, and 4 of the seeds from 1 to 250 failed.
 | 19 | 313444 | `RecoveryTest` | A node with an old disk never found the controller again. | It still reached a majority of the nodes that it knew, and its own control replica told it the news. So it never asked who the members were, and could not call the newcomer that led. | Until it has joined, a node learns the members from any control state. |
 | 20 | 500079 | `SnapshotTest` | **Blocks were lost with one disk.** | Both other replicas had taken snapshots without the blocks under them. | [A snapshot waits for two copies](snapshots-and-blocks.md). |
 | 21 | 1119744 | `PartitionTest` | A late reading was saved, and counted. | A new leader had been cut off since before its stream went live, and still judged by the manual clock. | A leader whose manual clock is behind its log gives no verdict. |
+| 22 | 1200870 | `RecoveryTest` | No controller was ever elected. | The deciding voter had been down when a node was removed, and its guard waited for that node. | A node with no controller asks its peers who has been removed. |
 
 Bugs 4 and 5 appeared only once the schedule struck a node again during its repair, and lost a second node: 2,500
 seeds of the gentler one had shown neither.

@@ -7,6 +7,22 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RecoveryTest {
+    /** Its vote is needed to elect the controller, so no controller can tell it. */
+    @Test
+    void aNodeThatWasDownLearnsFromItsPeersWhomNotToWaitFor() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 5);
+        cluster.machine(1).kill();
+        cluster.machine(2).kill();
+        cluster.simulation().runFor(2_000);
+        var _ = cluster.gateway(0).removeNode(cluster.id(1));
+        cluster.simulation().runFor(10_000);
+
+        cluster.restart(2);
+        cluster.simulation().runFor(30_000);
+
+        assertThat(cluster.status(2).controller()).isNotNull();
+        assertThat(cluster.status(2).serving()).isTrue();
+    }
     /** The node is not cut off, and its own control replica tells it the news, so it has no cause to ask around. */
     @Test
     void anOldDiskFindsAControllerThatItHasNeverHeardOf() {

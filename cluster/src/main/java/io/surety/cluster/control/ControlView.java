@@ -233,9 +233,10 @@ public final class ControlView implements FeedDirectory {
     private void peekIfUnheard() {
         List<NodeAddress> nodes = formation.identity().nodes();
         if (links.platform().clock().monotonicMs() - heardAtMs > PATIENCE_MS) {
-            String node =
-                    nodes.get(links.platform().random().nextInt(nodes.size())).id();
-            loop.when(links.rpc().call(node, ControlCalls.PEEK, state.version()), this::adopt, Async::expected);
+            NodeAddress node = nodes.get(links.platform().random().nextInt(nodes.size()));
+            loop.when(links.rpc().call(node.id(), ControlCalls.PEEK, state.version()), this::adopt, Async::expected);
+            // The election may need this node's vote, while its old-disk guard waits for a node that has been removed.
+            formation.consult(node.id(), node.peer());
         }
         loop.schedule(PEEK_PERIOD_MS, this::peekIfUnheard);
     }

@@ -121,8 +121,8 @@ public final class Formation {
         });
     }
 
-    /** Asks a node of this cluster who the members are, since all those that this one knows of may be gone. */
-    void consult(String node, String address) {
+    /** Asks a node of this cluster who the members are, and who has been removed, for when no controller can say. */
+    public void consult(String node, String address) {
         consulted.add(node);
         ask(address);
     }
