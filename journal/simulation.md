@@ -80,6 +80,21 @@ seeds of the gentler one had shown neither.
   ([stale attempts](stale-attempts.md)).
 - A 410 was judged against a task's first result even where the reply that named it had been lost.
 
+## The last four batches
+
+Each had 20,400 fresh seeds, with the batch before's fixes in.
+
+| seeds from | failed | what they were |
+| --- | --- | --- |
+| 1,000,000 | 4 | Two faults of the cut-off rule, and two contacts that the check had missed (above). |
+| 1,100,000 | 1 | Bug 21. |
+| 1,200,000 | 1 | Bug 22. |
+| 1,300,000 | 1 | Seed 1302166, which still fails. |
+
+In 1302166 a new root withheld two partitions from slide 5, and worked out `coverage` from row counts that the last root had heard for slide 8. Those
+are the last known counts, as promised, but `LabelsKeepTheContract` allows only counts from up to the result's own slide. No row was wrong. I changed neither.
+A header that kept each partition's count at its own slide would satisfy both.
+
 ## A wrong guess
 
 Bug 7 looked like a lost block. A replica installs a snapshot before it has copied the blocks that the snapshot stands
