@@ -128,3 +128,31 @@ The left column alone is nearly the target's 67 ns, and is many passes over the 
 
 Five million would need followers that only store the log. A fault would then mean replaying it, and the delay through faults
 matters more. Text over HTTP pays for all of the above, for [parsing](text-parsing.md) and for smaller batches, and is at about a third of its target.
+
+## Against the baseline again
+
+`c2f5f69` and the baseline, alternately, on an otherwise idle machine with 32 cores, with `-XX:MaxRAM=32g`. Each turn ran these three side by side on eight cores
+each, and a fourth cluster of `c2f5f69` whose scenario changed from turn to turn. No answer that was checked was wrong.
+
+| | baseline | `c2f5f69` |
+| --- | --- | --- |
+| `faults --window 120 --seconds 60`: worst delay, ms | three timeouts; then 640 | 623, 288, 503 |
+| acknowledgement p99, ms | 733 | 297, 293, 287 |
+| `steady --window 300 --seconds 100`: delay p99, ms | 109, 94, 106 | 86, 67, 83 |
+| acknowledgement p99, ms | 72, 77, 71 | 53, 63, 54 |
+| cores | 0.95, 0.98, 0.93 | 0.78, 0.80, 0.70 |
+| resident, GB | 10.5, 8.9, 7.6 | 2.8, 2.7, 2.8 |
+| `flat-out --window 600 --seconds 900`: million per CPU-second | 1.15, 1.16, 1.28 | 1.86, 1.85, 2.20 |
+| resident, GB | 10.3, 10.2, 10.8 | 3.6, 3.6, 3.6 |
+
+The timeouts were my mistake and not hangs: the limit was 262 s, and the baseline had reached fault 22 or 24. Given longer, beside other clusters, it finished in 305 s.
+One run does not show that the worst delay through faults has improved. The 623 ms followed a kill, with seed 508981119.
+
+With the whole hour, `5d74b13` did better than with short windows: 291 and 428 ms through faults, p99 41 ms, and 0.58 cores. I had blamed the other clusters for the
+short runs' p99, but a short run alone gave 70 ms. A cold JVM would explain it; that was not profiled. The baseline was not run again with the hour.
+
+The table in the manual had been from an earlier build, alone on a machine with 8 cores: 240, 480, 552 and 586 ms through faults; 328 and 732 ms through 24 in bursts; p99 41 and 42 ms, and 67
+with every row; 0.77 and 0.79 cores; 4.3 and 4.4 GB; 1.37 million flat out, and 0.54 over HTTP. On five busy cores, TLS had taken a short `steady` from 1.08 cores to 1.26.
+
+`bench examples` came out lower in every row than on the busy machine before: at 50,000 plugs, by 7% to 48% for each CPU-second, and `outliers_1h` from 870,000 to 500,000.
+The machine, the neighbours and the build all differed, and each is one short run, so the cause is not known.

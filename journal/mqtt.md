@@ -59,6 +59,9 @@ Four later runs, at loads of 60 to 150, took 20.3 s plain and 17.1, 22.5 and 33.
 and 6.9 and 7.7 s with TLS, with 41,000 and 122,000. The nodes do not shed late messages
 cheaply, so when short of CPU they stay behind for tens of seconds.
 
+On an idle machine, with four cores a node, `5d74b13` took 3.2 s plain, and 8.1 and 8.2 s with TLS. So other work was not the only reason that TLS misses the lateness of 5 s.
+Of the 17 runs with TLS on the busy machine, the median took 12.2 s, and only the best, at 4.8 s, refused nothing.
+
 Handshakes on their own threads won all three pairs (a third, with the longer queue, was 13.1 against 16.0 s), though the load differed within each.
 The longer accept queue ends the overflows, of which each run had thousands, but did not measurably shorten a reconnection. The larger
 heap cut the nodes from about 7 cores to 5 and doubled their memory: with the default, each paused about 360 times, for 6 s in all.
