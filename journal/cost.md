@@ -154,5 +154,5 @@ short runs' p99, but a short run alone gave 70 ms. A cold JVM would explain it; 
 The table in the manual had been from an earlier build, alone on a machine with 8 cores: 240, 480, 552 and 586 ms through faults; 328 and 732 ms through 24 in bursts; p99 41 and 42 ms, and 67
 with every row; 0.77 and 0.79 cores; 4.3 and 4.4 GB; 1.37 million flat out, and 0.54 over HTTP. On five busy cores, TLS had taken a short `steady` from 1.08 cores to 1.26.
 
-`bench examples` came out lower in every row than on the busy machine before: at 50,000 plugs, by 7% to 48% for each CPU-second, and `outliers_1h` from 870,000 to 500,000.
+`bench examples` came out lower in every row than on the busy machine before: at 50,000 plugs, by 6% to 48% for each CPU-second, and `outliers_1h` from 870,000 to 500,000.
 The machine, the neighbours and the build all differed, and each is one short run, so the cause is not known.
