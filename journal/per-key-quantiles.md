@@ -93,3 +93,21 @@ The dry run gave 24 MB for the 52 that the benchmark held on `moving`: it left o
 - These two tasks are still the slowest, at about a quarter of the outliers, which have gained more. Their rows change often, and each passes through
   the stages as an object. With a 120 s window, `plug_medians` sends 81 MB of results where the outliers send 0.5.
 - A restart loads the window from blocks, with no checkpoint.
+
+## A regression that was not there
+
+One run of the examples' table came out up to half below the last, so we ran `88ba0ad` and `873efff` alternately, three times, on a quiet 32-core machine.
+Two clusters ran side by side, on six cores each, with `bench examples --window 120 --seconds 240 --sizes 50000 --seed 31`.
+
+| thousands of readings a CPU-second | `88ba0ad` | `873efff` |
+| --- | --- | --- |
+| `outliers_1h` | 445, 554, 471 | 650, 726, 663 |
+| `top_homes` | 451, 521, 518 | 667, 661, 557 |
+| `plug_medians` | 233, 245, 238 | 273, 274, 219 |
+| `typical_plug` | 246, 241, 252 | 259, 242, 230 |
+| `fleet_24h` | 534, 596, 609 | 827, 898, 869 |
+| `silent_plugs` | 253, 316, 326 | 325, 396, 317 |
+| `service_latency` | 349, 325, 363 | 399, 445, 369 |
+| `debs_outliers_1h` | 534, 535, 550 | 712, 717, 797 |
+
+No task is clearly slower. But the two per-key quantiles gained nothing from cheaper ingest, so they now cost about 2.6 times as much as the outliers.
