@@ -24,3 +24,9 @@ The simulation loses messages all the time, but it allows 40 s for recovery, and
 After 1.2 s the caller asks whether the other node is still at work on the call, and fails it if not. The question follows the request on its connection,
 and the answer follows the reply, so neither can overtake a large message. A slow call goes on waiting. Were the answer ever wrong, it would only
 say "send again". Calls that wait for the next slide end within about a second, so a healthy cluster seldom asks.
+
+## A call that is not lost, but stuck
+
+A later run (seed 31002) failed the same check under a hung disk. The node gave up the lead at once, but a batch was on a worker that was stuck on the
+disk, and only that worker could fail it. The node truthfully said that it was still at work, so the merged requests behind it waited until the disk woke.
+Now the main loop looks at each waiting call twice a second, and fails it if the replica no longer leads.

@@ -4,9 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.platform.sim.SimulatedDisk;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RecoveryTest {
+    @Test
+    void aBatchAtALeaderWhoseWorkersAreStuckMovesOnToTheNextLeader() {
+        LiveCluster live = new LiveCluster(1, 3);
+        live.start("outliers priority: 0");
+        // Just before the next second's batches.
+        live.simulation.runFor(950);
+        IntStream.range(0, 2).forEach(worker -> live.cluster.machine(1).stallWorker(worker, 12_000));
+        live.run(15);
+
+        assertThat(live.refused()).isZero();
+    }
     /** Its vote is needed to elect the controller, so no controller can tell it. */
     @Test
     void aNodeThatWasDownLearnsFromItsPeersWhomNotToWaitFor() {

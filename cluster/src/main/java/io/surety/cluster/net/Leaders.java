@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Carries requests to whichever replica leads a group, through failovers. Any loop may call. */
 public final class Leaders {
     private static final long RETRY_DELAY_MS = 15;
+    private static final long DEPOSED_CHECK_MS = 500;
     private static final Codec<Envelope> ENVELOPE = new Codec<>(
             (out, envelope) -> out.putString(envelope.group)
                     .putString(envelope.method)
@@ -120,7 +121,10 @@ public final class Leaders {
         if (office != null) {
             Function<byte[], CompletableFuture<byte[]>> handler = office.handlers.get(envelope.method);
             if (office.group.leads() && handler != null) {
-                return handler.apply(envelope.request);
+                CompletableFuture<byte[]> reply =
+                        handler.apply(envelope.request).copy();
+                failIfDeposed(office, envelope.group, reply);
+                return reply;
             }
             // One more hop reaches a leader that the caller does not know, or cannot reach itself.
             String leader = office.group.status().leader();
@@ -130,6 +134,20 @@ public final class Leaders {
             }
         }
         return Async.unavailable(envelope.group + " has no leader just now");
+    }
+
+    /** A replica whose loop is stuck on its disk loses the lead, but cannot itself tell those who are waiting. */
+    private void failIfDeposed(Office office, String group, CompletableFuture<byte[]> reply) {
+        loop.schedule(DEPOSED_CHECK_MS, () -> {
+            if (reply.isDone()) {
+                return;
+            }
+            if (office.group.leads()) {
+                failIfDeposed(office, group, reply);
+            } else {
+                reply.completeExceptionally(SuretyException.unavailable(peers.self() + " no longer leads " + group));
+            }
+        });
     }
 
     private final class Delivery<A> {
