@@ -36,11 +36,7 @@ class FallbackFaultsTest {
             }
         }
         setCost(live, 0);
-        live.runUntil(
-                "the overload ends",
-                120,
-                () -> !live.actions("ended the overload").isEmpty());
-        live.run(10);
+        live.runPastTheOverload();
 
         assertThat(live.checkedLabels("tolerant")).endsWith("exact");
         assertThat(live.checkedLabels("strict")).allMatch(label -> label.startsWith("exact"));

@@ -181,6 +181,11 @@ final class LiveCluster {
         from = simulation.nowMs() / 1000 - 2;
     }
 
+    void runPastTheOverload() {
+        runUntil("the overload ends", 120, () -> !actions("ended the overload").isEmpty());
+        run(10);
+    }
+
     int refused() {
         return refused;
     }

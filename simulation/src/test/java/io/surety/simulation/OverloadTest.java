@@ -170,11 +170,7 @@ class OverloadTest {
     }
 
     private void requireRecovery() {
-        live.runUntil(
-                "the overload ends",
-                120,
-                () -> !live.actions("ended the overload").isEmpty());
-        live.run(10);
+        live.runPastTheOverload();
         assertThat(live.checkedLabels("tolerant")).endsWith("exact");
         for (String task : List.of("strict", "background")) {
             assertThat(live.checkedLabels(task))
