@@ -160,6 +160,17 @@ class PlannerTest {
             SELECT window_end > TIMESTAMP '2027-01-01 00:00:00.0005' FROM $P         | column 21: times are whole milliseconds
             SELECT window_end + INTERVAL '0.0005' SECOND FROM $P                     | column 21: times are whole milliseconds
             SELECT window_end - INTERVAL '1:00.001001' MINUTE TO SECOND FROM $P      | times are whole milliseconds
+            SELECT home FROM $P LIMIT 1, 2 OFFSET 3                                  | 'LIMIT start, count' is not allowed
+            SELECT home, m FROM $P ORDER BY 2.5 LIMIT 1                              | a whole number
+            SELECT home, m FROM $P ORDER BY 4294967298 LIMIT 1                       | a whole number
+            SELECT COUNT(*) AS n FROM $W GROUP BY window_end, home ORDER BY SUM(n) LIMIT 1 | cannot be nested
+            SELECT COUNT(*) FROM $W GROUP BY window_end, ()                          | a list in parentheses
+            SELECT * FROM (SELECT window_end, -m FROM $P) NATURAL JOIN (SELECT window_end, -g FROM $F) | a column with no name
+            WITH t AS (SELECT m FROM $P), T AS (SELECT -m AS m FROM $P) SELECT m FROM t | already has a query called T
+            WITH RECURSIVE readings AS (SELECT * FROM readings) SELECT * FROM $F     | column 16: WITH RECURSIVE is not supported
+            SELECT window_end + INTERVAL '613566757' WEEK(9) FROM $P                 | column 21: INTERVAL '613566757' WEEK(9) is too long
+            SELECT CAST(home AS INTERVAL SECOND) FROM $P                             | column 8: CAST can give
+            SELECT "PERCENTILE_DISC WITHIN GROUP"(load) FROM $W GROUP BY window_end  | column 8: write PERCENTILE_DISC(fraction)
             SELECT home FROM $P LIMIT ?                                              | a whole number
             SELECT COUNT(*) FROM $W JOIN $F USING (window_end) WHERE load > g GROUP BY window_end | single readings
             SELECT PERCENTILE_CONT(0.5) WITHIN GROUP (ORDER BY load) FROM $W GROUP BY window_end  | PERCENTILE_CONT is not

@@ -36,6 +36,7 @@ final class ExpressionBinder {
                 bound = switch (node) {
                     case SqlLiteral literal -> Literals.of(literal);
                     case SqlCall call -> call(call);
+                    case SqlNodeList _ -> throw new Refusal("a list in parentheses is not supported here");
                     default -> throw new Refusal(node + " is not supported");
                 };
             }
@@ -106,7 +107,7 @@ final class ExpressionBinder {
             boolean unchanged = Terms.isExact(value.type()) && value.type().scale() <= places;
             return unchanged ? value : Terms.cast(value, Terms.decimal(places));
         }
-        throw new Refusal(name + " is not supported");
+        throw new Refusal(AggregateCall.isAggregate(call) ? "aggregates cannot be nested" : name + " is not supported");
     }
 
     private Expression operand(SqlCall call, int index) {
@@ -201,15 +202,17 @@ final class ExpressionBinder {
         if (call.operandCount() > 2) {
             throw new Refusal("CAST with a FORMAT is not supported");
         }
+        if (!(call.operand(1) instanceof SqlDataTypeSpec target)) {
+            throw unknownType();
+        }
         Expression value = operand(call, 0);
-        SqlDataTypeSpec target = call.operand(1);
         ColumnType type = switch (target.getTypeName().toString().toUpperCase(Locale.ROOT)) {
             case "BIGINT" -> ColumnType.BIGINT;
             case "DOUBLE", "FLOAT" -> ColumnType.DOUBLE;
             case "BOOLEAN" -> ColumnType.BOOLEAN;
             case "TIMESTAMP" -> timestamp((SqlBasicTypeNameSpec) target.getTypeNameSpec());
             case "DECIMAL" -> decimal((SqlBasicTypeNameSpec) target.getTypeNameSpec());
-            default -> throw new Refusal("CAST can give BIGINT, DECIMAL(p,s) or DOUBLE");
+            default -> throw unknownType();
         };
         return Terms.cast(value, type);
     }
@@ -228,6 +231,10 @@ final class ExpressionBinder {
             throw new Refusal("DECIMAL(p,s) needs 1 <= p <= " + Terms.MAX_SCALE + " and s <= p");
         }
         return ColumnType.decimal(precision, scale);
+    }
+
+    private static Refusal unknownType() {
+        return new Refusal("CAST can give BIGINT, DECIMAL(p,s) or DOUBLE");
     }
 
     private static Refusal subquery() {

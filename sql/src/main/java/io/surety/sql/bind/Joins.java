@@ -15,6 +15,7 @@ import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,11 @@ final class Joins {
         Expression rest = null;
         if (join.isNatural() || join.getConditionType() == JoinConditionType.USING) {
             for (SqlIdentifier name : sharedColumns(join, left, right)) {
+                if (join.isNatural() && SqlUtil.isGeneratedAlias(name.getSimple())) {
+                    // In SQL such columns have no name to match by, but Calcite gives both the same one.
+                    throw new Refusal(
+                            join, "both sides have a column with no name; name it, or join USING (window_end)");
+                }
                 Expression first = Objects.requireNonNull(left.find(name));
                 Expression second = Objects.requireNonNull(right.find(name));
                 if (first instanceof Expression.WindowEnd && second instanceof Expression.WindowEnd) {

@@ -20,6 +20,9 @@ final class Literals {
 
     private static final Pattern FINER_THAN_MS = Pattern.compile("\\.[0-9]{3}0*[1-9]");
 
+    /** Calcite holds weeks as an int of days, and lets that wrap round. */
+    private static final Pattern TOO_MANY_WEEKS = Pattern.compile("[1-9][0-9]{8}");
+
     private Literals() {}
 
     static Literal of(SqlLiteral literal) {
@@ -59,9 +62,12 @@ final class Literals {
         if (interval.getTypeName().getFamily() != SqlTypeFamily.INTERVAL_DAY_TIME) {
             throw new Refusal(node, "months and years have no fixed length; use days");
         }
-        checkWholeMs(
-                node,
-                interval.getValueAs(SqlIntervalLiteral.IntervalValue.class).getIntervalLiteral());
+        SqlIntervalLiteral.IntervalValue value = interval.getValueAs(SqlIntervalLiteral.IntervalValue.class);
+        checkWholeMs(node, value.getIntervalLiteral());
+        if (value.getIntervalQualifier().isWeek()
+                && TOO_MANY_WEEKS.matcher(value.getIntervalLiteral()).find()) {
+            throw new Refusal(node, node + " is too long");
+        }
         try {
             return interval.getValueAs(Long.class);
         } catch (RuntimeException malformed) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -77,8 +78,15 @@ final class QueryBinder {
         Map<String, Relation> outer = namedQueries;
         namedQueries = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         namedQueries.putAll(outer);
+        Set<String> declared = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         for (SqlNode node : with.withList) {
             SqlWithItem item = (SqlWithItem) node;
+            if (item.recursive.booleanValue()) {
+                throw new Refusal(item.name, "WITH RECURSIVE is not supported");
+            }
+            if (!declared.add(item.name.getSimple())) {
+                throw new Refusal(item.name, "this WITH already has a query called " + item.name);
+            }
             List<SqlNode> names = Objects.<List<SqlNode>>requireNonNullElse(item.columnList, List.of());
             namedQueries.put(item.name.getSimple(), renamed(query(item.query), names));
         }

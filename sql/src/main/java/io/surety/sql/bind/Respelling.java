@@ -28,8 +28,13 @@ final class Respelling extends SqlShuttle {
             ReturnTypes.ARG0_FORCE_NULLABLE,
             OperandTypes.VARIADIC);
 
+    private static final String PERCENTILE_FORM = "write PERCENTILE_DISC(fraction) WITHIN GROUP (ORDER BY value)";
+
     @Override
     public @Nullable SqlNode visit(SqlCall call) {
+        if (call.getOperator().getName().equalsIgnoreCase(PERCENTILE.getName())) {
+            throw new Refusal(call, PERCENTILE_FORM);
+        }
         SqlNode node = super.visit(call);
         if (node instanceof SqlSelect select && select.getFrom() instanceof SqlJoin join) {
             qualifyWindowEnd(select, join);
@@ -44,7 +49,7 @@ final class Respelling extends SqlShuttle {
         }
         SqlNodeList order = within.operand(1);
         if (function.operandCount() != 1 || order.size() != 1) {
-            throw new Refusal(function, "write PERCENTILE_DISC(fraction) WITHIN GROUP (ORDER BY value)");
+            throw new Refusal(function, PERCENTILE_FORM);
         }
         OrderItem item = OrderItem.of(order.get(0));
         SqlParserPos place = function.getParserPosition();

@@ -20,6 +20,7 @@ import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlOperatorTable;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.fun.SqlBasicAggFunction;
@@ -35,6 +36,7 @@ import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.util.SqlOperatorTables;
 import org.apache.calcite.sql.util.SqlShuttle;
 import org.apache.calcite.sql.validate.SqlConformanceEnum;
+import org.apache.calcite.sql.validate.SqlDelegatingConformance;
 import org.apache.calcite.sql.validate.SqlValidator;
 import org.apache.calcite.sql.validate.SqlValidatorUtil;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +46,13 @@ final class ValidatedSql {
     // The Babel parser reserves few words, so columns may have names such as value and power.
     private static final SqlParser.Config PARSER = SqlParser.config()
             .withParserFactory(SqlBabelParserImpl.FACTORY)
-            .withConformance(SqlConformanceEnum.LENIENT)
+            .withConformance(new SqlDelegatingConformance(SqlConformanceEnum.LENIENT) {
+                // The parser would let an OFFSET override the first number of LIMIT m, n.
+                @Override
+                public boolean isLimitStartCountAllowed() {
+                    return false;
+                }
+            })
             .withUnquotedCasing(Casing.UNCHANGED)
             .withCaseSensitive(false);
     private static final SqlValidator.Config VALIDATOR = SqlValidator.Config.DEFAULT
@@ -88,6 +96,10 @@ final class ValidatedSql {
 
     /** An ORDER BY item, with the select list's names and numbers replaced by what they stand for. */
     SqlNode expandOrder(SqlSelect select, SqlNode item, Scope from) {
+        // Calcite would cut any number down to an int, and take that for a column's.
+        if (item instanceof SqlNumericLiteral) {
+            var _ = Literals.wholeNumber(item, select.getSelectList().size());
+        }
         if (!AggregateCall.occursIn(item)) {
             return validator.expandOrderExpr(select, item);
         }
