@@ -55,8 +55,8 @@ final class Judge {
         Arrays.setAll(cursors, _ -> new Cursor());
     }
 
-    /** At the leader, turns a client's bytes into those for {@link #judge}. See {@link NumberedBatch#encode}. */
-    byte[] number(byte[] sent, long activeAfter) {
+    /** At the leader, turns a client's batch into the bytes for {@link #judge}. See {@link NumberedBatch#encode}. */
+    byte[] number(SentBatch sent, long activeAfter) {
         return numbered.encode(sent, store.keys(), activeAfter);
     }
 
@@ -97,12 +97,9 @@ final class Judge {
                 }
             }
         }
-        if (!rows.isEmpty()) {
-            numbered.fillKeys(keys);
-        }
         int[] unsaved = rows.toIntArray();
         long lastSlide = batch.size() == 0 ? Long.MIN_VALUE : StreamSchema.slideOf(timeOf(batch.size() - 1));
-        return new Ruling.Judged(unsaved, findings, batch.select(unsaved), clockMs, lastSlide);
+        return new Ruling.Judged(unsaved, findings, numbered.select(unsaved, keys), clockMs, lastSlide);
     }
 
     void keepWithin(Room heapRoom) {

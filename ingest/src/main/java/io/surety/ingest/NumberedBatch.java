@@ -5,7 +5,6 @@ import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
-import io.surety.protocol.bytes.MalformedBytesException;
 import io.surety.protocol.bytes.PackedLongs;
 import io.surety.storage.block.HashKeyTable;
 import java.util.Arrays;
@@ -25,7 +24,6 @@ final class NumberedBatch {
     private final ReadingBatch readings;
     private final ReadingBatch strangers;
     private final boolean[] isKey;
-    private final int[] columnStarts;
     private final boolean keysNeedChecks;
     private int[] ids = {};
     private long[] steps = {};
@@ -37,37 +35,32 @@ final class NumberedBatch {
         strangers = new ReadingBatch(schema, 0);
         isKey = new boolean[schema.columns().size()];
         schema.keyColumns().forEach(column -> isKey[column] = true);
-        columnStarts = new int[isKey.length + 1];
         keysNeedChecks = schema.keyColumns().stream()
                 .anyMatch(column -> schema.columns().get(column).type().kind() != ColumnType.Kind.BIGINT);
     }
 
-    /**
-     * Turns a client's bytes into the log's, numbering the keys that have a reading past a slide.
-     *
-     * @throws MalformedBytesException if they are not a batch of this stream
-     */
-    byte[] encode(byte[] sent, HashKeyTable keys, long activeAfter) {
-        readings.load(sent, columnStarts);
-        int rows = readings.size();
+    /** Turns a client's batch into the log's bytes, numbering the keys that have a reading past a slide. */
+    byte[] encode(SentBatch sent, HashKeyTable keys, long activeAfter) {
+        ReadingBatch batch = sent.readings();
+        int rows = batch.size();
         reserve(rows);
         for (int from = 0; from < rows; from += HashKeyTable.LOOKUP_ROWS) {
             int count = Math.min(HashKeyTable.LOOKUP_ROWS, rows - from);
-            keys.findAll(readings, from, count, ids);
+            keys.findAll(batch, from, count, ids);
             keys.keepActive(ids, from, count, activeAfter);
         }
         strangers.truncate(0);
         for (int row = 0, expected = 0; row < rows; row++, expected++) {
             if (ids[row] == HashKeyTable.ABSENT) {
                 strangerRows[strangers.size()] = row;
-                strangers.addRow(readings, row);
+                strangers.addRow(batch, row);
                 steps[row] = 0;
             } else {
                 steps[row] = (long) ids[row] - expected;
                 expected = ids[row];
             }
         }
-        ByteWriter out = new ByteWriter(64 + sent.length / 2);
+        ByteWriter out = new ByteWriter(64 + sent.byteCount() / 2);
         out.putSigned(activeAfter).putVarint(rows).putVarint(strangers.size());
         PackedLongs.write(out, strangerRows, 0, strangers.size());
         PackedLongs.write(out, steps, 0, rows);
@@ -75,7 +68,7 @@ final class NumberedBatch {
             if (isKey[column]) {
                 strangers.writeColumn(out, column);
             } else {
-                out.putRaw(sent, columnStarts[column], columnStarts[column + 1] - columnStarts[column]);
+                sent.copyColumn(out, column);
             }
         }
         return out.toBytes();
@@ -110,14 +103,14 @@ final class NumberedBatch {
                 }
             }
         }
-        keysFilled = false;
-        if (keysNeedChecks || hasManyStrangers()) {
-            fillKeys(keys);
+        keysFilled = keysNeedChecks || hasManyStrangers();
+        if (keysFilled) {
+            keys.copyKeys(ids, readings);
         }
         return true;
     }
 
-    /** The rows. Only strangers are sure to have their keys before {@link #fillKeys}. */
+    /** The rows. Only strangers are sure to have their keys. */
     ReadingBatch readings() {
         return readings;
     }
@@ -132,11 +125,15 @@ final class NumberedBatch {
         return strangers.size() > readings.size() / 8;
     }
 
-    void fillKeys(HashKeyTable keys) {
+    /** A copy of some rows, with their keys. */
+    ReadingBatch select(int[] rows, HashKeyTable keys) {
+        ReadingBatch selected = readings.select(rows);
         if (!keysFilled) {
-            keys.copyKeys(ids, readings);
-            keysFilled = true;
+            int[] selectedIds = new int[rows.length];
+            Arrays.setAll(selectedIds, index -> ids[rows[index]]);
+            keys.copyKeys(selectedIds, selected);
         }
+        return selected;
     }
 
     private void reserve(int rows) {

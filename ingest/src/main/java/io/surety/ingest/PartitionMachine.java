@@ -4,7 +4,6 @@ import io.surety.consensus.ReplicatedMachine;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
-import io.surety.protocol.bytes.MalformedBytesException;
 import io.surety.storage.SlideLog;
 import io.surety.storage.block.BlockStore;
 import java.util.ArrayList;
@@ -63,6 +62,11 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
                 : Math.min(spec.schema().closedThrough(atMs), tenure.through());
     }
 
+    /** The newest slide that a batch which arrives at this time is too late for. */
+    long closedOrDueThrough(long arrivalMs) {
+        return Math.max(store.closedThrough(), closableThrough(arrivalMs));
+    }
+
     long clockMs() {
         return clockMs;
     }
@@ -82,12 +86,10 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     }
 
     /**
-     * At the leader, makes the command for a client's bytes. Earlier entries have earlier stamps, so they cannot raise the
+     * At the leader, makes the command for a client's batch. Earlier entries have earlier stamps, so they cannot raise the
      * floor past what is forgotten by its arrival; one more slide allows for a clock that steps back.
-     *
-     * @throws MalformedBytesException if the bytes are not a batch of this stream
      */
-    Command.Ingest ingestOf(byte[] sent, long enteredMs, long arrivalMs) {
+    Command.Ingest ingestOf(SentBatch sent, long enteredMs, long arrivalMs) {
         long activeAfter = Math.max(store.floor(), forgottenThrough(Math.max(clockMs, arrivalMs)) + 1);
         return new Command.Ingest(enteredMs, arrivalMs, judge.number(sent, activeAfter));
     }

@@ -1,9 +1,12 @@
 package io.surety.ingest;
 
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -20,5 +23,29 @@ public record Receipt(Verdicts verdicts, List<Integer> elsewhere) {
     public static Receipt read(ByteReader in) {
         return new Receipt(
                 Verdicts.decode(in.getBytes()), Formats.readList(in, _ -> in.getCount(ReadingBatch.MAX_ROWS)));
+    }
+
+    /** Collects what became of a batch's rows, in any order. Those that it is not told of were saved. */
+    static final class Builder {
+        private final int rows;
+        private final Verdicts.Builder verdicts = new Verdicts.Builder();
+        private final List<Integer> elsewhere = new ArrayList<>();
+
+        Builder(int rows) {
+            this.rows = rows;
+        }
+
+        void give(int row, Verdict verdict, String detail) {
+            verdicts.add(row, verdict, detail);
+        }
+
+        void handBack(int row) {
+            elsewhere.add(row);
+        }
+
+        Receipt build() {
+            Collections.sort(elsewhere);
+            return new Receipt(verdicts.build(rows), elsewhere);
+        }
     }
 }

@@ -96,6 +96,7 @@ final class IngestBenchmark implements Partition.Listener {
         if (!order.equals("ordered")) {
             IntArrays.shuffle(rows, random);
         }
+        SentBatch sent = new SentBatch(fleet.schema());
         List<List<byte[]>> rounds = new ArrayList<>();
         for (int round = 0; round < ENTRIES_A_SECOND; round++) {
             int[] some = Arrays.copyOfRange(
@@ -105,8 +106,8 @@ final class IngestBenchmark implements Partition.Listener {
                 byte[] batch = part.readings().encode();
                 batchBytes += batch.length;
                 long startNs = THREADS.getCurrentThreadCpuTime();
-                Command.Ingest ingest =
-                        machines.get(part.partition()).ingestOf(batch, Long.MAX_VALUE, (START + second) * 1000);
+                Command.Ingest ingest = machines.get(part.partition())
+                        .ingestOf(sent.load(batch), Long.MAX_VALUE, (START + second) * 1000);
                 numberingNs += THREADS.getCurrentThreadCpuTime() - startNs;
                 logBytes += ingest.batch().length;
                 boolean twice = order.equals("resent") && round == ENTRIES_A_SECOND - 1;

@@ -82,7 +82,7 @@ class NumberedBatchTest implements Partition.Listener {
             batch.longs(SCHEMA.keyColumns().get(0))[row] = plug / 7;
             batch.longs(SCHEMA.keyColumns().get(1))[row] = plug;
         }
-        return machine.ingestOf(batch.encode(), Long.MAX_VALUE, second * 1000);
+        return machine.ingestOf(new SentBatch(SCHEMA).load(batch.encode()), Long.MAX_VALUE, second * 1000);
     }
 
     private List<Object> apply(List<Command> commands, long second, long floor) {

@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Times here are simulated, and so exact. */
@@ -49,10 +51,10 @@ class PartitionTest {
     @Test
     void aKeySentToTheWrongPartitionIsInvalid() {
         TestStream two = new TestStream(1, PLUGS, 2);
-        ReadingBatch batch = plugs(new long[] {now, 1, 1, 5});
+        ReadingBatch batch = plugs(new long[] {now, 1, 1, 5}, new long[] {now - 9000, 1, 1, 5});
         Partition other = two.partitions.get(1 - batch.partitionOf(0, 2));
-        assertThat(two.host.await(other.ingest(batch.encode())).verdicts().of(0))
-                .isEqualTo(Verdict.INVALID);
+        assertThat(two.host.await(other.ingest(batch.encode())).verdicts().count(Verdict.INVALID))
+                .isEqualTo(2);
     }
 
     @Test
@@ -72,6 +74,37 @@ class PartitionTest {
             assertThat(failure == null || ((SuretyException) failure).code() == ErrorCode.BAD_REQUEST)
                     .isTrue();
         }
+    }
+
+    @Test
+    void lateRowsGetTheirVerdictsWithoutTheLog() {
+        stream.send(plugs(new long[] {now, 1, 1, 5}, new long[] {now + 1000, 1, 1, 5}));
+        stream.advance(7000);
+        int entries = group.log.size();
+        Verdicts verdicts = stream.send(plugs(
+                new long[] {now + 1000, 1, 1, 6}, new long[] {now, 1, 1, 5}, new long[] {now + 1, 1, 1, 5}, new long[] {
+                    now, 2, 1, 5
+                }));
+        assertThat(IntStream.range(0, 4).mapToObj(verdicts::of))
+                .containsExactly(Verdict.CONFLICT, Verdict.DUPLICATE, Verdict.LATE, Verdict.LATE);
+        assertThat(group.log).hasSize(entries);
+    }
+
+    @Test
+    void aRowThatIsDueToCloseWaitsForTheBatchesAheadOfIt() {
+        var first = partition.ingest(fleet(now, 5000).encode());
+        stream.manualClockMs += 6000;
+        ReadingBatch again = fleet(now, 10_000);
+        again.addRow(fleet(now + 6000, 1), 0);
+        int entries = group.log.size();
+        Verdicts verdicts = stream.send(again);
+        assertThat(stream.host.await(first).verdicts()).isEqualTo(Verdicts.allSaved(5000));
+        assertThat(Stream.of(Verdict.DUPLICATE, Verdict.LATE, Verdict.SAVED).map(verdicts::count))
+                .containsExactly(5000, 5000, 1);
+        assertThat(Entry.decode(group.log.get(entries)).commands().getLast())
+                .isInstanceOfSatisfying(
+                        Command.Ingest.class,
+                        onTime -> assertThat(onTime.batch()).hasSizeLessThan(100));
     }
 
     @Test

@@ -114,14 +114,23 @@ public record Verdicts(int rows, List<Run> runs) {
 
         private int end;
 
+        /** Shared by the rows that follow with the same verdict and detail. */
+        private Run latest = new Run(0, 0, Verdict.SAVED, "");
+
         public Builder add(int row, Verdict verdict, String detail) {
-            return add(row, row, verdict, detail);
+            if (verdict != Verdict.SAVED) {
+                if (latest.verdict != verdict || !latest.detail.equals(detail)) {
+                    latest = new Run(row, row, verdict, detail);
+                }
+                cover(row);
+                byRow[row] = latest;
+            }
+            return this;
         }
 
         public Builder add(int first, int last, Verdict verdict, String detail) {
-            if (verdict != Verdict.SAVED) {
-                cover(last);
-                Arrays.fill(byRow, first, last + 1, new Run(first, last, verdict, detail));
+            for (int row = first; row <= last; row++) {
+                add(row, verdict, detail);
             }
             return this;
         }

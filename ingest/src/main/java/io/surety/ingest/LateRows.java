@@ -1,0 +1,107 @@
+package io.surety.ingest;
+
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.Verdict;
+import io.surety.storage.MissingSlidesException;
+import io.surety.storage.block.BlockStore;
+import io.surety.storage.block.HashKeyTable;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * Valid rows that came too late to be saved. A closed slide never changes, so one replica can tell by itself whether each
+ * is a duplicate, a conflict or late.
+ */
+final class LateRows {
+    private final PartitionMachine machine;
+    private final Details details;
+    /** In slide order. */
+    private final ReadingBatch readings;
+
+    private final long[] timesMs;
+    private final int[] requestRows;
+    private final int[] ids;
+    private int next;
+
+    /** Copies some rows of a batch. It may reorder the array. */
+    LateRows(PartitionMachine machine, Details details, ReadingBatch batch, int[] rows, IntUnaryOperator requestRow) {
+        this.machine = machine;
+        this.details = details;
+        int timeColumn = batch.schema().timeColumn();
+        sortBySlide(rows, batch.longs(timeColumn));
+        readings = batch.select(rows);
+        timesMs = readings.longs(timeColumn);
+        requestRows = new int[rows.length];
+        Arrays.setAll(requestRows, index -> requestRow.applyAsInt(rows[index]));
+        ids = new int[rows.length];
+    }
+
+    private static void sortBySlide(int[] rows, long[] timesMs) {
+        for (int index = 1; index < rows.length; index++) {
+            if (StreamSchema.slideOf(timesMs[rows[index]]) < StreamSchema.slideOf(timesMs[rows[index - 1]])) {
+                IntArrays.stableSort(
+                        rows,
+                        (one, other) ->
+                                Long.compare(StreamSchema.slideOf(timesMs[one]), StreamSchema.slideOf(timesMs[other])));
+                return;
+            }
+        }
+    }
+
+    long newestSlide() {
+        return StreamSchema.slideOf(timesMs[readings.size() - 1]);
+    }
+
+    boolean done() {
+        return next == readings.size();
+    }
+
+    /**
+     * Gives the rows of the next slide their verdicts.
+     *
+     * @throws MissingSlidesException if its block awaits repair
+     */
+    void judgeNextSlide(long clockMs, Receipt.Builder receipt) {
+        long slide = StreamSchema.slideOf(timesMs[next]);
+        int from = next;
+        while (next < readings.size() && timesMs[next] < slide * 1000) {
+            next++;
+        }
+        BlockStore store = machine.store();
+        if (slide > store.closedThrough()) {
+            // A fence came before the close, so the slide is a child's.
+            Arrays.stream(requestRows, from, next).forEach(receipt::handBack);
+            return;
+        }
+        // The floor starts at the origin, before which nothing was saved.
+        boolean forgotten = slide <= machine.forgottenThrough(clockMs)
+                || (slide <= store.floor() && slide > machine.spec().origin());
+        for (int row = from; row < next; row++) {
+            if ((row - from) % HashKeyTable.LOOKUP_ROWS == 0) {
+                store.keys().findAll(readings, row, Math.min(HashKeyTable.LOOKUP_ROWS, next - row), ids);
+            }
+            Verdict verdict = lookUp(slide, row, forgotten);
+            String detail = switch (verdict) {
+                case LATE -> forgotten ? details.forgotten : details.late;
+                case CONFLICT -> details.conflict;
+                case INVALID -> details.wrongPartition;
+                default -> "";
+            };
+            receipt.give(requestRows[row], verdict, detail);
+        }
+    }
+
+    private Verdict lookUp(long slide, int row, boolean forgotten) {
+        BlockStore store = machine.store();
+        if (ids[row] == HashKeyTable.ABSENT) {
+            return machine.spec().keys().contains(readings.hashOf(row)) ? Verdict.LATE : Verdict.INVALID;
+        }
+        if (forgotten || store.keys().isAfterNewest(ids[row], timesMs[row], readings.sequenceOf(row))) {
+            return Verdict.LATE;
+        }
+        Verdict earlier = store.search(slide).compare(ids[row], readings, row);
+        return earlier == null ? Verdict.LATE : earlier;
+    }
+}

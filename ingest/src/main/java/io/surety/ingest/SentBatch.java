@@ -1,0 +1,38 @@
+package io.surety.ingest;
+
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.MalformedBytesException;
+
+/** A client's batch at the leader, both decoded and as it was sent. One object serves batch after batch. */
+final class SentBatch {
+    private final ReadingBatch readings;
+    private final int[] columnStarts;
+    private byte[] bytes = {};
+
+    SentBatch(StreamSchema schema) {
+        readings = new ReadingBatch(schema, 0);
+        columnStarts = new int[schema.columns().size() + 1];
+    }
+
+    /** Replaces the last batch, or throws {@link MalformedBytesException} if the bytes are not one of this stream. */
+    SentBatch load(byte[] sent) {
+        bytes = sent;
+        readings.load(sent, columnStarts);
+        return this;
+    }
+
+    ReadingBatch readings() {
+        return readings;
+    }
+
+    int byteCount() {
+        return bytes.length;
+    }
+
+    /** Writes the sender's own bytes, which spares encoding them again. */
+    void copyColumn(ByteWriter out, int column) {
+        out.putRaw(bytes, columnStarts[column], columnStarts[column + 1] - columnStarts[column]);
+    }
+}

@@ -1,0 +1,176 @@
+package io.surety.ingest;
+
+import io.surety.ingest.Ruling.Finding;
+import io.surety.platform.Loop;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.SuretyException;
+import io.surety.storage.MissingSlidesException;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
+
+/**
+ * One client's batch at the leader, until every row has its verdict. Rows that are on time go through the log, and again
+ * if they must wait for a loan. Late rows never do, since they change nothing.
+ */
+final class Submission {
+    /** What all the submissions of a partition share. */
+    record Desk(
+            Loop loop,
+            PartitionMachine machine,
+            Proposer proposer,
+            Borrower borrower,
+            RowChecks checks,
+            Details details,
+            SentBatch scratch) {}
+
+    private final Desk desk;
+    private final PartitionMachine machine;
+    private final long arrivalMs;
+    private final CompletableFuture<Receipt> reply;
+    private final Receipt.Builder receipt;
+    private final Queue<LateRows> late = new ArrayDeque<>();
+    /** The client's row for each row that was last proposed. */
+    private IntUnaryOperator requestRow = row -> row;
+
+    private int rounds;
+
+    Submission(Desk desk, int rows, long arrivalMs, CompletableFuture<Receipt> reply) {
+        this.desk = desk;
+        this.machine = desk.machine;
+        this.arrivalMs = arrivalMs;
+        this.reply = reply;
+        receipt = new Receipt.Builder(rows);
+    }
+
+    void start(byte[] batch, long enteredMs) {
+        SentBatch sent = desk.scratch.load(batch);
+        ReadingBatch readings = sent.readings();
+        long[] timesMs = readings.longs(readings.schema().timeColumn());
+        long openFromMs = machine.closedOrDueThrough(arrivalMs) * 1000;
+        if (earliest(timesMs, readings.size()) < openFromMs && desk.checks.allValid(readings)) {
+            IntArrayList lateRows = new IntArrayList(readings.size());
+            IntArrayList openRows = new IntArrayList();
+            for (int row = 0; row < readings.size(); row++) {
+                (timesMs[row] < openFromMs ? lateRows : openRows).add(row);
+            }
+            late.add(new LateRows(machine, desk.details, readings, lateRows.toIntArray(), requestRow));
+            if (openRows.isEmpty()
+                    && late.element().newestSlide() <= machine.store().closedThrough()) {
+                judgeLateThen(this::finish);
+                return;
+            }
+            // Even with no rows, this commits the clock, and so closes what is due.
+            int[] proposed = openRows.toIntArray();
+            requestRow = row -> proposed[row];
+            sent.load(readings.select(proposed).encode());
+        }
+        desk.proposer.offer(
+                machine.ingestOf(sent, enteredMs, arrivalMs),
+                sent.readings().size(),
+                this::ruled,
+                reply::completeExceptionally);
+    }
+
+    private static long earliest(long[] timesMs, int rows) {
+        long earliestMs = Long.MAX_VALUE;
+        for (int row = 0; row < rows; row++) {
+            earliestMs = Math.min(earliestMs, timesMs[row]);
+        }
+        return earliestMs;
+    }
+
+    private void ruled(Object ruling) {
+        switch ((Ruling) ruling) {
+            case Ruling.Outdated _ -> fail(ErrorCode.UNAVAILABLE, "renumbered its keys meanwhile");
+            case Ruling.Judged judged -> {
+                desk.borrower.borrowAhead(judged.lastSlide());
+                if (judged.findings().contains(Finding.NO_ROOM)) {
+                    fail(
+                            ErrorCode.OVERLOADED,
+                            "holds as many keys, or readings of open seconds, as its share of the heap allows;"
+                                    + " wait for seconds to close, or give the nodes more memory");
+                } else {
+                    read(judged);
+                }
+            }
+        }
+    }
+
+    private void read(Ruling.Judged ruling) {
+        RulingReader reader = new RulingReader(machine, desk.details, ruling, requestRow, receipt);
+        int[] closed = reader.closed();
+        if (closed.length > 0) {
+            late.add(new LateRows(machine, desk.details, ruling.unsaved(), closed, reader::requestRowOf));
+        }
+        int[] deferred = reader.deferred();
+        judgeLateThen(() -> {
+            if (deferred.length == 0) {
+                finish();
+            } else {
+                borrowFor(
+                        ruling.unsaved().select(deferred),
+                        Arrays.stream(deferred).map(reader::requestRowOf).toArray());
+            }
+        });
+    }
+
+    /** One slide at a time, so that reading many blocks does not hold up the loop. */
+    private void judgeLateThen(Runnable next) {
+        if (reply.isDone()) {
+            return;
+        }
+        try {
+            if (!late.isEmpty()) {
+                late.element().judgeNextSlide(Math.max(arrivalMs, machine.clockMs()), receipt);
+                late.removeIf(LateRows::done);
+            }
+        } catch (MissingSlidesException missing) {
+            fail(ErrorCode.UNAVAILABLE, "is repairing its history: " + missing.getMessage());
+            return;
+        }
+        if (late.isEmpty()) {
+            next.run();
+        } else {
+            desk.loop.execute(() -> judgeLateThen(next));
+        }
+    }
+
+    private void borrowFor(ReadingBatch readings, int[] requestRows) {
+        if (rounds == desk.borrower.maxRounds()) {
+            fail(
+                    ErrorCode.UNAVAILABLE,
+                    "has used its share of max_rate, and cannot reach the partitions that have more");
+            return;
+        }
+        requestRow = row -> requestRows[row];
+        Map<Long, Long> rowsBySlide = Arrays.stream(
+                        readings.longs(readings.schema().timeColumn()))
+                .mapToObj(StreamSchema::slideOf)
+                .collect(Collectors.groupingBy(slide -> slide, TreeMap::new, Collectors.counting()));
+        desk.borrower.borrow(
+                rowsBySlide,
+                rounds++,
+                () -> desk.proposer.hurry(
+                        machine.ingestOf(desk.scratch.load(readings.encode()), Long.MAX_VALUE, Long.MIN_VALUE),
+                        this::ruled,
+                        reply::completeExceptionally));
+    }
+
+    private void finish() {
+        reply.complete(receipt.build());
+    }
+
+    private void fail(ErrorCode code, String why) {
+        reply.completeExceptionally(
+                new SuretyException(code, "partition " + machine.spec().partition() + " " + why));
+    }
+}
