@@ -25,8 +25,7 @@ final class BlockFormat {
 
     private BlockFormat() {}
 
-    /** Writes the rows in the given order. */
-    static byte[] encode(int[] stamps, long[][] columns, int[] order, int size) {
+    static byte[] encode(SortedRows sorted, int size) {
         int pages = Math.ceilDiv(size, PAGE_ROWS);
         long[] bounds = new long[pages + 1];
         long[] lengths = new long[pages];
@@ -37,14 +36,11 @@ final class BlockFormat {
             int from = page * PAGE_ROWS;
             int rows = Math.min(PAGE_ROWS, size - from);
             int start = body.size();
-            for (int i = 0; i < rows; i++) {
-                int stamp = stamps[order[from + i]];
-                chunk[i] = Integer.toUnsignedLong(stamp) >>> SlideReadings.MILLISECOND_BITS;
-                milliseconds[i] = stamp & SlideReadings.MILLISECOND_MASK;
-            }
+            sorted.stamps(from, rows, chunk);
+            splitStamps(chunk, milliseconds, rows);
             writeChunk(body, chunk, rows);
-            for (int position = 0; position < columns.length; position++) {
-                gather(columns[position], order, from, rows, chunk);
+            for (int position = 0; position < sorted.columnCount(); position++) {
+                sorted.column(position, from, rows, chunk);
                 writeChunk(body, chunk, rows);
                 if (position == 0) {
                     bounds[page] = chunk[0];
@@ -121,9 +117,11 @@ final class BlockFormat {
         bytes[start - 1] = (byte) (length >>> Byte.SIZE);
     }
 
-    private static void gather(long[] column, int[] order, int from, int rows, long[] into) {
+    /** Leaves key ids in place of the stamps. */
+    private static void splitStamps(long[] stamps, long[] milliseconds, int rows) {
         for (int i = 0; i < rows; i++) {
-            into[i] = column[order[from + i]];
+            milliseconds[i] = stamps[i] & SlideReadings.MILLISECOND_MASK;
+            stamps[i] >>>= SlideReadings.MILLISECOND_BITS;
         }
     }
 

@@ -36,7 +36,6 @@ public final class BlockStore implements BlockSource {
     private final long hashSeed;
     private final SpareColumns spares = new SpareColumns();
     private final SpareIds spareIds = new SpareIds();
-    private final RowSorter sorter = new RowSorter();
     private final Long2ObjectSortedMap<SlideReadings> open = new Long2ObjectAVLTreeMap<>();
     private final Long2ObjectLinkedOpenHashMap<PagedBlock> blocks = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectLinkedOpenHashMap<SlideReadings> searches = new Long2ObjectLinkedOpenHashMap<>();
@@ -131,7 +130,7 @@ public final class BlockStore implements BlockSource {
     /** What an open slide would be if it closed now, or null if it has no readings. */
     public @Nullable Block preview(long slide) {
         SlideReadings readings = open.get(slide);
-        return readings == null ? null : readings.seal(sorter);
+        return readings == null ? null : readings.seal();
     }
 
     /** Seals the open slides up to this one and logs them, with the empty ones between. Returns their row count. */
@@ -149,7 +148,7 @@ public final class BlockStore implements BlockSource {
             lastClosedRows = readings.size();
             // A replay after a restart finds most of its blocks already there.
             if (closing > held) {
-                PagedBlock block = readings.seal(sorter);
+                PagedBlock block = readings.seal();
                 items.add(new Span.Item(closing, block.bytes()));
                 cache(closing, block);
             }

@@ -1,7 +1,8 @@
 package io.surety.storage.block;
 
+import static io.surety.storage.block.SlideReadings.MILLISECOND_BITS;
+
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** Orders a slide's rows by value, then key id, then arrival, with a radix sort whose buffers it keeps. */
 final class RowSorter {
@@ -9,123 +10,174 @@ final class RowSorter {
     private static final int MIN_DIGIT_BITS = 4;
     private static final int MAX_IDS_A_ROW = 4;
 
-    /** Buffers larger than this are given up once slides are much smaller. */
-    private static final int MIN_KEPT_ROWS = 1 << 17;
+    /** Buffers are given up once so many slides in a row have needed under a quarter of them. */
+    private static final int MAX_SMALL_SLIDES = 256;
 
-    private final int[] offsets = new int[1 << MAX_DIGIT_BITS];
+    /** No stamp or row number has all its bits set. */
+    private static final long NO_ROW = -1;
 
-    /** Each entry is 32 bits of sort key above a row number. */
-    private long[] entries = new long[0];
+    /** A loop's partitions take turns, so one set of buffers serves them all, and stays in the processor's cache. */
+    private static final ThreadLocal<RowSorter> OF_THREAD = ThreadLocal.withInitial(RowSorter::new);
 
-    private long[] spare = new long[0];
-    private int[] order = new int[0];
-    private int[] rowByKey = new int[0];
+    private final int[] offsets = new int[2 << MAX_DIGIT_BITS];
 
-    /** The rows in order, in an array that the next call reuses. */
-    int[] sort(int[] stamps, long @Nullable [] values, int size) {
-        if (order.length < size || order.length > Math.max(MIN_KEPT_ROWS, 4L * size)) {
-            order = new int[size + size / 8];
-            entries = new long[order.length];
-            spare = new long[order.length];
-        }
-        sortByKey(stamps, size);
-        int rest = values == null ? size : sortByValue(values, size);
-        for (int i = 0; i < rest; i++) {
-            order[size - rest + i] = (int) entries[i];
-        }
-        return order;
+    /** As in {@link SortedRows}. */
+    private long[] entries = {};
+
+    private long[] spare = {};
+    private int smallSlides;
+
+    private RowSorter() {}
+
+    /** The result lasts until this thread's next call. The first of the columns is the value, if there is one. */
+    static SortedRows sort(int[] stamps, long[][] columns, boolean hasValue, int size) {
+        return OF_THREAD.get().sortRows(stamps, columns, hasValue, size);
     }
 
-    private void sortByKey(int[] stamps, int size) {
+    private SortedRows sortRows(int[] stamps, long[][] columns, boolean hasValue, int size) {
         int maxId = 0;
         for (int row = 0; row < size; row++) {
-            maxId = Math.max(maxId, stamps[row] >>> SlideReadings.MILLISECOND_BITS);
+            maxId = Math.max(maxId, stamps[row] >>> MILLISECOND_BITS);
         }
-        if (size > maxId + 1 || maxId / MAX_IDS_A_ROW > size || !placeByKey(stamps, size, maxId + 1)) {
-            for (int row = 0; row < size; row++) {
-                entries[row] = (long) (stamps[row] >>> SlideReadings.MILLISECOND_BITS) << Integer.SIZE | row;
-            }
-            sortEntries(size, Integer.SIZE - Integer.numberOfLeadingZeros(maxId));
-        }
-    }
-
-    /** Sorts in one step, by putting each row at its key's place. Says whether that worked: no key had two rows. */
-    private boolean placeByKey(int[] stamps, int size, int idLimit) {
-        if (rowByKey.length < idLimit) {
-            rowByKey = new int[idLimit + idLimit / 8];
-        }
-        Arrays.fill(rowByKey, 0, idLimit, -1);
-        for (int row = 0; row < size; row++) {
-            rowByKey[stamps[row] >>> SlideReadings.MILLISECOND_BITS] = row;
-        }
-        int found = 0;
-        for (int id = 0; id < idLimit; id++) {
-            // The last id has a row, so this never writes past the rows.
-            entries[found] = rowByKey[id];
-            found += ~rowByKey[id] >>> 31;
-        }
-        return found == size;
-    }
-
-    /**
-     * Moves the rows with the least value, often over half of them, straight into {@link #order}. Sorts the rest in
-     * {@link #entries}, and returns how many they are.
-     */
-    private int sortByValue(long[] values, int size) {
+        long[] values = hasValue ? columns[0] : new long[size];
         long min = Long.MAX_VALUE;
         long max = Long.MIN_VALUE;
         for (int row = 0; row < size; row++) {
             min = Math.min(min, values[row]);
             max = Math.max(max, values[row]);
         }
-        int rest = 0;
-        for (int i = 0; i < size; i++) {
-            int row = (int) entries[i];
-            long above = values[row] - min;
-            order[i - rest] = row;
-            entries[rest] = above << Integer.SIZE | row;
-            rest += (int) ((above | -above) >>> 63);
+        int bits = size == 0 ? 0 : bitsOf(max - min);
+        boolean whole = columns.length == (hasValue ? 1 : 0) && bits <= Integer.SIZE;
+        boolean placed = whole && size <= maxId + 1 && maxId / MAX_IDS_A_ROW <= size;
+        reserve(placed ? maxId + 1 : size, size);
+
+        int least = placed ? placeByKey(stamps, values, min, size, maxId + 1) : -1;
+        if (least < 0) {
+            sortByKey(stamps, values, min, size, bitsOf(maxId), whole);
+            least = bits > Integer.SIZE ? 0 : setLeastAside(size, size);
         }
-        int bits = Long.SIZE - Long.numberOfLeadingZeros(max - min);
-        sortEntries(rest, Math.min(bits, Integer.SIZE));
+        sortEntries(least, size, Integer.SIZE, Math.min(bits, Integer.SIZE));
         if (bits > Integer.SIZE) {
-            for (int i = 0; i < rest; i++) {
+            for (int i = 0; i < size; i++) {
                 int row = (int) entries[i];
                 entries[i] = (values[row] - min) >>> Integer.SIZE << Integer.SIZE | row;
             }
-            sortEntries(rest, bits - Integer.SIZE);
+            sortEntries(0, size, Integer.SIZE, bits - Integer.SIZE);
         }
-        return rest;
+        return whole
+                ? new SortedRows.Whole(entries, columns.length, min)
+                : new SortedRows.Numbered(entries, stamps, columns);
     }
 
-    /** A stable sort by the lowest {@code bits} of the entries' sort keys. */
-    private void sortEntries(int size, int bits) {
-        int sizeBits = Integer.SIZE - Integer.numberOfLeadingZeros(size);
-        int passes = Math.ceilDiv(bits, Math.clamp(sizeBits, MIN_DIGIT_BITS, MAX_DIGIT_BITS));
-        for (int pass = 0; pass < passes; pass++) {
-            int digitBits = Math.ceilDiv(bits, passes);
-            if (pass * digitBits < bits) {
-                distribute(size, Integer.SIZE + pass * digitBits, (1 << digitBits) - 1);
+    private void reserve(int places, int size) {
+        smallSlides = places < entries.length / 4 ? smallSlides + 1 : 0;
+        if (entries.length < places || smallSlides == MAX_SMALL_SLIDES) {
+            entries = new long[places + places / 8];
+        }
+        if (spare.length <= size || smallSlides == MAX_SMALL_SLIDES) {
+            spare = new long[size + size / 8 + 1];
+        }
+    }
+
+    /** Sorts by key in one step, by putting each row at its key's place. Answers as {@link #setLeastAside}. */
+    private int placeByKey(int[] stamps, long[] values, long min, int size, int idLimit) {
+        long[] places = entries;
+        Arrays.fill(places, 0, idLimit, NO_ROW);
+        for (int row = 0; row < size; row++) {
+            places[stamps[row] >>> MILLISECOND_BITS] = entryOf(values[row] - min, stamps[row]);
+        }
+        return setLeastAside(idLimit, size);
+    }
+
+    private void sortByKey(int[] stamps, long[] values, long min, int size, int idBits, boolean whole) {
+        if (whole) {
+            for (int row = 0; row < size; row++) {
+                entries[row] = entryOf(values[row] - min, stamps[row]);
             }
+            sortEntries(0, size, MILLISECOND_BITS, idBits);
+            return;
+        }
+        for (int row = 0; row < size; row++) {
+            entries[row] = entryOf(stamps[row] >>> MILLISECOND_BITS, row);
+        }
+        sortEntries(0, size, Integer.SIZE, idBits);
+        for (int i = 0; i < size; i++) {
+            int row = (int) entries[i];
+            entries[i] = entryOf(values[row] - min, row);
         }
     }
 
-    private void distribute(int size, int shift, int mask) {
-        long[] from = entries;
-        long[] to = spare;
-        Arrays.fill(offsets, 0, mask + 1, 0);
-        for (int i = 0; i < size; i++) {
-            offsets[(int) (from[i] >>> shift) & mask]++;
+    /**
+     * Closes the gaps among so many places, and moves the rows with the least value, often over half of them, to the
+     * front. Returns their number, or -1 if rows are lacking, since some key had two.
+     */
+    private int setLeastAside(int places, int size) {
+        long[] front = entries;
+        long[] others = spare;
+        int least = 0;
+        int rest = 0;
+        for (int i = 0; i < places; i++) {
+            long entry = front[i];
+            front[least] = entry;
+            others[rest] = entry;
+            int isLeast = (int) (((entry >>> Integer.SIZE) - 1) >>> 63);
+            least += isLeast;
+            rest += (int) ((Integer.toUnsignedLong((int) entry + 1) - 1) >>> 63) ^ isLeast ^ 1;
         }
-        for (int digit = 0, start = 0; digit <= mask; digit++) {
-            int count = offsets[digit];
-            offsets[digit] = start;
+        if (least + rest < size) {
+            return -1;
+        }
+        System.arraycopy(others, 0, front, least, rest);
+        return least;
+    }
+
+    /** A stable sort of entries[from, to) by so many bits, from the bit {@code lowest} up. */
+    private void sortEntries(int from, int to, int lowest, int bits) {
+        int widest = Math.clamp(bitsOf(to - from), MIN_DIGIT_BITS, MAX_DIGIT_BITS);
+        // Digits go in pairs, which are counted together and leave the entries where they were.
+        for (int done = 0, rounds = Math.ceilDiv(bits, 2 * widest); rounds > 0; rounds--) {
+            int width = Math.ceilDiv(bits - done, rounds);
+            int lowBits = width / 2;
+            sortByDigits(from, to, lowest + done, lowBits, width - lowBits);
+            done += width;
+        }
+    }
+
+    private void sortByDigits(int from, int to, int shift, int lowBits, int highBits) {
+        int lowMask = (1 << lowBits) - 1;
+        int highMask = (1 << highBits) - 1;
+        int highStart = lowMask + 1;
+        int[] counts = offsets;
+        long[] unsorted = entries;
+        Arrays.fill(counts, 0, highStart + highMask + 1, 0);
+        for (int i = from; i < to; i++) {
+            int digits = (int) (unsorted[i] >>> shift);
+            counts[digits & lowMask]++;
+            counts[highStart + (digits >>> lowBits & highMask)]++;
+        }
+        distribute(entries, spare, from, to, shift, lowMask, 0);
+        distribute(spare, entries, from, to, shift + lowBits, highMask, highStart);
+    }
+
+    /** The digit's counts start at offsets[first]. */
+    private void distribute(long[] source, long[] target, int from, int to, int shift, int mask, int first) {
+        int[] next = offsets;
+        for (int digit = first, start = from; digit <= first + mask; digit++) {
+            int count = next[digit];
+            next[digit] = start;
             start += count;
         }
-        for (int i = 0; i < size; i++) {
-            to[offsets[(int) (from[i] >>> shift) & mask]++] = from[i];
+        for (int i = from; i < to; i++) {
+            long entry = source[i];
+            target[next[first + ((int) (entry >>> shift) & mask)]++] = entry;
         }
-        entries = to;
-        spare = from;
+    }
+
+    private static long entryOf(long sortKey, int stampOrRow) {
+        return sortKey << Integer.SIZE | Integer.toUnsignedLong(stampOrRow);
+    }
+
+    private static int bitsOf(long number) {
+        return Long.SIZE - Long.numberOfLeadingZeros(number);
     }
 }

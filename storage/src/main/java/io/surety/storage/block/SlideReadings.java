@@ -106,10 +106,9 @@ public final class SlideReadings {
     }
 
     /** The readings so far as a block. Sealing again with nothing added reuses the bytes. */
-    PagedBlock seal(RowSorter sorter) {
+    PagedBlock seal() {
         if (encoded == null || encodedRows != size) {
-            int[] order = sorter.sort(stamps, layout.valueCount() > 0 ? columns[0] : null, size);
-            encoded = BlockFormat.encode(stamps, columns, order, size);
+            encoded = BlockFormat.encode(RowSorter.sort(stamps, columns, layout.valueCount() > 0, size), size);
             encodedRows = size;
         }
         return BlockFormat.decode(layout, slide, encoded);

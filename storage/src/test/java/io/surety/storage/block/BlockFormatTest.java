@@ -104,17 +104,19 @@ class BlockFormatTest {
         for (int row = 0; row < batch.size(); row++) {
             readings.add((int) batch.longs(1)[row], batch, row);
         }
-        return readings.seal(new RowSorter());
+        return readings.seal();
     }
 
     private static ReadingBatch randomReadings(SplittableRandom random, StreamSchema schema, int rows) {
         ReadingBatch batch = new ReadingBatch(schema, rows);
         int keys = 1 + ((HashKeyTable.MAX_KEYS - 1) >> random.nextInt(22));
         int shift = random.nextInt(64);
+        // A fleet fills most of its ids, and with a step of 1 some have two readings.
+        int idStep = random.nextInt(3) == 0 ? 1 + random.nextInt(3) : 0;
         while (batch.size() < rows) {
             int row = batch.addRow();
             batch.longs(0)[row] = BlockColumns.startMs(SLIDE) + random.nextInt(1000);
-            batch.longs(1)[row] = random.nextInt(keys);
+            batch.longs(1)[row] = idStep > 0 ? (long) (rows - row) * idStep - random.nextInt(2) : random.nextInt(keys);
             for (int column = 2; column < schema.columns().size(); column++) {
                 batch.longs(column)[row] = random.nextInt(3) == 0 ? 0 : random.nextLong() >> shift;
             }
