@@ -12,6 +12,9 @@ final class BitPacking {
     /** The widest number that one 8-byte access covers from any bit. Wider ones take all 64 bits. */
     private static final int MAX_UNALIGNED_WIDTH = 56;
 
+    /** Three such numbers come from one access. */
+    private static final int MAX_NARROW_WIDTH = MAX_UNALIGNED_WIDTH / 3;
+
     private BitPacking() {}
 
     /** The width for numbers up to {@code range}, which is unsigned. */
@@ -70,9 +73,23 @@ final class BitPacking {
             start = 0;
         }
         long mask = -1L >>> -width;
-        for (int i = 0, bit = 0; i < count; i++, bit += width) {
-            values[from + i] = base + (((long) LONG.get(bytes, start + (bit >>> 3)) >>> (bit & 7)) & mask);
+        int at = from;
+        int bit = 0;
+        if (width <= MAX_NARROW_WIDTH) {
+            for (int end = from + count - 2; at < end; at += 3, bit += 3 * width) {
+                long word = wordAt(bytes, start, bit);
+                values[at] = base + (word & mask);
+                values[at + 1] = base + (word >>> width & mask);
+                values[at + 2] = base + (word >>> 2 * width & mask);
+            }
         }
+        for (int end = from + count; at < end; at++, bit += width) {
+            values[at] = base + (wordAt(bytes, start, bit) & mask);
+        }
+    }
+
+    private static long wordAt(byte[] bytes, int start, int bit) {
+        return (long) LONG.get(bytes, start + (bit >>> 3)) >>> (bit & 7);
     }
 
     private static int byteLength(int count, int width) {
