@@ -34,7 +34,7 @@ public final class Counts implements Restorable {
     }
 
     /** Adds {@code delta} to the count of each group in groups[from, to). */
-    public static void tally(long[] counts, int[] groups, int from, int to, int delta) {
+    public static void tally(long[] counts, int[] groups, int from, int to, long delta) {
         for (int i = from; i < to; i++) {
             counts[groups[i]] += delta;
         }

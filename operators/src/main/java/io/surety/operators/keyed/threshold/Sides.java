@@ -8,6 +8,8 @@ import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
 import io.surety.query.plan.Quantile;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * How many of each group's readings lie on either side of a pivot, and so whether its quantile is above the pivot. A
@@ -16,6 +18,7 @@ import java.util.Arrays;
 final class Sides {
     private static final long BILLION = 1_000_000_000;
 
+    private static final long MOST_IN_HALF = 0xFFFF_FFFFL;
     private static final int SWEPT_GROUPS = 512;
     private static final byte EMPTY = 0;
     private static final byte AT_MOST = 1;
@@ -23,8 +26,12 @@ final class Sides {
 
     private final Quantile quantile;
     private final GroupSet crossed = new GroupSet();
+    // Readings reach their groups at random, so the counts should fit the cache. Until the window is too large for
+    // that, these are one array, with a group's two counts in the halves of one number.
     private long[] atMost = {};
-    private long[] above = {};
+    private long[] above = atMost;
+    private int aboveShift = Integer.SIZE;
+    private long atMostMask = MOST_IN_HALF;
     private byte[] verdicts = {};
     private long readingCount;
 
@@ -34,7 +41,7 @@ final class Sides {
 
     void grow(int groupLimit) {
         atMost = Arrays.copyOf(atMost, groupLimit);
-        above = Arrays.copyOf(above, groupLimit);
+        above = aboveShift > 0 ? atMost : Arrays.copyOf(above, groupLimit);
         verdicts = Arrays.copyOf(verdicts, groupLimit);
         crossed.grow(groupLimit);
     }
@@ -56,24 +63,50 @@ final class Sides {
     }
 
     void count(GroupedValues readings, long pivot, int delta) {
+        setReadingCount(readingCount + (long) delta * readings.size());
         int[] groups = readings.groups();
+        crossed.addAll(groups, readings.size());
+        long aboveDelta = (long) delta << aboveShift;
         if (readings.sorted()) {
             int split = readings.firstAbove(pivot);
             Counts.tally(atMost, groups, 0, split, delta);
-            Counts.tally(above, groups, split, readings.size(), delta);
+            Counts.tally(above, groups, split, readings.size(), aboveDelta);
         } else {
             long[] values = readings.values();
             for (int i = 0; i < readings.size(); i++) {
-                (values[i] <= pivot ? atMost : above)[groups[i]] += delta;
+                boolean isAbove = values[i] > pivot;
+                (isAbove ? above : atMost)[groups[i]] += isAbove ? aboveDelta : delta;
             }
         }
-        readingCount += (long) delta * readings.size();
+    }
+
+    private void setReadingCount(long count) {
+        readingCount = count;
+        if (count > MOST_IN_HALF && aboveShift > 0) {
+            long[] lower = countsOf(this::atMost);
+            above = countsOf(this::above);
+            atMost = lower;
+            aboveShift = 0;
+            atMostMask = -1;
+        }
+    }
+
+    private long[] countsOf(IntToLongFunction side) {
+        return IntStream.range(0, groupLimit()).mapToLong(side).toArray();
+    }
+
+    private long atMost(int group) {
+        return atMost[group] & atMostMask;
+    }
+
+    private long above(int group) {
+        return above[group] >>> aboveShift;
     }
 
     /** Notes that the pivot rose past {@code readings} of a group, or fell past them if that is negative. */
     void cross(int group, long readings) {
         atMost[group] += readings;
-        above[group] -= readings;
+        above[group] -= readings << aboveShift;
         crossed.add(group);
     }
 
@@ -87,7 +120,7 @@ final class Sides {
             int from = readings.firstAbove(low - 1);
             int to = readings.firstAbove(high);
             Counts.tally(atMost, groups, from, to, direction);
-            Counts.tally(above, groups, from, to, -direction);
+            Counts.tally(above, groups, from, to, (long) -direction << aboveShift);
             return;
         }
         long[] values = readings.values();
@@ -114,8 +147,8 @@ final class Sides {
     }
 
     private void judge(int group, GroupSet changed) {
-        long total = atMost[group] + above[group];
-        byte verdict = total == 0 ? EMPTY : atMost[group] < quantile.rank(total) ? ABOVE : AT_MOST;
+        long total = atMost(group) + above(group);
+        byte verdict = total == 0 ? EMPTY : atMost(group) < quantile.rank(total) ? ABOVE : AT_MOST;
         if (verdict != verdicts[group]) {
             verdicts[group] = verdict;
             changed.add(group);
@@ -127,10 +160,10 @@ final class Sides {
         long share = quantile.billionths();
         long differences = 0;
         for (int group = from; group < to; group++) {
-            differences |= quickVerdict(atMost[group], above[group], share) ^ verdicts[group];
+            differences |= quickVerdict(atMost(group), above(group), share) ^ verdicts[group];
         }
         for (int group = from; differences != 0 && group < to; group++) {
-            if (quickVerdict(atMost[group], above[group], share) != verdicts[group]) {
+            if (quickVerdict(atMost(group), above(group), share) != verdicts[group]) {
                 judge(group, changed);
             }
         }
@@ -146,13 +179,15 @@ final class Sides {
     }
 
     void write(ByteWriter out) {
-        PackedLongs.write(out.putVarint(readingCount), atMost, 0, atMost.length);
-        PackedLongs.write(out, above, 0, above.length);
+        PackedLongs.write(out.putVarint(readingCount), countsOf(this::atMost), 0, groupLimit());
+        PackedLongs.write(out, countsOf(this::above), 0, groupLimit());
     }
 
     void restore(ByteReader in) {
-        readingCount = in.getVarint();
-        PackedLongs.read(in, atMost, 0, atMost.length);
-        PackedLongs.read(in, above, 0, above.length);
+        setReadingCount(in.getVarint());
+        long[] higher = new long[groupLimit()];
+        PackedLongs.read(in, atMost, 0, groupLimit());
+        PackedLongs.read(in, higher, 0, groupLimit());
+        Arrays.setAll(above, group -> above[group] + (higher[group] << aboveShift));
     }
 }
