@@ -6,6 +6,7 @@ import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.api.NodeSettings;
 import io.surety.platform.host.HostPlatform;
+import io.surety.platform.host.MarkingPacer;
 import io.surety.server.Server;
 import io.surety.server.access.Access;
 import io.surety.server.access.NodeSecrets;
@@ -76,6 +77,7 @@ final class NodeCommand implements Callable<Integer> {
         requireSound(listenAddress);
         NodeSecrets secrets = secretsDirectory == null ? null : NodeSecrets.read(secretsDirectory);
         NodePorts ports = new NodePorts(port);
+        MarkingPacer.start();
 
         NodeAddress address = ports.address(id, advertisedHost == null ? listenHost : advertisedHost, secrets != null)
                 .inZone(zone);

@@ -1,0 +1,31 @@
+package io.surety.platform.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class MarkingPacerTest {
+    private final MarkingPacer pacer = new MarkingPacer(4000L << 20);
+
+    @Test
+    void marksAfterAFifthMoreThanWasLeftByTheLastMarking() {
+        assertThat(dueAt(700, 720, 500, 600, 601, 610, 500, 600, 601)).containsExactly(700, 601, 601);
+    }
+
+    @Test
+    void marksAtAnyGrowthOnceHalfTheHeapIsLive() {
+        assertThat(dueAt(2100, 2100, 2101, 2050, 2051)).containsExactly(2100, 2101, 2051);
+    }
+
+    @Test
+    void marksOnceAMinuteWithNoGrowth() {
+        assertThat(dueAt(IntStream.range(0, 1300).map(_ -> 10).toArray())).hasSize(2);
+    }
+
+    private int[] dueAt(int... megabytes) {
+        return IntStream.of(megabytes)
+                .filter(size -> pacer.isDue((long) size << 20))
+                .toArray();
+    }
+}
