@@ -80,7 +80,7 @@ final class BitPacking {
                 long word = wordAt(bytes, start, bit);
                 values[at] = base + (word & mask);
                 values[at + 1] = base + (word >>> width & mask);
-                values[at + 2] = base + (word >>> 2 * width & mask);
+                values[at + 2] = base + ((word >>> (2 * width)) & mask);
             }
         }
         for (int end = from + count; at < end; at++, bit += width) {
