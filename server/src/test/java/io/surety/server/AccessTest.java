@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttVersion;
 import io.surety.client.ClientOptions;
 import io.surety.client.ClusterApi;
 import io.surety.client.Credentials;
@@ -114,6 +117,28 @@ class AccessTest {
         assertThat(outcomes(as(Role.INGEST))).containsExactly("ok", "ok", "ok", "forbidden", "forbidden", "forbidden");
         assertThat(gateway.calls).isEmpty();
         assertThat(outcomes(as(Role.ADMIN))).containsOnly("ok");
+    }
+
+    @Test
+    void aReadTokenCannotTakeASendersPlaceOverMqtt() throws IOException {
+        try (MqttClient sender = mqtt(Role.INGEST);
+                MqttClient reader = mqtt(Role.READ)) {
+            assertThat(reader.subscribe("rejections/#")).isZero();
+            sender.publish(1, "streams/readings/csv", "ts,home,load\n1,2,3");
+            assertThat(sender.readAck().reasonCode()).isZero();
+        }
+    }
+
+    private MqttClient mqtt(Role role) throws IOException {
+        MqttClient client =
+                new MqttClient(as(role).tls().orElseThrow().getSocketFactory().createSocket(HOST, server.mqttPort()));
+        client.send(MqttMessageBuilders.connect()
+                .protocolVersion(MqttVersion.MQTT_5)
+                .clientId("home")
+                .password(as(role).token().getBytes(UTF_8))
+                .build());
+        assertThat(client.readConnAck()).isEqualTo(MqttConnectReturnCode.CONNECTION_ACCEPTED);
+        return client;
     }
 
     @Test

@@ -22,6 +22,7 @@ import io.netty.handler.codec.mqtt.MqttVersion;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.util.HexFormat;
 
 /** A client that sends and reads exactly the packets that a test tells it to. */
 final class MqttClient implements AutoCloseable {
@@ -36,7 +37,11 @@ final class MqttClient implements AutoCloseable {
 
     /** Sends no CONNECT. */
     MqttClient(int port) throws IOException {
-        socket = new Socket(InetAddress.getLoopbackAddress(), port);
+        this(new Socket(InetAddress.getLoopbackAddress(), port));
+    }
+
+    MqttClient(Socket socket) {
+        this.socket = socket;
     }
 
     MqttConnectReturnCode readConnAck() throws IOException {
@@ -48,6 +53,10 @@ final class MqttClient implements AutoCloseable {
         for (ByteBuf bytes; (bytes = codec.readOutbound()) != null; bytes.release()) {
             socket.getOutputStream().write(ByteBufUtil.getBytes(bytes));
         }
+    }
+
+    void sendHex(String bytes) throws IOException {
+        socket.getOutputStream().write(HexFormat.of().parseHex(bytes));
     }
 
     void publish(int packetId, String topic, String payload) throws IOException {

@@ -9,6 +9,7 @@ import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttMessageIdVariableHeader;
 import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttPubReplyMessageVariableHeader;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttQoS;
@@ -121,6 +122,81 @@ class MqttTest {
     }
 
     @Test
+    void tellsVersion3OfRefusedRowsUnaskedUntilItUnsubscribes() throws IOException {
+        MqttClient client = connect(MqttVersion.MQTT_3_1_1, "a");
+        client.publish(1, CSV, reading(1) + "-1,2,0");
+        assertThat(((MqttPublishMessage) client.read()).payload().toString(UTF_8))
+                .contains("late");
+        assertThat(client.read().fixedHeader().messageType()).isEqualTo(MqttMessageType.PUBACK);
+
+        client.send(MqttMessageBuilders.unsubscribe()
+                .messageId(2)
+                .addTopicFilter("rejections/a")
+                .build());
+        client.publish(3, CSV, reading(1) + "-1,2,0");
+        assertThat(client.read().fixedHeader().messageType()).isEqualTo(MqttMessageType.UNSUBACK);
+        assertThat(client.read().fixedHeader().messageType()).isEqualTo(MqttMessageType.PUBACK);
+    }
+
+    @Test
+    void aWatcherMayRepeatItsSubscriptionWhenThereIsNoRoomForMore() throws IOException {
+        for (int watcher = 0; watcher < 16; watcher++) {
+            assertThat(connect(MqttVersion.MQTT_5, "w" + watcher).subscribe("rejections/#"))
+                    .isZero();
+        }
+        assertThat(connect(MqttVersion.MQTT_5, "late").subscribe("rejections/#"))
+                .isEqualTo(0x97);
+        assertThat(clients.getFirst().subscribe("rejections/#")).isZero();
+    }
+
+    @Test
+    void disconnectsAClientWhoseRejectionIsLargerThanItTakes() throws IOException {
+        MqttProperties small = new MqttProperties();
+        small.add(new MqttProperties.IntegerProperty(MqttProperties.MAXIMUM_PACKET_SIZE, 64));
+        try (MqttClient client = new MqttClient(server.mqttPort())) {
+            client.send(MqttMessageBuilders.connect()
+                    .protocolVersion(MqttVersion.MQTT_5)
+                    .clientId("a")
+                    .properties(small)
+                    .build());
+            client.readConnAck();
+            client.subscribe("rejections/a");
+            client.send(MqttMessageBuilders.publish()
+                    .topicName("typo")
+                    .qos(MqttQoS.AT_MOST_ONCE)
+                    .payload(Unpooled.EMPTY_BUFFER)
+                    .build());
+            assertThat(client.readDisconnect()).isEqualTo(MqttReasonCodes.Disconnect.IMPLEMENTATION_SPECIFIC_ERROR);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "a topic alias,           3209000161000103230001, TOPIC_ALIAS_INVALID",
+        "SUBSCRIBE to nothing,    8203000100,             PROTOCOL_ERROR",
+        "UNSUBSCRIBE from nothing, a203000100,            PROTOCOL_ERROR"
+    })
+    void disconnectsWithTheCodeThatTheSpecificationGives(String what, String packet, MqttReasonCodes.Disconnect code)
+            throws IOException {
+        MqttClient client = connect(MqttVersion.MQTT_5, "a");
+        client.sendHex(packet);
+        assertThat(client.readDisconnect()).as(what).isEqualTo(code);
+    }
+
+    @Test
+    void takesNothingThatFollowsADisconnect() throws IOException {
+        MqttClient gone = connect(MqttVersion.MQTT_3_1_1, "a");
+        String publish = "\0\24" + CSV + reading(1);
+        gone.sendHex("e00030" + HexFormat.of().toHexDigits((byte) publish.length())
+                + HexFormat.of().formatHex(publish.getBytes(UTF_8)));
+        assertThat(gone.read()).isNull();
+
+        MqttClient next = connect(MqttVersion.MQTT_5, "b");
+        next.publish(1, CSV, "ts,home,load\n1,1,7\n");
+        assertThat(next.readAck().reasonCode()).isZero();
+    }
+
+    @Test
     void refusesTheOneLevelWildcardSinceIdsMayHoldSlashes() throws IOException {
         MqttClient client = connect(MqttVersion.MQTT_3_1_1, "street/7");
         assertThat(client.subscribe("rejections/+")).isEqualTo(0x80);
@@ -169,6 +245,7 @@ class MqttTest {
     @CsvSource({
         "protocol level 6,           100d00044d51545406020000000161,         01",
         "a session with no id,       100c00044d515454040000000000,           02",
+        "no id in version 3.1,       100e00064d5149736470030200000000,       02",
         "a control character in it,  100e00044d5154540402000000026101,       02",
         "an authentication method,   101200044d515454050200000415000178000161, 8c"
     })

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
+import io.netty.handler.codec.mqtt.MqttConnectVariableHeader;
 import io.netty.handler.codec.mqtt.MqttFixedHeader;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
@@ -34,13 +35,20 @@ final class Device {
     /** More than any packet's headers take. */
     private static final int HEADER_BYTES = 16;
 
+    /** What a client last said about its own rejection topic. */
+    enum OwnRejections {
+        NOT_MENTIONED,
+        SUBSCRIBED,
+        UNSUBSCRIBED
+    }
+
     final Channel channel;
     final String id;
     final Role role;
     final boolean version5;
 
-    /** Whether it subscribes to its own rejections. Owned by the channel's loop. */
-    boolean hearsRejections;
+    /** Owned by the channel's loop. */
+    OwnRejections ownRejections = OwnRejections.NOT_MENTIONED;
 
     private final boolean namedByUs;
     private final boolean wantsReasons;
@@ -49,7 +57,7 @@ final class Device {
     Device(Channel channel, MqttConnectMessage connect, Role role) {
         this.channel = channel;
         this.role = role;
-        version5 = isVersion5(connect);
+        version5 = isVersion5(connect.variableHeader());
         namedByUs = connect.payload().clientIdentifier().isEmpty();
         id = namedByUs ? UUID.randomUUID().toString() : connect.payload().clientIdentifier();
         MqttProperties asked = connect.variableHeader().properties();
@@ -57,24 +65,28 @@ final class Device {
         itsMaxPacketBytes = number(asked, MqttProperties.MAXIMUM_PACKET_SIZE, Long.MAX_VALUE);
     }
 
-    static boolean isVersion5(MqttConnectMessage connect) {
-        return connect.variableHeader().version() == MqttVersion.MQTT_5.protocolLevel();
+    static boolean isVersion5(MqttConnectVariableHeader connect) {
+        return connect.version() == MqttVersion.MQTT_5.protocolLevel();
     }
 
     /** Why a CONNECT cannot be accepted whatever its token, if it cannot. */
     static @Nullable MqttConnectReturnCode objectionTo(MqttConnectMessage connect) {
+        MqttConnectVariableHeader header = connect.variableHeader();
+        if (header.properties().getProperty(MqttProperties.AUTHENTICATION_METHOD) != null) {
+            return MqttConnectReturnCode.CONNECTION_REFUSED_BAD_AUTHENTICATION_METHOD;
+        }
         String id = connect.payload().clientIdentifier();
         // Netty checks an id's length only in version 3.1.
         boolean unusable =
                 id.length() > MAX_ID_CHARS || NOT_IN_A_TOPIC.matcher(id).find();
-        if (!isVersion5(connect)) {
-            boolean namelessSession = id.isEmpty() && !connect.variableHeader().isCleanSession();
-            return unusable || namelessSession ? MqttConnectReturnCode.CONNECTION_REFUSED_IDENTIFIER_REJECTED : null;
-        }
-        if (connect.variableHeader().properties().getProperty(MqttProperties.AUTHENTICATION_METHOD) != null) {
-            return MqttConnectReturnCode.CONNECTION_REFUSED_BAD_AUTHENTICATION_METHOD;
-        }
-        return unusable ? MqttConnectReturnCode.CONNECTION_REFUSED_CLIENT_IDENTIFIER_NOT_VALID : null;
+        boolean namelessSession = id.isEmpty() && !header.isCleanSession() && !isVersion5(header);
+        return unusable || namelessSession ? badIdentifier(header) : null;
+    }
+
+    static MqttConnectReturnCode badIdentifier(MqttConnectVariableHeader connect) {
+        return isVersion5(connect)
+                ? MqttConnectReturnCode.CONNECTION_REFUSED_CLIENT_IDENTIFIER_NOT_VALID
+                : MqttConnectReturnCode.CONNECTION_REFUSED_IDENTIFIER_REJECTED;
     }
 
     String rejectionTopic() {
@@ -106,14 +118,16 @@ final class Device {
         send(ack.build());
     }
 
-    /** At QoS 0, so that nothing is kept. Any thread may call it. */
-    void deliver(String topic, byte[] payload) {
-        if (fits(topic, payload.length)) {
+    /** At QoS 0, so that nothing is kept. Returns whether the client takes so large a packet. Any thread may call it. */
+    boolean deliver(String topic, byte[] payload) {
+        boolean fits = fits(topic, payload.length);
+        if (fits) {
             send(new MqttPublishMessage(
                     new MqttFixedHeader(MqttMessageType.PUBLISH, false, MqttQoS.AT_MOST_ONCE, false, 0),
                     new MqttPublishVariableHeader(topic, 0),
                     Unpooled.wrappedBuffer(payload)));
         }
+        return fits;
     }
 
     /** Ends the connection even if the client has stopped reading. Any thread may call it. */

@@ -15,29 +15,36 @@ final class Devices {
     private static final int MAX_WATCHERS = 16;
     private static final WriteBufferWaterMark WATCHER_UNSENT_BYTES = new WriteBufferWaterMark(1 << 20, 1 << 20);
 
-    private final Map<String, Device> byId = new ConcurrentHashMap<>();
+    /** A read token must not be enough to take a sender's place, and so cut it off. */
+    private record Name(String id, boolean readOnly) {
+        Name(Device device) {
+            this(device.id, device.role == Role.READ);
+        }
+    }
+
+    private final Map<Name, Device> byName = new ConcurrentHashMap<>();
     private final Set<Device> watchers = ConcurrentHashMap.newKeySet();
 
     void add(Device device) {
-        Device earlier = byId.put(device.id, device);
+        Device earlier = byName.put(new Name(device), device);
         if (earlier != null) {
             earlier.disconnect(MqttReasonCodes.Disconnect.SESSION_TAKEN_OVER, "another client connected with this id");
         }
     }
 
     void remove(Device device) {
-        byId.remove(device.id, device);
+        byName.remove(new Name(device), device);
         watchers.remove(device);
     }
 
     MqttReasonCodes.SubAck subscribe(Device device, String filter) {
         if (filter.equals(device.rejectionTopic())) {
-            device.hearsRejections = true;
+            device.ownRejections = Device.OwnRejections.SUBSCRIBED;
         } else if (!filter.equals(EVERYONES_REJECTIONS)) {
             return MqttReasonCodes.SubAck.TOPIC_FILTER_INVALID;
         } else if (device.role == Role.INGEST) {
             return MqttReasonCodes.SubAck.NOT_AUTHORIZED;
-        } else if (watchers.size() >= MAX_WATCHERS) {
+        } else if (watchers.size() >= MAX_WATCHERS && !watchers.contains(device)) {
             return MqttReasonCodes.SubAck.QUOTA_EXCEEDED;
         } else {
             device.channel.config().setWriteBufferWaterMark(WATCHER_UNSENT_BYTES);
@@ -48,26 +55,29 @@ final class Devices {
 
     void unsubscribe(Device device, String filter) {
         if (filter.equals(device.rejectionTopic())) {
-            device.hearsRejections = false;
+            device.ownRejections = Device.OwnRejections.UNSUBSCRIBED;
         } else if (filter.equals(EVERYONES_REJECTIONS)) {
             watchers.remove(device);
         }
     }
 
-    /** Publishes a rejection, and returns whether its sender hears of it. */
-    boolean announce(Device sender, ObjectNode document) {
+    /**
+     * Publishes a rejection, and returns whether its sender asked for it and was sent it.
+     *
+     * @param unasked whether to send it to a sender that has not subscribed, as the standard lets a server do
+     */
+    boolean announce(Device sender, ObjectNode document, boolean unasked) {
         byte[] payload = Json.MAPPER.writeValueAsBytes(document);
         for (Device watcher : watchers) {
-            if (watcher.channel.isWritable()) {
-                watcher.deliver(sender.rejectionTopic(), payload);
-            } else {
+            if (!watcher.channel.isWritable()) {
                 watcher.disconnect(
                         MqttReasonCodes.Disconnect.QUOTA_EXCEEDED, "rejections come faster than you read them");
+            } else if (!watcher.equals(sender)) {
+                watcher.deliver(sender.rejectionTopic(), payload);
             }
         }
-        if (sender.hearsRejections && !watchers.contains(sender)) {
-            sender.deliver(sender.rejectionTopic(), payload);
-        }
-        return sender.hearsRejections || watchers.contains(sender);
+        boolean asked = sender.ownRejections == Device.OwnRejections.SUBSCRIBED || watchers.contains(sender);
+        boolean due = asked || (unasked && sender.ownRejections == Device.OwnRejections.NOT_MENTIONED);
+        return due && sender.deliver(sender.rejectionTopic(), payload) && asked;
     }
 }

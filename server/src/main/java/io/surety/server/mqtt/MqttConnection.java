@@ -9,7 +9,9 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
+import io.netty.handler.codec.mqtt.MqttConnectVariableHeader;
 import io.netty.handler.codec.mqtt.MqttFixedHeader;
+import io.netty.handler.codec.mqtt.MqttIdentifierRejectedException;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttMessageIdAndPropertiesVariableHeader;
@@ -67,6 +69,8 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
         Throwable malformed = message.decoderResult().cause();
         if (device == null && malformed instanceof MqttUnacceptableProtocolVersionException) {
             refuse(context, MqttConnectReturnCode.CONNECTION_REFUSED_UNACCEPTABLE_PROTOCOL_VERSION);
+        } else if (device == null && malformed instanceof MqttIdentifierRejectedException) {
+            refuse(context, Device.badIdentifier((MqttConnectVariableHeader) message.variableHeader()));
         } else if (malformed != null) {
             end(
                     context,
@@ -84,7 +88,7 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
     }
 
     private void connect(ChannelHandlerContext context, MqttConnectMessage connect) {
-        boolean version5 = Device.isVersion5(connect);
+        boolean version5 = Device.isVersion5(connect.variableHeader());
         byte[] password = connect.payload().passwordInBytes();
         MqttConnectReturnCode objection = Device.objectionTo(connect);
         if (objection != null) {
@@ -122,6 +126,15 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
             case MqttPublishMessage publish
             when publish.fixedHeader().qosLevel() == MqttQoS.EXACTLY_ONCE ->
                 end(context, Disconnect.QOS_NOT_SUPPORTED, "use QoS 1: a reading that is sent twice counts once");
+            case MqttPublishMessage publish
+            when publish.variableHeader().properties().getProperty(MqttProperties.TOPIC_ALIAS) != null ->
+                end(context, Disconnect.TOPIC_ALIAS_INVALID, "this node allows no topic aliases");
+            case MqttSubscribeMessage subscribe
+            when subscribe.payload().topicSubscriptions().isEmpty() ->
+                end(context, Disconnect.PROTOCOL_ERROR, "SUBSCRIBE needs a topic filter");
+            case MqttUnsubscribeMessage unsubscribe
+            when unsubscribe.payload().topics().isEmpty() ->
+                end(context, Disconnect.PROTOCOL_ERROR, "UNSUBSCRIBE needs a topic filter");
             case MqttPublishMessage publish -> publish(context, client, publish);
             case MqttSubscribeMessage subscribe -> subscribe(client, subscribe);
             case MqttUnsubscribeMessage unsubscribe -> unsubscribe(client, unsubscribe);
@@ -129,6 +142,7 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
                 switch (message.fixedHeader().messageType()) {
                     case PINGREQ -> client.send(MqttMessage.PINGRESP);
                     case DISCONNECT -> {
+                        ended = true;
                         var _ = context.close();
                     }
                     default ->
@@ -184,7 +198,9 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
                     .createObjectNode()
                     .put("topic", message.topic())
                     .put("packet_id", Math.max(0, message.packetId()));
-            boolean told = port.devices.announce(client, document.setAll(refusal.document()))
+            // A PUBACK with no reason code would say only that the message was taken.
+            boolean bareAck = acknowledged && !client.version5 && !refusal.misaddressed();
+            boolean told = port.devices.announce(client, document.setAll(refusal.document()), bareAck)
                     || (acknowledged && client.version5);
             if (refusal.misaddressed() && !told) {
                 // A bare acknowledgement would let a wrongly set up device lose everything, unnoticed.
