@@ -10,14 +10,12 @@ import ch.qos.logback.core.read.ListAppender;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.surety.server.access.Access;
 import io.surety.server.binary.BinaryConnection;
-import io.surety.server.http.BrowserGuard;
 import io.surety.server.http.Endpoints;
-import io.surety.server.http.HttpConnection;
+import io.surety.server.http.HttpPort;
 import io.surety.server.mqtt.MqttPort;
 import io.surety.server.request.MemoryBudget;
 import io.surety.server.request.Merger;
@@ -48,6 +46,8 @@ final class Ports {
     private final Merger merger = new Merger(gateway, executor);
     private final MemoryBudget budget = new MemoryBudget(64 << 20);
     private final Endpoints endpoints = new Endpoints(gateway, merger, registry, executor, executor);
+    private final HttpPort http =
+            new HttpPort(endpoints, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Access.OPEN, budget);
     private final MqttPort mqtt = new MqttPort(gateway, merger, executor, Access.OPEN, budget);
 
     Ports() {
@@ -55,10 +55,9 @@ final class Ports {
     }
 
     String http(byte[] input) {
-        BrowserGuard guard = new BrowserGuard(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-        return talk(
-                new EmbeddedChannel(new HttpServerCodec(), new HttpConnection(endpoints, guard, Access.OPEN, budget)),
-                input);
+        EmbeddedChannel channel = new EmbeddedChannel();
+        http.serve(channel.pipeline());
+        return talk(channel, input);
     }
 
     String mqtt(byte[] input) {

@@ -10,17 +10,14 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.surety.cluster.api.Gateway;
 import io.surety.server.access.Access;
 import io.surety.server.binary.BinaryConnection;
-import io.surety.server.http.BrowserGuard;
 import io.surety.server.http.Endpoints;
-import io.surety.server.http.HttpConnection;
+import io.surety.server.http.HttpPort;
 import io.surety.server.mqtt.MqttPort;
 import io.surety.server.request.MemoryBudget;
 import io.surety.server.request.Merger;
@@ -103,16 +100,10 @@ public final class Server implements AutoCloseable {
         Merger merger = new Merger(gateway, server.merging);
         Endpoints endpoints = new Endpoints(gateway, merger, registry, server.parsers, server.compiler);
         AtomicInteger connections = new AtomicInteger();
-        BrowserGuard guard = new BrowserGuard(httpAddress);
-        MemoryBudget httpBudget = new MemoryBudget(httpBytes);
+        HttpPort http = new HttpPort(endpoints, httpAddress, access, new MemoryBudget(httpBytes));
         MemoryBudget binaryBudget = new MemoryBudget(binaryBytes);
         server.httpPort = server.listen(
-                server.httpLoops,
-                httpAddress,
-                Admission.ofFiles("HTTP", FILES_PERCENT, connections),
-                pipeline -> pipeline.addLast(
-                        new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(1 << 16)),
-                        new HttpConnection(endpoints, guard, access, httpBudget)));
+                server.httpLoops, httpAddress, Admission.ofFiles("HTTP", FILES_PERCENT, connections), http::serve);
         server.ingestPort = server.listen(
                 server.binaryLoops,
                 new InetSocketAddress(bindHost, ingestPort),
@@ -165,7 +156,8 @@ public final class Server implements AutoCloseable {
                     @Override
                     protected void initChannel(Channel channel) {
                         access.secure(channel, handshakes);
-                        protocol.accept(channel.pipeline().addLast(new IdleStateHandler(0, 0, IDLE_SECONDS)));
+                        protocol.accept(channel.pipeline()
+                                .addLast(new IdleStateHandler(true, 0, 0, IDLE_SECONDS, TimeUnit.SECONDS)));
                     }
                 })
                 .bind(address)

@@ -140,12 +140,37 @@ class HttpTest {
                 .startsWith("HTTP/1.1 413");
         assertThat(call("POST /v1/apply", gzip(" ".repeat(5 << 20)), "Content-Encoding: gzip"))
                 .contains(" 413 ");
-        assertThat(call(READINGS, "\n".repeat(9 << 20), CSV)).contains(" 429 ", "retry-after: 1");
+        assertThat(call(READINGS, "\n".repeat(9 << 20), CSV)).contains(" 413 ", "in parts");
         assertThat(call(READINGS, "plain", CSV, "Content-Encoding: gzip")).contains(" 400 ", "gzip");
         for (int round = 0; round < 3; round++) {
             assertThat(call(READINGS, "ts,home,load" + "\n".repeat(5 << 20), CSV))
                     .contains(" 200 ");
         }
+    }
+
+    @Test
+    void asksForAResendOfWhatWillFitOnceOthersAreAnswered() throws Exception {
+        CompletableFuture<Void> asked = new CompletableFuture<>();
+        CompletableFuture<Void> judging = new CompletableFuture<>();
+        gateway.beforeIngest = () -> {
+            asked.complete(null);
+            return judging;
+        };
+        String body = "ts,home,load\n1,1,1" + "\n".repeat(5 << 20);
+        Socket first =
+                send(READINGS + " HTTP/1.0\r\n" + CSV + "\r\nContent-Length: " + body.length() + "\r\n\r\n" + body);
+        asked.get();
+        assertThat(call(READINGS, body, CSV)).contains(" 429 ", "retry-after: 1");
+        judging.complete(null);
+        assertThat(rest(first)).contains("\"saved\":1");
+        assertThat(call(READINGS, body, CSV)).contains("\"duplicate\":1");
+    }
+
+    @Test
+    void answersAPipelineDeeperThanNettyAllowsByDefault() throws IOException {
+        String request = "DELETE /v1/tasks/t HTTP/1.1\r\n";
+        String replies = rest(send((request + "\r\n").repeat(499) + request + "Connection: close\r\n\r\n"));
+        assertThat(replies.split("HTTP/1.1 200 ")).hasSize(1 + 500);
     }
 
     @ParameterizedTest

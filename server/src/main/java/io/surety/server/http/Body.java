@@ -43,9 +43,7 @@ final class Body {
         }
         long declared = HttpUtil.getContentLength(head, 0L);
         checkSize(declared);
-        if (!budget.hasRoom(declared)) {
-            throw MemoryBudget.exhausted();
-        }
+        lease.requireRoom(declared);
     }
 
     void add(ByteBuf piece) {

@@ -8,11 +8,11 @@ import java.net.InetSocketAddress;
 import java.util.regex.Pattern;
 
 /** Keeps web pages from other origins away from a node that their browser can reach. */
-public final class BrowserGuard {
+final class BrowserGuard {
     private final boolean loopback;
     private final Pattern ownHosts;
 
-    public BrowserGuard(InetSocketAddress bound) {
+    BrowserGuard(InetSocketAddress bound) {
         loopback = !bound.isUnresolved() && bound.getAddress().isLoopbackAddress();
         ownHosts = Pattern.compile(
                 "(localhost|127(\\.\\d+){3}|\\[::1]|" + Pattern.quote(bound.getHostString()) + ")(:\\d+)?",

@@ -24,7 +24,6 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
-import io.surety.server.access.Access;
 import io.surety.server.access.Role;
 import io.surety.server.request.Failures;
 import io.surety.server.request.MemoryBudget;
@@ -36,29 +35,24 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one connection's requests, one at a time. */
-public final class HttpConnection extends ChannelInboundHandlerAdapter {
+final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final int DRAIN_SECONDS = 10;
 
     /** A request whose body is still arriving. */
     private record Arriving(Endpoint endpoint, Request request) {}
 
-    private final Endpoints endpoints;
-    private final BrowserGuard guard;
-    private final Access access;
-    private final MemoryBudget budget;
+    private final HttpPort port;
     /** Pipelined requests. Reading stops while there are any. */
     private final ArrayDeque<HttpObject> backlog = new ArrayDeque<>();
 
     private @Nullable Arriving arriving;
     private @Nullable ResultStream stream;
     private boolean answering;
+    private boolean wholeReplyLeaving;
     private boolean closing;
 
-    public HttpConnection(Endpoints endpoints, BrowserGuard guard, Access access, MemoryBudget budget) {
-        this.access = access;
-        this.endpoints = endpoints;
-        this.guard = guard;
-        this.budget = budget;
+    HttpConnection(HttpPort port) {
+        this.port = port;
     }
 
     @Override
@@ -105,10 +99,10 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void begin(Channel channel, HttpRequest head) {
-        guard.check(head.headers());
-        Role role = access.roleOf(Authorization.token(head.headers()));
+        port.guard.check(head.headers());
+        Role role = port.access.roleOf(Authorization.token(head.headers()));
         QueryStringDecoder uri = new QueryStringDecoder(head.uri());
-        List<Endpoint> atPath = endpoints.at(uri.rawPath());
+        List<Endpoint> atPath = port.endpoints.at(uri.rawPath());
         if (atPath.isEmpty()) {
             throw new SuretyException(ErrorCode.NOT_FOUND, "there is nothing at " + uri.rawPath());
         }
@@ -131,7 +125,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
                 : "";
         Parameters parameters = new Parameters(uri.rawQuery(), endpoint.parameters());
         arriving = new Arriving(
-                endpoint, new Request(head, name, parameters, new Body(head, endpoint.maxBodyBytes(), budget)));
+                endpoint, new Request(head, name, parameters, new Body(head, endpoint.maxBodyBytes(), port.budget)));
         if (HttpUtil.is100ContinueExpected(head)) {
             var _ = channel.writeAndFlush(
                     new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -139,14 +133,18 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void answer(Channel channel, Request request, Reply reply) {
-        request.body().lease().release();
+        MemoryBudget.Lease lease = request.body().lease();
+        lease.release();
         HttpVersion version = request.head().protocolVersion();
         boolean keepAlive = HttpUtil.isKeepAlive(request.head());
         switch (reply) {
             case Reply.Whole whole -> {
                 FullHttpResponse response = response(whole);
                 HttpUtil.setKeepAlive(response.setProtocolVersion(version), keepAlive);
-                finish(channel.writeAndFlush(response), keepAlive);
+                // A list of rejections can be larger than its request.
+                lease.overdraw(whole.body().length);
+                wholeReplyLeaving = true;
+                finish(channel.writeAndFlush(response).addListener(_ -> lease.release()), keepAlive);
             }
             case Reply.Lines lines
             when !channel.isActive() -> lines.subscription().close();
@@ -175,6 +173,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         written.addListener(_ -> {
             if (keepAlive && written.isSuccess()) {
                 answering = false;
+                wholeReplyLeaving = false;
                 work(written.channel());
             } else {
                 var _ = written.channel().close();
@@ -241,7 +240,8 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof IdleStateEvent && !answering) {
+        // Netty fires the first event even while a reply is slowly being read.
+        if (event instanceof IdleStateEvent idle && (!answering || (wholeReplyLeaving && !idle.isFirst()))) {
             var _ = context.close();
         }
     }

@@ -5,18 +5,16 @@ import io.surety.protocol.SuretyException;
 
 /** Bounds the bytes that requests hold, over all connections. Thread-safe. */
 public final class MemoryBudget {
+    private final long totalBytes;
     private long freeBytes;
 
     public MemoryBudget(long bytes) {
+        totalBytes = bytes;
         freeBytes = bytes;
     }
 
     public static SuretyException exhausted() {
         return new SuretyException(ErrorCode.OVERLOADED, "this node has too many requests in hand; send it again");
-    }
-
-    public synchronized boolean hasRoom(long bytes) {
-        return bytes <= freeBytes;
     }
 
     public Lease lease() {
@@ -34,16 +32,39 @@ public final class MemoryBudget {
                 if (bytes > freeBytes) {
                     return false;
                 }
-                freeBytes -= bytes;
-                heldBytes += bytes;
+                overdraw(bytes);
                 return true;
             }
         }
 
-        /** Takes more, or throws {@link #exhausted}. */
+        /** Takes more, or throws as {@link #requireRoom} does. */
         public void take(long bytes) {
-            if (!tryTake(bytes)) {
-                throw exhausted();
+            synchronized (MemoryBudget.this) {
+                requireRoom(bytes);
+                overdraw(bytes);
+            }
+        }
+
+        /** Throws {@link #exhausted}, unless sending the request again could never help. */
+        public void requireRoom(long bytes) {
+            synchronized (MemoryBudget.this) {
+                if (heldBytes + bytes > totalBytes) {
+                    throw new SuretyException(
+                            ErrorCode.TOO_LARGE,
+                            "this request needs more than the " + (totalBytes >> 20)
+                                    + " MiB that this node has for all of them; send it in parts");
+                }
+                if (bytes > Math.max(0, freeBytes)) {
+                    throw exhausted();
+                }
+            }
+        }
+
+        /** Counts what is already held and cannot be refused, whether or not there is room. */
+        public void overdraw(long bytes) {
+            synchronized (MemoryBudget.this) {
+                freeBytes -= bytes;
+                heldBytes += bytes;
             }
         }
 

@@ -1,0 +1,35 @@
+package io.surety.server.http;
+
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.surety.server.access.Access;
+import io.surety.server.request.MemoryBudget;
+import java.net.InetSocketAddress;
+
+/** What a node's HTTP connections share. */
+public final class HttpPort {
+    /** The most that Netty reads from a socket at once. */
+    private static final int READ_BYTES = 1 << 16;
+
+    /** Past this, the codec drops the connection unanswered. Reading stops while requests wait, so one read bounds them. */
+    private static final int MAX_PIPELINED = READ_BYTES / "GET / HTTP/1.1\r\n".length();
+
+    final Endpoints endpoints;
+    final BrowserGuard guard;
+    final Access access;
+    final MemoryBudget budget;
+
+    public HttpPort(Endpoints endpoints, InetSocketAddress address, Access access, MemoryBudget budget) {
+        this.endpoints = endpoints;
+        this.guard = new BrowserGuard(address);
+        this.access = access;
+        this.budget = budget;
+    }
+
+    public void serve(ChannelPipeline pipeline) {
+        pipeline.addLast(
+                new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(READ_BYTES), MAX_PIPELINED),
+                new HttpConnection(this));
+    }
+}
