@@ -56,6 +56,10 @@ public final class Loader {
     private List<Part> send(Chunk chunk) throws InterruptedException {
         ReadingBatch readings = chunk.readings();
         long[] timesMs = readings.longs(readings.schema().timeColumn());
+        Long startMs = replay == null ? null : replay.start(timesMs, readings.size());
+        if (startMs != null) {
+            destination.advanceClock(startMs);
+        }
         List<Part> parts = new ArrayList<>();
         int from = 0;
         for (int reading = 0; replay != null && reading < readings.size(); reading++) {

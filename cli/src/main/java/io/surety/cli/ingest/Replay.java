@@ -2,6 +2,8 @@ package io.surety.cli.ingest;
 
 import io.surety.protocol.StreamSchema;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * stream's lateness of that is on time.
  */
 public final class Replay {
+    private static final int READINGS_THAT_START = 100;
+
     private final StreamSchema schema;
     private final long maxGapMs;
     private @Nullable Long clockMs;
@@ -23,15 +27,34 @@ public final class Replay {
         this.maxGapMs = maxGap.toMillis();
     }
 
+    /**
+     * Where to start the clock for these first readings, or null if it needs no start. That is at the first of them, unless
+     * it lies over the longest gap ahead of most that follow it.
+     */
+    @Nullable
+    Long start(long[] timesMs, int count) {
+        if (clockMs != null || count == 0) {
+            return null;
+        }
+        long[] first = Arrays.copyOf(timesMs, Math.min(count, READINGS_THAT_START));
+        long medianMs = Arrays.stream(first).sorted().toArray()[(first.length - 1) / 2];
+        clockMs = Arrays.stream(first)
+                .filter(timeMs -> timeMs <= medianMs + maxGapMs)
+                .findFirst()
+                .orElseThrow();
+        return clockMs;
+    }
+
     /** Whether the clock must move to this reading's time before it is sent. */
     boolean movesClock(long timeMs) {
+        long nowMs = Objects.requireNonNull(clockMs);
         // A clock cannot be put back, so one mistyped year must not make every later reading late.
-        if (clockMs != null && timeMs > Math.max(clockMs, newestMs == null ? clockMs : newestMs) + maxGapMs) {
+        if (timeMs > Math.max(nowMs, Objects.requireNonNullElse(newestMs, nowMs)) + maxGapMs) {
             pastGap++;
             return false;
         }
         newestMs = newestMs == null ? timeMs : Math.max(newestMs, timeMs);
-        if (clockMs != null && timeMs <= clockMs + schema.aheadMs()) {
+        if (timeMs <= nowMs + schema.aheadMs()) {
             return false;
         }
         clockMs = timeMs;

@@ -12,6 +12,7 @@ import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.server.text.TextOptions;
 import io.surety.server.text.TextReader;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -39,6 +40,8 @@ class LoaderTest {
             5000,
             10_000,
             600_000);
+    private static final TextOptions OPTIONS =
+            new TextOptions(UTF_8, List.of(), ',', 0, false, null, null, Map.of(), false, true);
 
     /** Judges readings by their time alone. */
     private static final class ManualStream implements Destination {
@@ -83,6 +86,18 @@ class LoaderTest {
     }
 
     @Test
+    void aMistypedFirstRowDoesNotStartTheClock() throws IOException, InterruptedException {
+        ManualStream stream = new ManualStream();
+        InputStream in = new ByteArrayInputStream("ts,id\n9999999,1\n100,1\n101,1\n".getBytes(UTF_8));
+        try (Report report = new Report(SCHEMA, null)) {
+            new Loader(stream, new Replay(SCHEMA, null, Duration.ofDays(7)), report)
+                    .load("in", TextReader.open(TextReader.Format.CSV, in, SCHEMA, OPTIONS), 4);
+            assertThat(report.summary()).startsWith("2 saved").contains("1 future, first at in line 2");
+        }
+        assertThat(stream.clocksMs).containsExactly(100_000L);
+    }
+
+    @Test
     void replaysAGzippedFileAndReportsItsRefusedRows(@TempDir Path directory) throws IOException, InterruptedException {
         Path file = directory.resolve("in.csv.gz");
         try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
@@ -91,11 +106,10 @@ class LoaderTest {
         ManualStream stream = new ManualStream();
         Replay replay = new Replay(SCHEMA, null, Duration.ofDays(7));
         StringWriter refused = new StringWriter();
-        TextOptions options = new TextOptions(UTF_8, List.of(), ',', 0, false, null, null, Map.of(), false, true);
         try (Report report = new Report(SCHEMA, refused);
                 InputStream in = new Source(file.toString()).open()) {
             new Loader(stream, replay, report)
-                    .load("in", TextReader.open(TextReader.Format.CSV, in, SCHEMA, options), 4);
+                    .load("in", TextReader.open(TextReader.Format.CSV, in, SCHEMA, OPTIONS), 4);
             replay.closeLastSecond(stream);
             assertThat(report.summary())
                     .startsWith("6 saved, 0 duplicate, 3 refused")
