@@ -49,7 +49,7 @@ public final class Benchmark {
         try (Session session = new Session(api, settings, start, progress)) {
             long lastEnd = live ? timeLive(session) : timeFlatOut(session, start + fillSeconds);
             site.localCluster().ifPresent(cluster -> report.put("disk_mb", cluster.diskBytes() / 1e6, 0));
-            report.put("refused", session.tally().refused().values().stream().reduce(0L, Long::sum));
+            report.put("refused", session.tally().refusedInAll());
             report.put("refused_on_time", session.tally().refusedOnTime());
             progress.accept("in all, " + session.tally() + "; not yet checked: " + report);
             site.close();
@@ -87,7 +87,7 @@ public final class Benchmark {
         long from = aligned(session, Session.nowSecond() + SETTLE_SECONDS);
         progress.accept("live; timing starts in " + (from - Session.nowSecond()) + " s");
         session.awaitResults(from - latenessSeconds - 1);
-        sleepUntil(from);
+        WallClock.sleepUntil(from);
         Faults faults = new Faults();
         try (Stopwatch stopwatch = new Stopwatch(api, session.tally())) {
             if (settings.faults() > 0) {
@@ -147,9 +147,5 @@ public final class Benchmark {
         int shortest = settings.scenario().measuresSkew() ? SkewMeter.STAY_SECONDS : 1;
         int cycle = settings.delivery() == Delivery.OUTAGE ? Delivery.OUTAGE_CYCLE_SECONDS : shortest;
         return second + Math.floorMod(session.startSecond() - second, cycle);
-    }
-
-    private static void sleepUntil(long second) throws InterruptedException {
-        Thread.sleep(Math.max(0, second * 1000 - System.currentTimeMillis()));
     }
 }

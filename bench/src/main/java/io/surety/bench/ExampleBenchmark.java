@@ -73,7 +73,7 @@ public final class ExampleBenchmark {
                     report.put("result_mb", bytes / 1e6, 1);
                 }
             }
-            report.put("refused", tally.refused().values().stream().reduce(0L, Long::sum));
+            report.put("refused", tally.refusedInAll());
         }
         report.put(
                 "rows",

@@ -71,7 +71,7 @@ final class SkewMeter {
     }
 
     private Sample sampleAt(long second) throws InterruptedException {
-        Thread.sleep(Math.max(0, second * 1000 - System.currentTimeMillis()));
+        WallClock.sleepUntil(second);
         JsonNode ranges = JsonMapper.shared().readTree(api.status()).at("/streams/0/value_ranges");
         long boundariesFrom = ranges.valueStream()
                 .mapToLong(range -> range.path("from_slide").asLong(0))

@@ -161,7 +161,7 @@ final class BenchCommand implements Callable<Integer> {
         List<Examples.Example> examples = tasks == null
                 ? Examples.all()
                 : tasks.stream().map(Examples::named).toList();
-        try (Site site = Site.local(ProcessCluster.suretyCommand(), dir, nodeCount, port, nodeCores, keep, tls)) {
+        try (Site site = startCluster()) {
             for (Examples.Example example : examples) {
                 for (int size : sizes) {
                     fleet.plugs = size;
@@ -173,12 +173,14 @@ final class BenchCommand implements Callable<Integer> {
     }
 
     private Report run(Settings settings) throws IOException, InterruptedException {
-        try (Site site = urls != null
-                ? Site.remote(credentials.api(urls), settings)
-                : Site.local(ProcessCluster.suretyCommand(), dir, nodeCount, port, nodeCores, keep, tls)) {
+        try (Site site = urls != null ? Site.remote(credentials.api(urls), settings) : startCluster()) {
             return Benchmark.run(
                     settings, site, line -> System.err.printf("%tT %s%n", LocalTime.now(ZoneId.systemDefault()), line));
         }
+    }
+
+    private Site startCluster() throws IOException, InterruptedException {
+        return Site.local(ProcessCluster.suretyCommand(), dir, nodeCount, port, nodeCores, keep, tls);
     }
 
     private Settings settings(Scenario played) {

@@ -35,13 +35,9 @@ final class DrainCommand implements Callable<Integer> {
             return 0;
         }
         System.out.println("Draining " + id + ". That goes on even if this command is interrupted.");
-        String shown = "";
+        Progress progress = new Progress(System.out::println);
         for (ClusterStatus status = Documents.status(api); !isDrained(status); status = Documents.status(api)) {
-            String progress = progress(status);
-            if (!progress.equals(shown)) {
-                System.out.println(progress);
-                shown = progress;
-            }
+            progress.show(whatIsLeft(status));
             Thread.sleep(POLL);
         }
         System.out.println(id + " holds nothing now. Stop it, then run `surety remove " + id + "`.");
@@ -60,7 +56,7 @@ final class DrainCommand implements Callable<Integer> {
         return state.equals("drained");
     }
 
-    private String progress(ClusterStatus status) {
+    private String whatIsLeft(ClusterStatus status) {
         long left = status.streams().stream()
                 .flatMap(stream -> Stream.concat(
                         stream.partitions().stream().map(ClusterStatus.PartitionStatus::replicas),

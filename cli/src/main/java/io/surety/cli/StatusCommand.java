@@ -29,7 +29,8 @@ final class StatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        ClusterStatus status = wait ? Wholeness.await(cluster.api(), System.err::println) : cluster.status();
+        ClusterStatus status =
+                wait ? Wholeness.await(cluster.api(), new Progress(System.err::println)) : cluster.status();
         if (json) {
             System.out.println(Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(status));
         } else {

@@ -7,7 +7,6 @@ import io.surety.protocol.SuretyException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** Whether a cluster can spare a node. One node's view lags another's death, so each is asked about itself. */
 final class Wholeness {
@@ -16,8 +15,7 @@ final class Wholeness {
     private Wholeness() {}
 
     /** Returns one node's status, once a single round of all the nodes has found nothing wrong. */
-    static ClusterStatus await(ClusterApi api, Consumer<String> progress) throws InterruptedException {
-        String shown = "";
+    static ClusterStatus await(ClusterApi api, Progress progress) throws InterruptedException {
         while (true) {
             String problem;
             try {
@@ -33,10 +31,7 @@ final class Wholeness {
                 }
                 problem = e.detail();
             }
-            if (!problem.equals(shown)) {
-                shown = problem;
-                progress.accept("Waiting: " + problem);
-            }
+            progress.show("Waiting: " + problem);
             Thread.sleep(POLL);
         }
     }

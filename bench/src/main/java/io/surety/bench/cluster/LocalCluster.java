@@ -97,11 +97,7 @@ public final class LocalCluster implements AutoCloseable {
                 .readValue(description));
         if (!pinning.isEmpty()) {
             // A JVM sizes its heap and its threads as it starts, so pinning one that runs is not enough.
-            killAll();
-            for (int node = 0; node < nodes.size(); node++) {
-                restart(node);
-            }
-            awaitServing();
+            restartAll();
         }
     }
 
@@ -120,13 +116,9 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Restarts every node on the first so many cores, which they then share. */
     public void confineTo(int cores) throws IOException, InterruptedException {
-        killAll();
         pinning.clear();
         pinning.addAll(Collections.nCopies(nodes.size(), Cores.pinningCommand(0, cores)));
-        for (int node = 0; node < nodes.size(); node++) {
-            restart(node);
-        }
-        awaitServing();
+        restartAll();
     }
 
     /** Starts nodes that join the cluster, and that share some cores. */
@@ -212,6 +204,14 @@ public final class LocalCluster implements AutoCloseable {
     public void close() {
         killForGood();
         ExitHooks.remove(exitHook);
+    }
+
+    private void restartAll() throws IOException, InterruptedException {
+        killAll();
+        for (int node = 0; node < nodes.size(); node++) {
+            restart(node);
+        }
+        awaitServing();
     }
 
     private synchronized void killForGood() {

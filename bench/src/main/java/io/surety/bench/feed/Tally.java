@@ -46,6 +46,10 @@ public final class Tally implements Feeder.Listener {
         return new EnumMap<>(refused);
     }
 
+    public synchronized long refusedInAll() {
+        return refused.values().stream().reduce(0L, Long::sum);
+    }
+
     /** Readings that were refused though first due a second or more before their close. */
     public synchronized long refusedOnTime() {
         return refusedOnTime;
