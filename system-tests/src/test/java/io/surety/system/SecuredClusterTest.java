@@ -32,7 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The steps of docs/security.md, on real processes. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SecuredClusterTest {
-    private static final int PORT = Integer.getInteger("surety.test.port", 7700);
+    private static final int PORT = RealCluster.freePorts();
 
     private final List<Process> processes = new ArrayList<>();
 
