@@ -21,12 +21,16 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Merges small requests from every connection into one batch at a time for each partition, since a log entry costs far
- * more than a row. What waits here is bounded by its senders' leases. Thread-safe.
+ * Merges small requests from every connection into few batches, since a log entry costs far more than a row. A
+ * partition's next batch leaves when its last is answered or overdue. What waits here, and what is unanswered, is bounded
+ * by its senders' leases. Thread-safe.
  */
 public final class Merger {
     /** The least time between two batches for a partition, unless a sender is waiting on each reply in turn. */
     private static final long INTERVAL_NS = Duration.ofMillis(30).toNanos();
+
+    /** A batch that takes this long may be stuck, and holds up no other. */
+    public static final Duration OVERDUE = Duration.ofMillis(200);
 
     private static final int ROW_OVERHEAD_BYTES = 64;
 
@@ -97,10 +101,14 @@ public final class Merger {
                     this::open);
             lane.prompt |= prompt;
             do {
-                if (lane.unsent.isEmpty() || lane.unsent.getLast().size() == maxRows) {
-                    lane.unsent.add(new MergedBatch(readings.schema(), 64, false));
+                MergedBatch last = lane.unsent.peekLast();
+                boolean begun = last != null && last.endsWith(send);
+                // A send that straddles two batches would keep the second waiting for the first.
+                if (last == null || last.size() + (begun ? 1 : readings.size() - row) > maxRows) {
+                    last = new MergedBatch(readings.schema(), 64, begun);
+                    lane.unsent.add(last);
                 }
-                lane.unsent.getLast().add(send, readings, row++);
+                last.add(send, readings, row++);
             } while (row < readings.size() && target.routing().rangeOf(readings.hashOf(row)) == range);
         }
     }
@@ -113,6 +121,7 @@ public final class Merger {
     private void sendNext(Partition partition) {
         MergedBatch batch;
         long nextNs;
+        boolean mayBeOvertaken;
         synchronized (this) {
             Lane lane = Objects.requireNonNull(lanes.get(partition));
             if (lane.unsent.isEmpty()) {
@@ -122,13 +131,20 @@ public final class Merger {
             batch = lane.unsent.remove();
             nextNs = System.nanoTime() + (lane.prompt || !lane.unsent.isEmpty() ? 0 : INTERVAL_NS);
             lane.prompt = false;
+            mayBeOvertaken = lane.unsent.isEmpty() || !lane.unsent.element().continuation;
+        }
+        CompletableFuture<Boolean> turnOver = new CompletableFuture<>();
+        var _ = turnOver.thenRun(() -> {
+            var _ = loop.schedule(() -> sendNext(partition), nextNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+        });
+        if (mayBeOvertaken) {
+            var _ = loop.schedule(() -> turnOver.complete(true), OVERDUE.toNanos(), TimeUnit.NANOSECONDS);
         }
         var _ = Failures.attempt(
                         () -> gateway.ingest(partition.streamId(), partition.number(), batch.readings.encode()))
                 .whenCompleteAsync(
                         (verdicts, thrown) -> {
-                            var _ = loop.schedule(
-                                    () -> sendNext(partition), nextNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+                            turnOver.complete(true);
                             if (thrown == null) {
                                 batch.complete(verdicts);
                             } else {
