@@ -17,6 +17,7 @@ import io.netty.handler.codec.mqtt.MqttReasonCodes;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.surety.protocol.SuretyException;
 import io.surety.server.access.Access;
+import io.surety.server.request.Merger;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -84,15 +85,42 @@ class MqttTest {
         CompletableFuture<Void> judging = new CompletableFuture<>();
         gateway.beforeIngest = () -> judging;
         for (int home = 0; home < 200; home++) {
-            MqttClient client = connect(MqttVersion.MQTT_5, "home" + home);
-            client.publish(1, CSV, reading(home) + (home % 2 == 0 ? "" : "-1," + (home + 1000) + ",0"));
+            connect(MqttVersion.MQTT_5, "home" + home);
+        }
+        long startNs = System.nanoTime();
+        for (int home = 0; home < 200; home++) {
+            clients.get(home).publish(1, CSV, reading(home) + (home % 2 == 0 ? "" : "-1," + (home + 1000) + ",0"));
         }
         judging.complete(null);
         for (int home = 0; home < 200; home++) {
             assertThat(clients.get(home).readAck().reasonCode() == 0).isEqualTo(home % 2 == 0);
         }
         assertThat(gateway.saved).hasSize(200);
-        assertThat(gateway.batches.get()).isLessThanOrEqualTo(4 * FakeGateway.PARTITIONS);
+        int overdue = (int) ((System.nanoTime() - startNs) / Merger.OVERDUE.toNanos());
+        assertThat(gateway.batches.get()).isLessThanOrEqualTo((4 + overdue) * FakeGateway.PARTITIONS);
+    }
+
+    @Test
+    void aStuckBatchHoldsUpNoOtherConnection() throws IOException {
+        CompletableFuture<Void> reached = new CompletableFuture<>();
+        gateway.beforeIngest =
+                () -> reached.complete(null) ? new CompletableFuture<>() : CompletableFuture.completedFuture(null);
+        connect(MqttVersion.MQTT_5, "stuck").publish(1, CSV, reading(1));
+        reached.join();
+        MqttClient other = connect(MqttVersion.MQTT_5, "other");
+        other.publish(1, CSV, "ts,home,load\n2,1,0");
+        assertThat(other.readAck().reasonCode()).isZero();
+        assertThat(gateway.saved).containsOnlyKeys(List.of(2000L, 1L));
+    }
+
+    @Test
+    void neverReportsARowAsADuplicateOfItself() throws IOException {
+        gateway.beforeIngest = () -> gateway.saved.putIfAbsent(List.of(1000L, 1L), 2500L) == null
+                ? CompletableFuture.failedFuture(SuretyException.unavailable("the reply was lost"))
+                : CompletableFuture.completedFuture(null);
+        MqttClient client = connect(MqttVersion.MQTT_5, "a");
+        client.publish(1, CSV, reading(1) + "-1,1,0");
+        assertThat(client.readDisconnect()).isEqualTo(MqttReasonCodes.Disconnect.SERVER_BUSY);
     }
 
     @Test

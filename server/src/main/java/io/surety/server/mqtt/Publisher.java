@@ -79,7 +79,7 @@ final class Publisher {
         private final byte[] payload;
         private final MemoryBudget.Lease lease;
         private final Executor loop;
-        private boolean queued;
+        private int attempts;
         private boolean attemptAtLarge;
 
         Delivery(String stream, TextReader.Format format, byte[] payload, MemoryBudget.Lease lease, Executor loop) {
@@ -114,8 +114,7 @@ final class Publisher {
             if (chunk.rows() > MAX_ROWS) {
                 throw new SuretyException(ErrorCode.TOO_LARGE, "a message may hold " + MAX_ROWS + " rows at most");
             }
-            lease.take(queued ? 0 : Merger.bytesHeldBy(chunk));
-            queued = true;
+            lease.take(attempts++ == 0 ? Merger.bytesHeldBy(chunk) : 0);
             return merger.save(target, chunk, false);
         }
 
@@ -128,6 +127,10 @@ final class Publisher {
             } else if (attemptAtLarge && verdicts.count(Verdict.FUTURE) > 0) {
                 // Of all refusals only this one can lapse, and let the other attempt save the reading.
                 result.completeExceptionally(SuretyException.unavailable("an earlier attempt might still be saved"));
+            } else if (attempts > 1 && verdicts.count(Verdict.DUPLICATE) > 0 && verdicts.refused() > 0) {
+                // A refusal is reported with the counts, and only a device's own resend may find its rows duplicates.
+                result.completeExceptionally(
+                        SuretyException.unavailable("an earlier attempt may have saved some rows"));
             } else {
                 result.complete(verdicts);
             }
