@@ -26,12 +26,12 @@ public record Receipt(Verdicts verdicts, List<Integer> elsewhere) {
     }
 
     /** Collects what became of a batch's rows, in any order. Those that it is not told of were saved. */
-    static final class Builder {
+    public static final class Builder {
         private final int rows;
         private final Verdicts.Builder verdicts = new Verdicts.Builder();
         private final List<Integer> elsewhere = new ArrayList<>();
 
-        Builder(int rows) {
+        public Builder(int rows) {
             this.rows = rows;
         }
 
@@ -43,7 +43,13 @@ public record Receipt(Verdicts verdicts, List<Integer> elsewhere) {
             elsewhere.add(row);
         }
 
-        Receipt build() {
+        /** Adds the receipt of a sub-batch, whose row i was row {@code sourceRows[i]} of this one. */
+        public void scatter(Receipt part, int[] sourceRows) {
+            verdicts.scatter(part.verdicts, sourceRows);
+            part.elsewhere.forEach(row -> handBack(sourceRows[row]));
+        }
+
+        public Receipt build() {
             Collections.sort(elsewhere);
             return new Receipt(verdicts.build(rows), elsewhere);
         }

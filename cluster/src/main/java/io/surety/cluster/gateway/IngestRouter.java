@@ -21,6 +21,7 @@ import io.surety.protocol.bytes.MalformedBytesException;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -40,13 +41,16 @@ final class IngestRouter {
     }
 
     CompletableFuture<Verdicts> ingest(StreamEntry stream, int number, byte[] batch) {
+        long clockMs = clockMs(stream);
         Delivery delivery = new Delivery(stream, links.platform().workerLoop(number), nowMs() + PATIENCE_MS);
         PartitionEntry addressed = stream.partition(number)
-                .filter(partition -> ownsAllOpenSlides(stream, partition, delivery.enteredMs))
+                .filter(partition -> ownsAllOpenSlides(stream, partition, clockMs))
                 .orElse(null);
-        CompletableFuture<Verdicts> verdicts = addressed != null
-                ? delivery.send(addressed, batch)
-                : Async.call(delivery.loop, () -> delivery.shareOut(delivery.decode(batch)));
+        CompletableFuture<Receipt> receipt = addressed != null
+                ? delivery.send(addressed, batch, clockMs)
+                : Async.call(delivery.loop, () -> delivery.shareOut(delivery.decode(batch), clockMs));
+        CompletableFuture<Verdicts> verdicts =
+                receipt.thenCompose(first -> delivery.settle(first, () -> delivery.decode(batch)));
         return verdicts.thenApply(answer -> {
             // A slow disk or worker can hold a batch for longer than a node that is cut off may go on answering.
             links.peers().requireMajority();
@@ -73,96 +77,77 @@ final class IngestRouter {
         return links.platform().clock().monotonicMs();
     }
 
-    /** One client's batch on its way. */
+    /**
+     * One client's batch on its way, in rounds. A round begins only when every attempt of the last is answered, so the
+     * sender is still waiting. It saves no row that is in the future by the clock at its beginning.
+     */
     private final class Delivery {
         private final StreamEntry stream;
         private final Loop loop;
         private final long deadlineMs;
-        private volatile boolean resent;
-
-        /** The stream's clock at a moment when the sender was still waiting. No row that was in the future then is saved. */
-        private volatile long enteredMs;
-
-        private volatile boolean failed;
 
         Delivery(StreamEntry stream, Loop loop, long deadlineMs) {
             this.stream = stream;
             this.loop = loop;
             this.deadlineMs = deadlineMs;
-            this.enteredMs = clockMs(stream);
         }
 
-        CompletableFuture<Verdicts> send(PartitionEntry partition, byte[] batch) {
+        CompletableFuture<Receipt> send(PartitionEntry partition, byte[] batch, long clockMs) {
             return links.leaders()
                     .call(
                             stream.groupOf(partition.number()),
                             partition.placement().replicas(),
                             deadlineMs - nowMs(),
                             PartitionCalls.INGEST,
-                            new PartitionCalls.Send(enteredMs, batch))
-                    .thenCompose(reply -> {
+                            new PartitionCalls.Send(clockMs, batch))
+                    .thenApply(reply -> {
                         Receipt receipt = reply.value();
-                        resent |= reply.resent();
                         Verdicts verdicts = receipt.verdicts();
-                        if (resent && verdicts.count(Verdict.FUTURE) + verdicts.count(Verdict.DUPLICATE) > 0) {
-                            // The sender knows of one attempt only. The first may have saved the duplicates, and might
-                            // yet save what is in the future.
+                        // The sender knows of one attempt only. A lost one may have saved the duplicates, and might
+                        // yet save what is in the future or was handed back.
+                        if (reply.resent()
+                                && (verdicts.count(Verdict.DUPLICATE) + verdicts.count(Verdict.FUTURE) > 0
+                                        || !receipt.elsewhere().isEmpty())) {
                             throw SuretyException.unavailable("the partition changed leader");
                         }
-                        return receipt.elsewhere().isEmpty()
-                                ? CompletableFuture.completedFuture(verdicts)
-                                : sendOn(batch, receipt);
+                        return receipt;
                     });
         }
 
-        CompletableFuture<Verdicts> shareOut(ReadingBatch batch) {
+        CompletableFuture<Receipt> shareOut(ReadingBatch batch, long clockMs) {
             StreamEntry latest = control.map().stream(stream.id())
                     .orElseThrow(() -> new SuretyException(ErrorCode.NOT_FOUND, "the stream was deleted"));
             List<ReadingBatch.Part> parts = split(latest, batch);
-            List<CompletableFuture<Verdicts>> answers = parts.stream()
+            List<CompletableFuture<Receipt>> answers = parts.stream()
                     .map(part -> send(
                             latest.partition(part.partition()).orElseThrow(),
-                            part.readings().encode()))
+                            part.readings().encode(),
+                            clockMs))
                     .toList();
             return Async.all(loop, answers).handle((all, failure) -> {
                 if (failure != null) {
-                    failed = true;
                     // Other parts may still be running, which a reply of overload would deny.
                     throw SuretyException.unavailable(Async.expected(failure).detail());
                 }
-                Verdicts.Builder verdicts = new Verdicts.Builder();
+                Receipt.Builder whole = new Receipt.Builder(batch.size());
                 IntStream.range(0, parts.size())
-                        .forEach(index -> verdicts.scatter(
-                                all.get(index), parts.get(index).sourceRows()));
-                return verdicts.build(batch.size());
+                        .forEach(index ->
+                                whole.scatter(all.get(index), parts.get(index).sourceRows()));
+                return whole.build();
             });
         }
 
-        ReadingBatch decode(byte[] batch) {
-            try {
-                return ReadingBatch.decode(stream.schema(), batch);
-            } catch (MalformedBytesException malformed) {
-                throw new SuretyException(ErrorCode.BAD_REQUEST, "the batch is malformed: " + malformed.getMessage());
+        /** Gets verdicts for the rows that were handed back. */
+        CompletableFuture<Verdicts> settle(Receipt receipt, Supplier<ReadingBatch> batch) {
+            if (receipt.elsewhere().isEmpty()) {
+                return CompletableFuture.completedFuture(receipt.verdicts());
             }
-        }
-
-        /** Waits a moment first: either this node or the partition has yet to hear of a fence, or this node of the time. */
-        private CompletableFuture<Verdicts> sendOn(byte[] batch, Receipt receipt) {
-
             int[] rows =
                     receipt.elsewhere().stream().mapToInt(Integer::intValue).toArray();
+            // Either this node or the partition has yet to hear of a fence, or this node of the time.
             CompletableFuture<Boolean> waited = new CompletableFuture<>();
             loop.execute(() -> loop.schedule(RETRY_DELAY_MS, () -> waited.complete(true)));
-            return Async.then(loop, waited, _ -> {
-                        long clockMs = clockMs(stream);
-                        if (failed || nowMs() > deadlineMs) {
-                            return Async.<Verdicts>unavailable(
-                                    "a partition of " + stream.name() + " is being split, or the batch was held up");
-                        }
-                        // After a lost attempt, the sender may have given up and had another answered.
-                        enteredMs = resent ? enteredMs : clockMs;
-                        return shareOut(decode(batch).select(rows));
-                    })
+            return Async.then(loop, waited, _ -> nextRound(batch.get().select(rows)))
                     .thenApply(rest -> {
                         Verdicts.Builder verdicts = new Verdicts.Builder();
                         receipt.verdicts()
@@ -171,6 +156,21 @@ final class IngestRouter {
                         return verdicts.scatter(rest, rows)
                                 .build(receipt.verdicts().rows());
                     });
+        }
+
+        private CompletableFuture<Verdicts> nextRound(ReadingBatch batch) {
+            long clockMs = clockMs(stream);
+            return nowMs() > deadlineMs
+                    ? Async.unavailable("a partition of " + stream.name() + " is being split, or the batch was held up")
+                    : shareOut(batch, clockMs).thenCompose(receipt -> settle(receipt, () -> batch));
+        }
+
+        ReadingBatch decode(byte[] batch) {
+            try {
+                return ReadingBatch.decode(stream.schema(), batch);
+            } catch (MalformedBytesException malformed) {
+                throw new SuretyException(ErrorCode.BAD_REQUEST, "the batch is malformed: " + malformed.getMessage());
+            }
         }
     }
 
