@@ -10,6 +10,7 @@ from audit.shapes import SHAPES
 NAMED = "named"  # Keyed by text, with a sequence column.
 BULK = "readings"  # The stream that `surety generate` sends to.
 FLOOD = "flood"
+SWARM = "swarm"  # Its plugs multiply until its tasks no longer fit.
 
 LATENESS_S = 2
 AHEAD_S = 10
@@ -18,6 +19,8 @@ HOMES = 300
 PLUG_WINDOW_S = 6
 # The named stream's `remember` and its tasks' `retain`. Within a run, keys are freed and split partitions deleted.
 NAMED_MEMORY_S = 120
+# With fewer, one partition's slide would keep a worker from ingest for most of the lateness.
+SWARM_PARTITIONS = 24
 
 
 @dataclass(frozen=True)
@@ -31,6 +34,8 @@ class Task:
     fallback_error: float | None = None
     min_coverage: float = 1
     slide_s: int = 1
+    priority: int = 0
+    terms: int = 0  # Needless arithmetic on each plug, which makes the task costly.
 
     @property
     def key_length(self) -> int:
@@ -49,17 +54,28 @@ class Task:
         fleet = f"MEDIAN(load) AS fleet_median FROM {self._hop(self.window_s)} GROUP BY window_end"
         if self.shape == "median":
             return f"SELECT {fleet}"
-        return (
+        plugs_and_fleet = (
             "WITH plugs AS (SELECT window_end, home, plug, MEDIAN(load) AS plug_median"
             f" FROM {self._hop(PLUG_WINDOW_S)} GROUP BY window_end, home, plug),"
             f" fleet AS (SELECT window_end, {fleet})"
+        )
+        if self.terms:
+            return (
+                f"{plugs_and_fleet}, gaps AS (SELECT window_end, home, plug_median - fleet_median AS gap"
+                " FROM plugs JOIN fleet USING (window_end))"
+                f" SELECT home, COUNT(*) FILTER (WHERE {_same_sign(1, self.terms)} > 0) AS above,"
+                f" COUNT(*) FILTER (WHERE ABS({_same_sign(1 + self.terms, self.terms)}) >= 0) AS plugs"
+                " FROM gaps GROUP BY window_end, home"
+            )
+        return (
+            f"{plugs_and_fleet}"
             " SELECT home, COUNT(*) FILTER (WHERE plug_median > fleet_median) AS above, COUNT(*) AS plugs"
             " FROM plugs JOIN fleet USING (window_end) GROUP BY window_end, home"
         )
 
     def contract(self) -> dict[str, object]:
         quality = {"rank_error": self.rank_error} if self.rank_error else "exact"
-        contract: dict[str, object] = {"quality": quality, "ceiling": f"{self.ceiling_s}s"}
+        contract: dict[str, object] = {"quality": quality, "ceiling": f"{self.ceiling_s}s", "priority": self.priority}
         if self.fallback_error is not None:
             coverage = {"min_coverage": self.min_coverage} if self.min_coverage < 1 else {}
             contract["fallback"] = {"rank_error": self.fallback_error, **coverage}
@@ -71,6 +87,13 @@ class Task:
     def _hop(self, seconds: int) -> str:
         slide = f"INTERVAL '{self.slide_s}' SECOND"
         return f"HOP(TABLE {self.stream}, DESCRIPTOR(ts), {slide}, INTERVAL '{seconds}' SECOND)"
+
+
+def _same_sign(first: int, terms: int) -> str:
+    """A long sum with the sign of `gap`, so that a costly task has the rows of a plain one."""
+    if terms == 1:
+        return f"gap / {first}.5"
+    return f"({_same_sign(first, terms // 2)} + {_same_sign(first + terms // 2, terms - terms // 2)})"
 
 
 TASKS = {
@@ -103,6 +126,13 @@ SHAPED_TASKS = {
 BULK_SAMPLED = Task("bulk_sampled", BULK, "outliers", 10)
 WIDE_TASKS = SHAPED_TASKS | {BULK_SAMPLED.name: BULK_SAMPLED}
 STANDING_TASKS = TASKS | WIDE_TASKS
+TOLERANT = Task("tolerant", SWARM, "outliers", 20, fallback_error=0.05, priority=-1, terms=700)
+BACKGROUND = Task("background", SWARM, "outliers", 20, priority=-2, terms=140)
+SWARM_TASKS = {
+    task.name: task
+    for task in [Task("swarm_ledger", SWARM, "ledger", 1), Task("strict", SWARM, "outliers", 20), TOLERANT, BACKGROUND]
+}
+KNOWN_TASKS = STANDING_TASKS | SWARM_TASKS
 SHARES = {"outliers": 2, "outliers_lenient": 5, "site_quantiles": 3}
 
 _PLUGS: dict[str, object] = {
@@ -120,11 +150,13 @@ _SITES: dict[str, object] = {
     "sequence": "seq",
     "remember": f"{NAMED_MEMORY_S}s",
 }
-STREAMS = {CHECKED: _CHECKED, BULK: _PLUGS, FLOOD: _PLUGS, NAMED: _CHECKED | _SITES}
+# With no `max_rate`, only a held median can be approximate.
+_SWARM = _PLUGS | {"remember": "1h", "partitions": SWARM_PARTITIONS}
+STREAMS = {CHECKED: _CHECKED, BULK: _PLUGS, FLOOD: _PLUGS, NAMED: _CHECKED | _SITES, SWARM: _SWARM}
 
 
-def manifest(wide: bool) -> bytes:
-    tasks = (STANDING_TASKS if wide else TASKS).values()
+def manifest(wide: bool, swarm: bool) -> bytes:
+    tasks = ((STANDING_TASKS if wide else TASKS) | (SWARM_TASKS if swarm else {})).values()
     return manifest_of({task.stream: STREAMS[task.stream] for task in tasks}, tasks)
 
 

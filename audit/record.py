@@ -98,6 +98,7 @@ class Span:
     last: int
     urls: list[str]
     wide: bool = False
+    swarm: bool = False
 
 
 @dataclass
@@ -215,6 +216,20 @@ class Move(Period):
 
 
 @dataclass
+class Promised:
+    """The run set out to reach these paths."""
+
+    paths: list[str]
+
+
+@dataclass
+class Eased:
+    """From then on the swarm's tasks fitted again."""
+
+    at: float
+
+
+@dataclass
 class Exit:
     """A node stopped by itself. That is excused on a full disk."""
 
@@ -225,9 +240,11 @@ class Exit:
 
 
 WideEvent = Publish | Order | Owed | Sample | Decision | Split | Applied | Deleted | NewLeader | Move
-Event = WideEvent | (
+ScriptEvent = Promised | Eased
+UsualEvent = (
     Batch | Send | Status | Subscription | Span | Generated | Fault | CutOff | Survivable | OldDisk | Recovery | Exit
 )
+Event = UsualEvent | WideEvent | ScriptEvent
 
 
 class Recorder:

@@ -6,13 +6,13 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from statistics import median
 
-from audit.checks import CHECKS, WIDE_CHECKS
+from audit.checks import checks_for, paths
 from audit.checks.evidence import Evidence
+from audit.injected import as_events, read_faults
 from audit.job import LATENESS_S
-from audit.record import Applied, Decision, Exit, Fault, Publish, Recovery, Sample, read_record
+from audit.record import Exit, Fault, Publish, Recovery, Sample, read_record
 
 BREACHES_SHOWN = 3
-DECISIONS_COUNTED = {"replica moves": "began to move", "splits": "began to split", "boundary moves": "boundaries"}
 
 
 @dataclass
@@ -21,14 +21,17 @@ class Report:
     failed: int = 0
     lines: list[str] = field(default_factory=list)
     seen: Counter[str] = field(default_factory=Counter)
+    paths: Counter[str] = field(default_factory=Counter)
     delays_s: dict[str, list[float]] = field(default_factory=lambda: defaultdict(list))
 
 
-def check(record: Path, clock_error_s: float) -> Report:
+def check(record: Path, clock_error_s: float, faults: Path | None = None) -> Report:
     gc.disable()  # A record is millions of small objects with no cycles, so collecting only costs time.
-    evidence = Evidence(read_record(record), clock_error_s)
-    report = Report(seen=_seen(evidence), delays_s=_delays(evidence))
-    for promise in CHECKS + (WIDE_CHECKS if evidence.wide else []):
+    events = read_record(record)
+    events += list(as_events(read_faults(faults), events)) if faults else []
+    evidence = Evidence(events, clock_error_s)
+    report = Report(seen=_seen(evidence), paths=paths.reached(evidence), delays_s=_delays(evidence))
+    for promise in checks_for(evidence):
         breaches = list(promise(evidence))
         report.passed += not breaches
         report.failed += bool(breaches)
@@ -41,12 +44,9 @@ def check(record: Path, clock_error_s: float) -> Report:
 def _seen(evidence: Evidence) -> Counter[str]:
     """Shows that the checks had something to judge."""
     seen = Counter(f"rows {answer.verdict}" for answer in evidence.answers)
-    for result in evidence.results:
-        quality = result.quality
-        seen[f"results {quality['level']}"] += 1
-        seen["results degraded"] += quality["degraded"]
-        seen["results delayed"] += quality["delayed"]
-        seen["results incomplete"] += not quality["complete"]
+    seen.update(f"results {result.quality['level']}" for result in evidence.results)
+    if evidence.overloaded:
+        seen.update(f"swarm rows {answer.verdict}" for answer in evidence.swarm.answers)
     seen["exits on a full disk"] = sum(halt.excused for halt in evidence.all(Exit))
     return seen + (_seen_wide(evidence) if evidence.wide else Counter())
 
@@ -56,10 +56,6 @@ def _seen_wide(evidence: Evidence) -> Counter[str]:
     seen["rows with text keys"] = len(evidence.named.answers)
     seen["shares of results"] = sum(len(results) for each, results in evidence.deliveries if each.share)
     seen["bulk windows recomputed"] = len(evidence.all(Sample))
-    seen["tasks added"] = len(evidence.guests)
-    seen["contracts changed"] = len(evidence.all(Applied)) - len(evidence.guests)
-    for what, words in DECISIONS_COUNTED.items():
-        seen[what] = sum(words in decision.action for decision in evidence.all(Decision))
     return seen
 
 
@@ -77,6 +73,8 @@ def _delays(evidence: Evidence) -> dict[str, list[float]]:
 def summarise(reports: list[Report]) -> bool:
     seen = sum((report.seen for report in reports), Counter[str]())
     print(", ".join(f"{count:,} {what}" for what, count in sorted(seen.items())))
+    reached = sum((report.paths for report in reports), Counter[str]())
+    print("paths:", ", ".join(f"{path} {count:,}" for path, count in sorted(reached.items())))
     print(f"{'fault':22} count  longest result delay in a fault: median, worst")
     total = 0
     for kind in sorted({kind for report in reports for kind in report.delays_s}):

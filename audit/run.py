@@ -1,33 +1,23 @@
-"""One run inside its sandbox: forms a cluster, loads it, and injects faults until the time is up."""
+"""One run inside its sandbox: forms a cluster, loads it, and plays a script."""
 
 import json
 import signal
 import sys
 import time
-from dataclasses import dataclass
 from pathlib import Path
 
-from audit.faults.schedule import schedule
-from audit.faults.stage import Stage
+from audit.faults.stage import Stage, StuckError
 from audit.load.bulk import SURETY
 from audit.load.calls import call
 from audit.load.clients import Clients
-from audit.record import Fault
+from audit.plan import Plan
 from audit.rig import network, sandbox
 from audit.rig.node import Node
-from audit.waiting import PATIENCE_S, wait_until
+from audit.scripts import SCRIPTS
+from audit.waiting import CALM_SLIDES, wait_until
 
-
-@dataclass
-class Plan:
-    seed: int
-    size: int
-    seconds: int
-    kinds: list[str]
-    bulk_plugs: int
-    heap: str
-    out: str
-    wide: bool
+# With more workers, a load that can be checked in full would not be too much.
+TWO_CORES = " -XX:ActiveProcessorCount=2"
 
 
 def run(plan: Plan) -> None:
@@ -35,32 +25,35 @@ def run(plan: Plan) -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))
     sandbox.enter()
     network.create_bridge()
-    nodes = [Node(number + 1, Path(plan.out), plan.heap) for number in range(plan.size)]
+    swarm = plan.script == "overload"
+    java_options = f"-Xmx{plan.heap}" + (TWO_CORES if swarm else "")
+    launcher = plan.old_launcher or SURETY
+    nodes = [Node(number + 1, Path(plan.out), java_options, launcher) for number in range(plan.size)]
     for node in nodes:
         node.start(nodes)
     urls = [node.url for node in nodes]
     wait_until(lambda: all(call(url, "/v1/status", 5).status for url in urls))
-    sandbox.shell(SURETY, "init", *urls)
-    clients = Clients(urls, Path(plan.out), plan.seed, plan.seconds, plan.bulk_plugs, plan.wide)
-    recovered = _inject(Stage(nodes, clients, plan.seed, plan.heap), plan)
-    clients.finish(PATIENCE_S if recovered else 5)
+    sandbox.shell(launcher, "init", *urls)
+    clients = Clients(urls, Path(plan.out), plan.seed, plan.seconds, plan.bulk_plugs, plan.wide, swarm, launcher)
+    stage = Stage(nodes, clients, plan.seed, java_options)
+    try:
+        if plan.script != "faults":
+            stage.expect("a warm cluster", lambda: _is_warm(clients))
+        stage.hold(4, survivable=True)
+        stage.recover()
+        SCRIPTS[plan.script](stage, plan)
+    except StuckError:
+        clients.finish(limit_s=5)
+    else:
+        clients.finish()
 
 
-def _inject(stage: Stage, plan: Plan) -> bool:
-    end = time.time() + plan.seconds
-    stage.hold(4, survivable=True)
-    for injection in schedule(plan.seed, plan.size, plan.kinds):
-        if not stage.recover():
-            return False
-        if time.time() > end:
-            break
-        stage.sleep(0, 1)
-        start = time.time()
-        print(f"{time.strftime('%T', time.gmtime())} {injection.__name__}", end=" ", flush=True)
-        detail = injection(stage)
-        print(detail, flush=True)
-        stage.recorder.add(Fault(start, time.time(), injection.__name__, detail))
-    return True
+def _is_warm(clients: Clients) -> bool:
+    """On few cores, young JVMs can take most of a minute to keep up with a script's load."""
+    labels = clients.labels("outliers")
+    newest = [labels[slide] for slide in sorted(labels)[-CALM_SLIDES:]]
+    timely = sum(not label["delayed"] for label in newest) == CALM_SLIDES
+    return timely and clients.answered(time.time() - 1)
 
 
 if __name__ == "__main__":

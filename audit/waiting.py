@@ -4,6 +4,9 @@ import time
 from collections.abc import Callable
 
 PATIENCE_S = 90
+SCRIPT_PATIENCE_S = 300
+# So many exact and timely results in a row show that a cluster keeps up.
+CALM_SLIDES = 5
 
 
 def wait_until(condition: Callable[[], object], limit_s: float = PATIENCE_S) -> bool:

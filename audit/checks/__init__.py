@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterator
 
-from audit.checks import availability, changes, labels, mqtt, queries, results, verdicts
+from audit.checks import availability, changes, labels, mqtt, overload, paths, queries, results, verdicts
 from audit.checks.evidence import Evidence
 
 Check = Callable[[Evidence], Iterator[str]]
@@ -34,6 +34,8 @@ CHECKS: list[Check] = [
     availability.recovers_after_healing,
     availability.no_node_halts,
     availability.errors_say_send_again,
+    changes.decisions_give_their_cause,
+    paths.promised_paths_occur,
 ]
 
 
@@ -56,5 +58,26 @@ WIDE_CHECKS: list[Check] = [
     changes.added_tasks_start_soon,
     changes.tasks_exist_until_deleted,
     changes.rebalancing_completes,
-    changes.decisions_give_their_cause,
 ]
+
+
+def overloaded_stream_is_true(evidence: Evidence) -> Iterator[str]:
+    """Nothing saved is dropped, and each held median is within its label of the true rank."""
+    checks = [check for check in VERDICT_CHECKS if check is not verdicts.over_rate_only_near_the_limit]
+    checks += [results.acknowledged_readings_count_once, results.exact_results_are_true]
+    for check in [*checks, labels.rank_error_within_label, labels.rows_withheld_never_guessed]:
+        yield from (f"{check.__name__}: {breach}" for breach in check(evidence.swarm))
+    yield from (f"there is no max_rate: {each}" for each in evidence.swarm.answers if each.verdict == "over_rate")
+
+
+OVERLOAD_CHECKS: list[Check] = [
+    overloaded_stream_is_true,
+    overload.only_a_declared_overload_degrades,
+    overload.lowest_priority_gives_way_first,
+    overload.nothing_flaps,
+    overload.all_return_to_exact,
+]
+
+
+def checks_for(evidence: Evidence) -> list[Check]:
+    return CHECKS + (WIDE_CHECKS if evidence.wide else []) + (OVERLOAD_CHECKS if evidence.overloaded else [])

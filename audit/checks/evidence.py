@@ -9,7 +9,7 @@ from functools import cached_property
 from typing import Any, NamedTuple, TypeVar
 
 from audit.checks.truth import Truth
-from audit.job import CHECKED, NAMED, STANDING_TASKS, TASKS, Task
+from audit.job import CHECKED, KNOWN_TASKS, NAMED, STANDING_TASKS, SWARM, SWARM_TASKS, TASKS, Task
 from audit.record import Applied, Batch, Event, Reading, Send, Span, Subscription
 from audit.shapes import SHAPES, Row
 
@@ -48,6 +48,10 @@ class Result:
         return dict(self.header["quality"])
 
     @property
+    def as_declared(self) -> bool:
+        return not self.quality["degraded"] and not self.quality["delayed"]
+
+    @property
     def median(self) -> int | None:
         value = self.header["globals"].get("fleet_median")
         return None if value is None else int(value * 1000)
@@ -71,12 +75,23 @@ class Evidence:
         return Evidence(self.events, self.clock_error_s, NAMED)
 
     @cached_property
+    def swarm(self) -> "Evidence":
+        events = [each for each in self.events if not isinstance(each, Subscription) or each.task in SWARM_TASKS]
+        return Evidence(events, self.clock_error_s, SWARM)
+
+    @cached_property
+    def overloaded(self) -> bool:
+        return any(span.swarm for span in self.all(Span))
+
+    @cached_property
     def wide(self) -> bool:
         return any(span.wide for span in self.all(Span))
 
     @property
     def standing_tasks(self) -> dict[str, Task]:
-        return STANDING_TASKS if self.wide else TASKS
+        """Those that must go on through a fault."""
+        fitting = {name: task for name, task in SWARM_TASKS.items() if self.overloaded and not task.terms}
+        return (STANDING_TASKS if self.wide else TASKS) | fitting
 
     @cached_property
     def guests(self) -> dict[str, list[Applied]]:
@@ -87,12 +102,12 @@ class Evidence:
         return dict(guests)
 
     def task(self, name: str) -> Task:
-        return STANDING_TASKS.get(name) or Task(**self.guests[name][0].task)
+        return KNOWN_TASKS.get(name) or Task(**self.guests[name][0].task)
 
     @cached_property
     def first_slides(self) -> dict[str, int]:
         """Where a guest's was never named, the earliest that anyone was given."""
-        firsts = {name: task.slide_from(self.all(Span)[0].first) for name, task in STANDING_TASKS.items()}
+        firsts = {name: task.slide_from(self.all(Span)[0].first) for name, task in KNOWN_TASKS.items()}
         for name, (added, *_) in self.guests.items():
             given = (result.slide for result in self.results if result.task.name == name)
             firsts[name] = added.from_slide or min(given, default=self.task(name).slide_from(int(added.end)))
@@ -140,8 +155,8 @@ class Evidence:
 
     @cached_property
     def checked_results(self) -> list[Result]:
-        """Those of the checked stream's ledger, medians and outliers."""
-        return [result for result in self.results if result.task.stream == CHECKED and result.task.shape not in SHAPES]
+        """Those of the stream's ledger, medians and outliers."""
+        return [each for each in self.results if each.task.stream == self.stream and each.task.shape not in SHAPES]
 
     def _answers(self, send: Send) -> Iterator[Answer]:
         # A PUBACK with no rejection says only that every row is saved or a duplicate.

@@ -7,13 +7,13 @@ from collections.abc import Iterator
 
 from audit.checks.evidence import Evidence, Result
 from audit.checks.truth import median
-from audit.job import BULK, TASKS
+from audit.job import BULK, SWARM_TASKS, TASKS
 from audit.record import Generated, Span
 
 
 def acknowledged_readings_count_once(evidence: Evidence) -> Iterator[str]:
     """Each second's count and sum are those of its acknowledged readings: none lost, doubled or refused."""
-    for result in evidence.results:
+    for result in evidence.checked_results:
         if result.task.shape == "ledger" and result.rows != (true := evidence.truth.rows(result.task, result.slide, 0)):
             yield f"{result} has count and sum {set(result.rows or ())}, not {set(true)}"
     for span in evidence.all(Span):
@@ -52,7 +52,7 @@ def in_order_without_gaps(evidence: Evidence) -> Iterator[str]:
                 yield f"{subscription.task} from {subscription.url} gave {slide} in place of {expected}"
                 break
     for url in span.urls:
-        for name in TASKS:
+        for name in TASKS | SWARM_TASKS if span.swarm else TASKS:
             if missing := set(range(span.first, span.last + 1)) - seen[url, name]:
                 yield f"{url} never gave {len(missing)} results of {name}, from {min(missing)} on"
 

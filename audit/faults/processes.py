@@ -77,6 +77,10 @@ def pause(stage: Stage) -> str:
     return _pause(stage, 0.1 * 100 ** stage.random.random())
 
 
+def pause_briefly(stage: Stage) -> str:
+    return _pause(stage, 2)
+
+
 def pause_long(stage: Stage) -> str:
     return _pause(stage, stage.random.uniform(60, 75))
 

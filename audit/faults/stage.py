@@ -3,16 +3,20 @@
 import random
 import signal
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from audit.load.clients import Clients
-from audit.record import CutOff, Exit, Recovery, Survivable
+from audit.record import CutOff, Exit, Fault, Recovery, Survivable
 from audit.rig.node import Node
-from audit.waiting import wait_until
+from audit.waiting import PATIENCE_S, SCRIPT_PATIENCE_S, wait_until
+
+
+class StuckError(Exception):
+    """The record says what is wrong, and further faults would only hide it."""
 
 
 class Stage:
-    def __init__(self, nodes: list[Node], clients: Clients, seed: int, heap: str) -> None:
+    def __init__(self, nodes: list[Node], clients: Clients, seed: int, java_options: str) -> None:
         self.nodes = nodes
         self.clients = clients
         self.recorder = clients.recorder
@@ -21,8 +25,27 @@ class Stage:
         self.damaged_slot = self.random.randrange(len(nodes))
         self.kinds_damaged: list[str] = []
         self.excused: set[Node] = set()
-        self._heap = heap
+        self.spares: list[Node] = []  # They have joined, and no client uses them.
+        self._java_options = java_options
         self._numbers_used = len(nodes)
+
+    def inject(self, injection: Callable[["Stage"], str]) -> Fault:
+        """Raises `StuckError` unless the cluster recovers afterwards."""
+        self.sleep(0, 1)
+        start = time.time()
+        print(f"{time.strftime('%T', time.gmtime())} {injection.__name__}", end=" ", flush=True)
+        detail = injection(self)
+        print(detail, flush=True)
+        fault = Fault(start, time.time(), injection.__name__, detail)
+        self.recorder.add(fault)
+        self.recover()
+        return fault
+
+    def expect(self, what: str, condition: Callable[[], bool]) -> bool:
+        """Only logs the outcome. It is for the checks to miss a state that never came."""
+        came = wait_until(condition, SCRIPT_PATIENCE_S)
+        print(f"{time.strftime('%T', time.gmtime())} {what} {'came' if came else 'NEVER CAME'}", flush=True)
+        return came
 
     def victim(self) -> Node:
         """Any node, but the controller more often than its share."""
@@ -46,7 +69,7 @@ class Stage:
 
     def new_node(self) -> Node:
         self._numbers_used += 1
-        return Node(self._numbers_used, self.clients.out, self._heap)
+        return Node(self._numbers_used, self.clients.out, self._java_options)
 
     def swap(self, old: Node, new: Node) -> None:
         slot = self.nodes.index(old)
@@ -67,27 +90,29 @@ class Stage:
         time.sleep(seconds)
         if survivable:
             wait_until(lambda: not self.clients.tasks_before(start + 1), 45)
+            if self.clients.swarm:  # Overloaded workers can give results, and yet take many seconds over a send.
+                wait_until(lambda: self.clients.answered(start), 45)
             self.recorder.add(Survivable(start, time.time()))
         for node in cut_off:
             self.recorder.add(CutOff(start, time.time(), node.url))
 
-    def recover(self) -> bool:
+    def recover(self) -> None:
         """Waits for health. Like a supervisor, it restarts a node that exits."""
         start = time.time()
 
         def healthy() -> bool:
-            for node in self.nodes:
+            for node in self.nodes + self.spares:
                 if node.has_exited():
                     self._revive(node)
                     return False
             return not self.clients.complaints(start)
 
-        recovered = wait_until(healthy)
+        recovered = wait_until(healthy, SCRIPT_PATIENCE_S if self.clients.swarm else PATIENCE_S)
         self.recorder.add(Recovery(start, time.time(), "" if recovered else self.clients.complaints(start)))
         self.excused.clear()
         if not recovered:
             self._keep_evidence()
-        return recovered
+            raise StuckError
 
     def _revive(self, node: Node) -> None:
         log = node.log.read_text(errors="replace").rpartition("AUDIT start")[2]

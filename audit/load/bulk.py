@@ -11,8 +11,10 @@ SURETY = str(Path(__file__).resolve().parents[2] / "surety")
 
 
 class Generator:
-    def __init__(self, urls: list[str], plugs: int, seconds: int, seed: int, log: Path, *options: str) -> None:
-        command = [SURETY, "generate", f"--url={','.join(urls)}", f"--plugs={plugs}", f"--seconds={seconds}"]
+    def __init__(
+        self, urls: list[str], plugs: int, seconds: int, seed: int, log: Path, *options: str, launcher: str = SURETY
+    ) -> None:
+        command = [launcher, "generate", f"--url={','.join(urls)}", f"--plugs={plugs}", f"--seconds={seconds}"]
         with log.open("a") as errors:
             self._process = subprocess.Popen(
                 [*command, f"--seed={seed}", *options],

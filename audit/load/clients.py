@@ -4,11 +4,24 @@ import itertools
 import threading
 import time
 from pathlib import Path
+from typing import Any
 
-from audit.job import CHECKED, LATENESS_S, NAMED, SHARES, STANDING_TASKS, TASKS, WIDE_TASKS, manifest
-from audit.load.bulk import Generator
+from audit.job import (
+    CHECKED,
+    LATENESS_S,
+    NAMED,
+    SHARES,
+    STANDING_TASKS,
+    SWARM,
+    SWARM_TASKS,
+    TASKS,
+    WIDE_TASKS,
+    manifest,
+)
+from audit.load.bulk import SURETY, Generator
 from audit.load.calls import SEND_AGAIN, call
-from audit.load.fleet import TICKS_A_SECOND, Fleet, HotFleet, SiteFleet
+from audit.load.decisions import Decisions
+from audit.load.fleet import TICKS_A_SECOND, Fleet, HotFleet, SiteFleet, Swarm
 from audit.load.mqtt import Publisher
 from audit.load.operator import Operator
 from audit.load.sender import Sender
@@ -22,30 +35,55 @@ from audit.waiting import PATIENCE_S, wait_until
 class Clients:
     """A node that takes another's place takes its slot in `urls`, which every client shares."""
 
-    def __init__(self, urls: list[str], out: Path, seed: int, seconds: int, bulk_plugs: int, wide: bool) -> None:
+    def __init__(
+        self,
+        urls: list[str],
+        out: Path,
+        seed: int,
+        seconds: int,
+        bulk_plugs: int,
+        wide: bool,
+        swarm: bool = False,
+        launcher: str = SURETY,
+    ) -> None:
         self.urls = urls
         self._wide = wide
+        self.swarm = Swarm(seed + 2) if swarm else None
+        self.hot_fleet = HotFleet(seed) if wide else None
         self.out = out
         self.recorder = Recorder(out / "record.jsonl")
-        self.watchers = [Watcher(urls, slot, self.recorder, notes_leaders=wide) for slot in range(len(urls))]
+        self.decisions = Decisions(self.recorder)
+        self.watchers = [Watcher(urls, slot, self.recorder, self.decisions, wide) for slot in range(len(urls))]
         self._first_slide = self._apply()
         self._subscribers = self._subscribe()
         self._mqtt = Publisher() if wide else None
-        fleets = {CHECKED: HotFleet(seed), NAMED: SiteFleet(seed + 1)} if wide else {CHECKED: Fleet(seed)}
+        fleets: dict[str, Fleet] = {CHECKED: self.hot_fleet or Fleet(seed)}
+        fleets |= {NAMED: SiteFleet(seed + 1)} if wide else {}
+        fleets |= {SWARM: self.swarm} if self.swarm else {}
         self._senders = {fleets[stream]: Sender(urls, self.recorder, seed, stream, self._mqtt) for stream in fleets}
         self._trace = Trace(bulk_plugs, seed, int(time.time()) + 2) if wide and bulk_plugs else None
         options = self._trace.options() if self._trace else []
         log = out / "generate.log"
-        self._generator = Generator(urls, bulk_plugs, seconds, seed, log, *options) if bulk_plugs else None
+        self._generator = (
+            Generator(urls, bulk_plugs, seconds, seed, log, *options, launcher=launcher) if bulk_plugs else None
+        )
         self._sending = True
         self._ticker = threading.Thread(target=self._tick, daemon=True)
         self._ticker.start()
         self.operator = Operator(urls, self.watchers, self.recorder, seed) if wide else None
 
     def tasks_before(self, slide: float) -> list[str]:
-        """The tasks that no node has delivered up to this slide."""
-        whole = [each for each in self._subscribers if not each.share]
+        """The tasks that no node has delivered up to this slide, but for those that are meant to fall behind."""
+        whole = [each for each in self._subscribers if not each.share and not each.task.terms]
         return sorted({each.task.name for each in whole} - {each.task.name for each in whole if each.newest >= slide})
+
+    def answered(self, since: float) -> bool:
+        return all(sender.last_answered > since for sender in self._senders.values())
+
+    def labels(self, task: str) -> dict[int, dict[str, Any]]:
+        """The `quality` and `decided_at` of each slide so far."""
+        followed = (each.labels.copy() for each in self._subscribers if each.task.name == task)
+        return {slide: label for labels in followed for slide, label in labels.items()}
 
     def complaints(self, since: float) -> str:
         """Empty once every node serves, and every task has reached the slides that had closed by then."""
@@ -73,7 +111,7 @@ class Clients:
         last = int(since) + 1
         again = self._subscribe(first_slot=2)
         wait_until(lambda: all(subscriber.newest >= last for subscriber in again), limit_s)
-        self.recorder.add(Span(self._first_slide, last, list(self.urls), self._wide))
+        self.recorder.add(Span(self._first_slide, last, list(self.urls), self._wide, bool(self.swarm)))
         for task, share in {(each.task.name, each.share) for each in again if self._wide}:
             self.recorder.add(Owed(task, share, last, since))
         for subscriber in self._subscribers + again:
@@ -92,7 +130,9 @@ class Clients:
         if watcher.view.get("streams"):
             raise SystemExit("the audit needs a cluster that has no streams")
         for _ in range(PATIENCE_S):
-            reply = call(self.urls[0], "/v1/apply", PATIENCE_S, manifest(self._wide), "application/json")
+            reply = call(
+                self.urls[0], "/v1/apply", PATIENCE_S, manifest(self._wide, bool(self.swarm)), "application/json"
+            )
             if reply.status not in SEND_AGAIN:
                 break
             time.sleep(1)
@@ -102,7 +142,8 @@ class Clients:
 
     def _subscribe(self, first_slot: int = 0) -> list[Subscriber]:
         """To keep the record small, a wide run's further tasks are followed on two nodes, and each share on one."""
-        follows = [(slot, task, "") for slot in range(len(self.urls)) for task in TASKS.values()]
+        everywhere = TASKS | SWARM_TASKS if self.swarm else TASKS
+        follows = [(slot, task, "") for slot in range(len(self.urls)) for task in everywhere.values()]
         if self._wide:
             slots = (slot % len(self.urls) for slot in itertools.count(first_slot))
             follows += [(next(slots), task, "") for task in WIDE_TASKS.values() for _ in range(2)]

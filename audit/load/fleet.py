@@ -9,8 +9,16 @@ from audit.record import Reading
 TICKS_A_SECOND = 10
 PLUGS = 2000
 HOUR_MS = 3_600_000
+BURST_MILLIWATTS = [-2000, 10**8]
 HOT_TICKS = 250
+ONE_VALUE = 7000
 SITES = 45
+CALM_SWARM = 100
+LARGEST_SWARM = 50_000
+SWARM_PERIOD_TICKS = 30
+SWARM_LEAD_MS = (
+    3000  # Its readings are sent early, so that they are saved even by workers that are slow to get to them.
+)
 
 
 class Fleet:
@@ -61,14 +69,22 @@ class Fleet:
     def _burst(self, second_ms: int) -> list[Reading]:
         """Takes a second past max_rate, all on one side of the median, where an early answer is hurt most."""
         plugs = self._random.sample(self._plugs, self._random.choice([3, 500]))
-        milliwatts = self._random.choice([-2000, 10**8])
+        milliwatts = self._random.choice(BURST_MILLIWATTS)
         return [
             Reading(second_ms + row // len(plugs), *plugs[row % len(plugs)][:2], milliwatts) for row in range(MAX_RATE)
         ]
 
 
 class HotFleet(Fleet):
-    """70% of readings lie in a narrow range, which moves. Now and then the range is a single value."""
+    """70% of readings lie in a narrow range, which moves. Now and then the range is a single value.
+
+    One home has a fifth of all plugs.
+    """
+
+    def __init__(self, seed: int) -> None:
+        super().__init__(seed)
+        self._plugs[: PLUGS // 5] = [(self._plugs[0][0], plug, rating) for _, plug, rating in self._plugs[: PLUGS // 5]]
+        self.single_value: bool | None = None  # None leaves it to the spell.
 
     def _reading(self, plug: tuple[int, int, float], time_ms: int) -> Reading:
         reading = super()._reading(plug, time_ms)
@@ -76,7 +92,10 @@ class HotFleet(Fleet):
             return reading
         spell = self._ticks // HOT_TICKS
         low = [40, 900_000, 3000, 60_000, 200][spell % 5]
-        return reading._replace(milliwatts=low + (0 if spell % 4 == 3 else self._random.randrange(low)))
+        if self.single_value:
+            return reading._replace(milliwatts=ONE_VALUE)
+        single = self.single_value is None and spell % 4 == 3
+        return reading._replace(milliwatts=low + (0 if single else self._random.randrange(low)))
 
 
 class SiteFleet(Fleet):
@@ -92,3 +111,29 @@ class SiteFleet(Fleet):
 
     def _burst(self, second_ms: int) -> list[Reading]:
         return [Reading(second_ms, 0, 2**62 + sequence, sequence) for sequence in range(300)]
+
+
+class Swarm(Fleet):
+    """Any number of plugs, which report seldom: they cost ingest little, and a task that judges each one much.
+
+    The median drifts by up to a hundredth of the ranks in two seconds, so a held one lasts a while and is then let go.
+    """
+
+    def __init__(self, seed: int) -> None:
+        super().__init__(seed)
+        self.size = CALM_SWARM
+        homes = [home for home, _, _ in self._plugs]
+        self._plugs = [
+            (homes[plug % PLUGS], plug, self._random.lognormvariate(9, 1.5)) for plug in range(LARGEST_SWARM)
+        ]
+
+    def tick(self, now_ms: int) -> list[list[Reading]]:
+        self._ticks += 1
+        demand = math.exp(math.sin(self._ticks / TICKS_A_SECOND / 20) / 2)
+        plugs = self._plugs[self._ticks % SWARM_PERIOD_TICKS : self.size : SWARM_PERIOD_TICKS]
+        return [
+            [
+                Reading(now_ms + SWARM_LEAD_MS, home, plug, min(int(rating * demand), 10**8))
+                for home, plug, rating in plugs
+            ]
+        ]

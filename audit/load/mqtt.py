@@ -17,7 +17,7 @@ try:
 
     WHY_UNAVAILABLE = ""
 except ImportError:
-    WHY_UNAVAILABLE = "--wide needs the Python package paho-mqtt, version 2"
+    WHY_UNAVAILABLE = "a wide run needs the Python package paho-mqtt, version 2"
 
 PORT_OFFSET = 3
 KEEP_ALIVE_S = 10

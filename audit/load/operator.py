@@ -3,7 +3,6 @@
 import json
 import random
 import threading
-import time
 from collections.abc import Callable
 from dataclasses import asdict, replace
 from typing import Any
@@ -12,7 +11,7 @@ from audit.job import BULK, CHECKED, LATENESS_S, NAMED, SHAPED_TASKS, STREAMS, T
 from audit.load.calls import SEND_AGAIN, call
 from audit.load.subscriber import Subscriber
 from audit.load.watcher import Watcher
-from audit.record import Applied, Decision, Deleted, Order, Owed, Recorder, Split
+from audit.record import Applied, Deleted, Order, Owed, Recorder, Split
 from audit.waiting import wait_until
 
 LIMIT_S = 180
@@ -25,15 +24,15 @@ CEILINGS_S = [LATENESS_S + 0.001, LATENESS_S + 0.04, LATENESS_S + 1, 60]
 class Operator:
     def __init__(self, urls: list[str], watchers: list[Watcher], recorder: Recorder, seed: int) -> None:
         self.draining = threading.Lock()
+        self.contracts_changed = 0
         self._urls = urls
         self._watchers = watchers
         self._recorder = recorder
         self._random = random.Random(seed)
         self._stopped = threading.Event()
         self._partitions_wanted: dict[str, int] = {}
-        self._decisions: set[tuple[int, str, str]] = set()
         self._guests = 0
-        jobs = [self._host_a_task, self._split, self._drain_and_take_back, self._note_decisions]
+        jobs = [self._host_a_task, self._split, self._drain_and_take_back]
         self._threads = [threading.Thread(target=self._repeat, args=[job], daemon=True) for job in jobs]
         for thread in self._threads:
             thread.start()
@@ -44,7 +43,6 @@ class Operator:
             thread.join()
         for stream, wanted in self._partitions_wanted.items():
             self._await_split(stream, wanted, limit_s)
-        self._note_decisions()
 
     def order(self, method: str, path: str, body: bytes | None, right: list[int]) -> list[Order]:
         """Asks random nodes until one answers for certain. Returns every attempt."""
@@ -83,6 +81,7 @@ class Operator:
                 break
             task = self._with_new_contract(task)
             applied = self._apply(task)
+            self.contracts_changed += 1
         self._recorder.add(Owed(task.name, "", last, since=0))
         path = f"/v1/tasks/{task.name}"
         attempts = self.order("DELETE", path, None, [200, 404])
@@ -144,11 +143,3 @@ class Operator:
                 self.order("POST", f"/v1/nodes/{node}/drain", b"", [200, 404, 409])
                 wait_until(lambda: self._stopped.is_set() or self.node_state(node) == "drained", DRAIN_S)
                 self.order("DELETE", f"/v1/nodes/{node}/drain", None, [200, 404, 409])
-
-    def _note_decisions(self) -> None:
-        for each in self.view().get("decisions", []):
-            decision = (each["at_ms"], each["action"], each["cause"])
-            if decision not in self._decisions:
-                self._decisions.add(decision)
-                self._recorder.add(Decision(*decision))
-        time.sleep(1)

@@ -43,6 +43,7 @@ class Sender:
         self._stopped = False
         self._threads = [threading.Thread(target=self._work, daemon=True) for _ in range(THREADS)]
         self.unsettled = 0
+        self.last_answered = 0.0  # When the newest send that got its verdicts was made.
         for thread in self._threads:
             thread.start()
 
@@ -82,6 +83,8 @@ class Sender:
         reply = self._exchange(self._random.choice(self._urls), pending, timeout_s=min(1 + pending.failures, 10))
         self._recorder.add(reply)
         with self._lock:
+            if reply.status == 200:
+                self.last_answered = max(self.last_answered, reply.sent)
             if reply.status != 200:
                 pending.failures += 1
                 pending.ask_after_close = True

@@ -4,8 +4,9 @@ import json
 import random
 import threading
 import time
+from typing import Any
 
-from audit.job import CHECKED, NAMED, Task
+from audit.job import BULK, FLOOD, Task
 from audit.load.calls import NO_REPLY, connect
 from audit.record import Recorder, Subscription
 
@@ -21,6 +22,7 @@ class Subscriber:
         self.task = task
         self.share = share
         self.newest = 0
+        self.labels: dict[int, dict[str, Any]] = {}
         self._urls = urls
         self._slot = slot
         self._recorder = recorder
@@ -38,7 +40,7 @@ class Subscriber:
     def _follow(self) -> None:
         oldest = 0
         while not self._stopped:
-            rows = random.choice(["all", "changes"]) if self.task.stream in (CHECKED, NAMED) else "none"
+            rows = "none" if self.task.stream in (BULK, FLOOD) else random.choice(["all", "changes"])
             first = max(oldest, self.newest + 1 - random.choice([0, 3, 30]))
             subscription = Subscription(self._urls[self._slot], self.task.name, first, rows, self._slow, time.time())
             subscription.share = self.share
@@ -73,6 +75,7 @@ class Subscriber:
             subscription.error = line
             return
         subscription.lines.append((time.time(), line))
+        self.labels[fields["window_end"]] = {"decided_at": fields["decided_at"], **fields["quality"]}
         self.newest = max(self.newest, fields["window_end"])
         if self._slow:
             time.sleep(0.5)

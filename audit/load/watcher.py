@@ -6,11 +6,15 @@ import time
 from typing import Any
 
 from audit.load.calls import call
+from audit.load.decisions import Decisions
 from audit.record import Call, NewLeader, Recorder, Status
 
 
 class Watcher:
-    def __init__(self, urls: list[str], slot: int, recorder: Recorder, notes_leaders: bool) -> None:
+    def __init__(
+        self, urls: list[str], slot: int, recorder: Recorder, decisions: Decisions, notes_leaders: bool
+    ) -> None:
+        self._decisions = decisions
         self._notes_leaders = notes_leaders
         self._leaders: set[tuple[str, int, str | None]] = set()
         self._leaders_seen_at = time.time()
@@ -50,6 +54,7 @@ class Watcher:
             if reply.status in (200, 503):
                 self.view = json.loads(reply.body)
                 reply.body = json.dumps(self.view.get("reasons", reply.body))
+                self._decisions.note(self.view)
                 if self._notes_leaders:
                     self._note_leaders(reply)
             self.latest = Status(**vars(reply))

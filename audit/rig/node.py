@@ -1,10 +1,11 @@
 """One node process."""
 
+import contextlib
 import os
-import signal
 import subprocess
 import time
 from pathlib import Path
+from signal import Signals
 
 from audit.load.bulk import SURETY
 from audit.rig.disk import Disk
@@ -15,21 +16,22 @@ PORT = 7400
 
 
 class Node:
-    def __init__(self, number: int, out: Path, heap: str) -> None:
+    def __init__(self, number: int, out: Path, java_options: str, launcher: str = SURETY) -> None:
         self.id = f"node{number}"
         self.host = Host(number)
         self.disk = Disk(self.id)
         self.url = f"http://{self.host.address}:{PORT}"
         self.log = out / f"{self.id}.log"
-        self._heap = heap
+        self.launcher = launcher
+        self._java_options = java_options
         self._clock = PRIVATE / f"{self.id}.clock"
         self._process: subprocess.Popen[bytes] | None = None
 
     def start(self, cluster: list["Node"], movable_clock: bool = False) -> None:
         seeds = ",".join(f"{node.host.address}:{PORT + 2}" for node in cluster if node is not self)
-        command = [SURETY, "node", f"--id={self.id}", f"--dir={self.disk.data}", f"--listen={self.host.address}"]
+        command = [self.launcher, "node", f"--id={self.id}", f"--dir={self.disk.data}", f"--listen={self.host.address}"]
         command.append("--insecure")
-        options = f"-Xmx{self._heap} {os.environ.get('SURETY_JAVA_OPTS', '')}"
+        options = f"{self._java_options} {os.environ.get('SURETY_JAVA_OPTS', '')}"
         environment = {**os.environ, "SURETY_JAVA_OPTS": options}
         if movable_clock:
             environment |= {
@@ -45,13 +47,21 @@ class Node:
                 [*self.host.enter, *command, f"--seeds={seeds}"], stdout=log, stderr=log, env=environment
             )
 
-    def signal(self, number: signal.Signals) -> None:
+    def signal(self, number: Signals) -> None:
         if self._process:
             self._note(number.name)
             self._process.send_signal(number)
 
-    def kill(self) -> None:
-        self.signal(signal.SIGKILL)
+    def confine_workers(self, cores: set[int]) -> None:
+        """Its other threads stay free, or a young JVM's compiler would starve the heartbeats."""
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            for thread in Path(f"/proc/{self._process.pid}/task").iterdir() if self._process else ():
+                with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                    if "worker" in (thread / "comm").read_text():
+                        os.sched_setaffinity(int(thread.name), cores)
+
+    def kill(self, number: Signals = Signals.SIGKILL) -> None:
+        self.signal(number)
         if self._process:
             self._process.wait()
         self._process = None

@@ -3,7 +3,7 @@
 import json
 from typing import Any
 
-from audit.job import TASKS
+from audit.job import KNOWN_TASKS, TASKS
 from audit.record import Batch, Event, Generated, Reading, Send, Span, Subscription
 
 URL = "http://node1"
@@ -31,10 +31,10 @@ def subscription(task: str, label: dict[str, object] | None = None, **changes: A
     result = {
         "window_end": SLIDE,
         "quality": EXACT | (label or {}),
-        "decided_at": SLIDE + TASKS[task].ceiling_s - 0.5,
+        "decided_at": SLIDE + KNOWN_TASKS[task].ceiling_s - 0.5,
         "slide_readings": 4,
-        "globals": {} if task == "ledger" else {"fleet_median": 0},
-        "rows": ROWS[TASKS[task].shape],
+        "globals": {} if task.endswith("ledger") else {"fleet_median": 0},
+        "rows": ROWS[KNOWN_TASKS[task].shape],
     }
     lines: list[tuple[float, str]] = [(SLIDE + 3, json.dumps(result | changes))]
     return Subscription(URL, task, 0, "all", slow=False, opened=T, ended=T + 9, status=200, lines=lines)

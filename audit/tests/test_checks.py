@@ -8,10 +8,12 @@ from audit.job import MAX_RATE
 from audit.record import (
     Batch,
     CutOff,
+    Decision,
     Event,
     Exit,
     Generated,
     OldDisk,
+    Promised,
     Reading,
     Recovery,
     Send,
@@ -114,6 +116,8 @@ DOCTORED: dict[str, dict[str, list[Event]]] = {
     },
     "majority_carries_on": {"no results": [Survivable(T + 1, T + 9)], "no sends": [Survivable(T, T + 4)]},
     "recovers_after_healing": {"stuck": [Recovery(T, T + 90, "ledger is behind")]},
+    "decisions_give_their_cause": {"none": [Decision(T * 1000, "moved", "")]},
+    "promised_paths_occur": {"no result was withheld": [Promised(["withheld"])]},
     "no_node_halts": {"halted": [Exit("node1", T, excused=False, log="")]},
     "errors_say_send_again": {
         "a send": [Send(URL, T, T, 404, "", 1)],

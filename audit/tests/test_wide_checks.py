@@ -11,7 +11,6 @@ from audit.record import (
     Applied,
     Batch,
     CutOff,
-    Decision,
     Deleted,
     Event,
     Move,
@@ -138,7 +137,6 @@ DOCTORED: dict[str, dict[str, list[Event]]] = {
         "a drain": [Move(T, T + 300, "node1 is drained", False)],
         "a split": [Split(NAMED, 7, 6)],
     },
-    "decisions_give_their_cause": {"none": [Decision(T * 1000, "moved", "")]},
     # The usual checks, on what a wide run adds to the record.
     "acknowledged_readings_count_once": {"acknowledged over MQTT, and lost": [Batch(2, [NEW]), publish(2, T)]},
     "cut_off_node_stops": {"a PUBACK": [CutOff(T + 10, T + 20, URL), publish(1, T + 15)]},

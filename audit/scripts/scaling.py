@@ -1,0 +1,85 @@
+"""Takes a wide run on five nodes through each skew, a change of nodes, and every way of missing input."""
+
+import time
+
+from audit.faults import cuts, moves, processes
+from audit.faults.stage import Stage
+from audit.job import CHECKED, LATENESS_S
+from audit.plan import Plan
+from audit.record import Promised
+from audit.scripts import faults
+from audit.waiting import wait_until
+
+PATHS = [
+    "early",
+    "exact by tie",
+    "degraded",
+    "withheld",
+    "delayed",
+    "boundary moves in a hot range",
+    "boundary moves at one value",
+    "boundary moves with a huge home",
+    "replica moves",
+    "splits",
+    "nodes joined",
+    "nodes drained",
+    "nodes removed",
+    "tasks added",
+    "contracts changed",
+    "tasks deleted",
+]
+# A boundary that moves sooner than this after a change of skew may still be following the one before.
+SETTLE_S = 3
+SPELL_S = 30
+MOST_CUTS = 12
+
+
+def play(stage: Stage, plan: Plan) -> None:
+    start = time.time()
+    clients, fleet, operator = stage.clients, stage.clients.hot_fleet, stage.clients.operator
+    assert fleet and operator
+    stage.recorder.add(Promised(PATHS))
+    stage.expect("an early result", lambda: "approximate" in _levels_before_the_close(stage, start))
+    for single_value in (False, True):
+        _await_boundary_move(stage, single_value)
+    stage.expect("a tie", lambda: "exact" in _levels_before_the_close(stage, start))
+    fleet.single_value = None
+    stage.inject(processes.pause_briefly)
+    for _ in range(MOST_CUTS):
+        stage.inject(cuts.cut_two)
+        if _rows_were_withheld_and_awaited(stage):
+            break
+    stage.inject(moves.node_added_and_one_drained)
+    stage.expect("a split", lambda: clients.decisions.made(0, "began to split"))
+    stage.expect("a new contract", lambda: operator.contracts_changed > 0)
+    faults.until(stage, plan, start + plan.seconds)
+
+
+def _await_boundary_move(stage: Stage, single_value: bool) -> None:
+    """Boundaries that already suit this skew have no cause to move, so the other skew is tried in between."""
+    fleet, decisions = stage.clients.hot_fleet, stage.clients.decisions
+    assert fleet
+
+    def moved_with(single: bool) -> bool:
+        fleet.single_value = single
+        since = time.time() + LATENESS_S + SETTLE_S
+        return wait_until(lambda: decisions.made(since, "boundaries", CHECKED), SPELL_S)
+
+    def moved() -> bool:
+        if moved_with(single_value):
+            return True
+        moved_with(not single_value)
+        return False
+
+    stage.expect(f"a boundary move {'at one value' if single_value else 'in a hot range'}", moved)
+
+
+def _levels_before_the_close(stage: Stage, since: float) -> set[str]:
+    labels = stage.clients.labels("median_early")
+    return {label["level"] for slide, label in labels.items() if since < label["decided_at"] < slide + LATENESS_S}
+
+
+def _rows_were_withheld_and_awaited(stage: Stage) -> bool:
+    lenient, strict = (stage.clients.labels(task).values() for task in ("outliers_lenient", "outliers"))
+    awaited = any(label["delayed"] and not label["cause"].startswith("overload") for label in strict)
+    return awaited and any(not label["complete"] for label in lenient)
