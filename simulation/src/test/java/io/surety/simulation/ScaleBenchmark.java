@@ -24,6 +24,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.slf4j.LoggerFactory;
 
@@ -31,13 +33,17 @@ import org.slf4j.LoggerFactory;
  * Runs real nodes in the simulation under a light load, and prints their messages and bytes for each slide, by cause.
  * Each partition's leader gets one batch a second, and the last node has a subscriber to outliers_1h. Arguments: the
  * path of Voltline's manifest, then one or more cluster sizes. With -Dscale.pauses=N it goes on to pause N nodes for 2 s,
- * one after another, and then to kill a zone of three, and prints the results' delays.
+ * one after another, and then to kill a zone of three, and prints the results' delays. With -Dscale.opening=MS
+ * an idle link takes up to so long to open, and with -Dscale.scrapes=true every node is asked for its status each 5 s.
  */
 public final class ScaleBenchmark {
     private static final int PLUGS = 20_000;
     private static final int WARM_UP_SLIDES = 9;
     private static final int SLIDES = 6;
     private static final int PAUSES = Integer.getInteger("scale.pauses", 0);
+    private static final int OPENING_MS = Integer.getInteger("scale.opening", 0);
+    private static final boolean SCRAPES = Boolean.getBoolean("scale.scrapes");
+    private static final int SCRAPE_SECONDS = 5;
     private static final int ZONES = 3;
 
     private final Simulation simulation = new Simulation(1);
@@ -46,6 +52,8 @@ public final class ScaleBenchmark {
     private final List<NodeAddress> addresses;
     private final List<Gateway> gateways = new ArrayList<>();
     private final TrafficMeter meter;
+    private final CpuMeter cpu = new CpuMeter();
+    private final Map<String, Integer> statuses = new TreeMap<>();
     private final List<Long> delaysMs = new ArrayList<>();
     private long latenessMs;
     private long saved;
@@ -60,8 +68,11 @@ public final class ScaleBenchmark {
         for (NodeAddress address : addresses) {
             gateways.add(Node.start(
                     meter.watch(
-                            gateways.size(), simulation.machine(address.peer()).boot()),
-                    new NodeSettings(address, peers)));
+                            gateways.size(),
+                            cpu.watch(
+                                    address.id(),
+                                    simulation.machine(address.peer()).boot())),
+                    new NodeSettings(address, List.of())));
         }
     }
 
@@ -82,13 +93,20 @@ public final class ScaleBenchmark {
 
     private void run(Manifest manifest) {
         Gateway contact = gateways.getLast();
+        simulation.network().openLinksSlowly(OPENING_MS);
         simulation.await(contact.form(addresses, false));
-        simulation.runFor(2_000 + 3L * addresses.size());
+        simulation.runFor(2_000 + 3L * addresses.size() + 15L * OPENING_MS);
+        System.out.printf("%n%d nodes, forming (totals)%n", addresses.size());
+        print(1);
         latenessMs = manifest.streams().getFirst().schema().latenessMs();
-        meter.reset();
-        simulation.await(contact.apply(manifest, false));
-        System.out.printf("%n%d nodes, applying the manifest (totals)%n", addresses.size());
-        meter.print(1);
+        long appliedAtMs = simulation.nowMs();
+        String outcome = simulation.await(
+                contact.apply(manifest, false).handle((_, failure) -> failure == null ? "done" : failure.toString()));
+        System.out.printf(
+                "%n%d nodes, applying the manifest (totals): %s after %d ms%n",
+                addresses.size(), outcome, simulation.nowMs() - appliedAtMs);
+        print(1);
+        simulation.runFor(5L * OPENING_MS);
         simulation.runFor(1_300 - simulation.nowMs() % 1000);
         follow(simulation.await(contact.subscribe(
                 "outliers_1h",
@@ -102,17 +120,28 @@ public final class ScaleBenchmark {
                         false))));
         sendFor(WARM_UP_SLIDES, simulation.await(contact.route(PlugStream.NAME)));
         StreamRoute route = simulation.await(contact.route(PlugStream.NAME));
-        meter.reset();
+        System.out.printf("%n%d nodes, warming up (totals)%n", addresses.size());
+        print(1);
         saved = 0;
         results = 0;
         sendFor(SLIDES, route);
         System.out.printf(
                 "%n%d nodes, %d partitions: %d of %d readings saved and %d results delivered in %d slides%n",
                 addresses.size(), route.partitionCount(), saved, SLIDES * PLUGS, results, SLIDES);
-        meter.print(SLIDES);
+        print(SLIDES);
         if (PAUSES > 0) {
             strike(route);
         }
+    }
+
+    /** What has been measured since the last call. */
+    private void print(int slides) {
+        meter.print(slides);
+        cpu.print(slides);
+        System.out.println("statuses: " + statuses);
+        meter.reset();
+        cpu.reset();
+        statuses.clear();
     }
 
     /** The subscriber's node is spared. Control nodes are paused first, and one's zone is the one that is lost. */
@@ -141,6 +170,22 @@ public final class ScaleBenchmark {
     private void printDelays(String faults) {
         System.out.printf("%d results through %s, with delays in ms of %s%n", delaysMs.size(), faults, delaysMs);
         delaysMs.clear();
+        print(1);
+    }
+
+    private void scrape(int second) {
+        for (int node = second % SCRAPE_SECONDS; node < gateways.size(); node += SCRAPE_SECONDS) {
+            Gateway gateway = gateways.get(node);
+            simulation.schedule(simulation.random().nextInt(1_000), () -> {
+                var _ = gateway.status()
+                        .thenAccept(status -> statuses.merge(
+                                status.serving()
+                                        ? "serving, under " + status.controller()
+                                        : status.reasons().getFirst().replaceAll("[0-9]+", "N"),
+                                1,
+                                Integer::sum));
+            });
+        }
     }
 
     private void sendFor(int seconds, StreamRoute route) {
@@ -151,6 +196,9 @@ public final class ScaleBenchmark {
                 var _ = leaderOf(route, part.partition())
                         .ingest(route.id(), part.partition(), part.readings().encode())
                         .thenAccept(verdicts -> saved += part.readings().size() - verdicts.refused());
+            }
+            if (SCRAPES) {
+                scrape((int) (simulation.elapsedMs() / 1000));
             }
             simulation.runFor(1_000);
             simulation.requireNoHalt();

@@ -18,6 +18,8 @@ import java.util.stream.IntStream;
 final class TrafficMeter {
     private static final Messenger.Kind[] KINDS = Messenger.Kind.values();
 
+    private static final long IDLE_MS = 30_000;
+
     private record Tally(long[] messages, long[] bytes) {
         void add(int node, byte[] message) {
             messages[node]++;
@@ -29,6 +31,7 @@ final class TrafficMeter {
     private final Map<String, Integer> nodeByAddress = new HashMap<>();
     private final Map<Long, String> methodByCall = new HashMap<>();
     private final Map<String, Tally> byCause = new TreeMap<>();
+    private final Map<Integer, Long> usedAtMsByLink = new HashMap<>();
     private Tally all;
 
     TrafficMeter(List<String> addresses) {
@@ -42,7 +45,14 @@ final class TrafficMeter {
         Network counted = new Network() {
             @Override
             public void send(String address, Lane lane, byte[] message) {
-                count(node, nodeByAddress.getOrDefault(address, node), message);
+                int to = nodeByAddress.getOrDefault(address, node);
+                long nowMs = platform.clock().monotonicMs();
+                Long usedAtMs = usedAtMsByLink.put(node * addresses.size() + to, nowMs);
+                if (usedAtMs == null || nowMs - usedAtMs > IDLE_MS) {
+                    byCause.computeIfAbsent("first on an idle link", _ -> newTally())
+                            .add(node, message);
+                }
+                count(node, to, message);
                 platform.network().send(address, lane, message);
             }
 

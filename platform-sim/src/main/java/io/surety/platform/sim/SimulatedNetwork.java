@@ -13,11 +13,15 @@ public final class SimulatedNetwork {
     /** A reordered message is held for up to this many times the longest delay. */
     private static final int REORDER_DELAYS = 10;
 
+    private static final long IDLE_AFTER_MS = 30_000;
+
     private record Direction(String from, String to) {}
 
     private static final class Link {
         final long[] lastArrivalUs = new long[Lane.values().length];
         boolean cut;
+        long idleAtUs;
+        long openAtUs;
     }
 
     private final EventQueue events;
@@ -25,6 +29,7 @@ public final class SimulatedNetwork {
     private final Map<String, SimulatedMachine> machines;
     private final Map<Direction, Link> links = new HashMap<>();
     private NetworkConditions conditions = NetworkConditions.HEALTHY;
+    private long maxOpeningUs;
     private BiConsumer<String, byte[]> eavesdropper = (_, _) -> {};
 
     SimulatedNetwork(EventQueue events, RandomGenerator random, Map<String, SimulatedMachine> machines) {
@@ -35,6 +40,11 @@ public final class SimulatedNetwork {
 
     public void setConditions(NetworkConditions conditions) {
         this.conditions = conditions;
+    }
+
+    /** From now on, a link that has been idle for half a minute loses its messages for up to so long, as it opens. */
+    public void openLinksSlowly(long maxMs) {
+        maxOpeningUs = maxMs * 1000;
     }
 
     /** The listener sees every message that is sent from now on, with the address that it is for. */
@@ -78,7 +88,7 @@ public final class SimulatedNetwork {
         events.trace(Arrays.hashCode(message));
         SimulatedMachine receiver = machines.get(address);
         Link link = link(sender.address(), address);
-        if (receiver == null || link.cut || happens(conditions.loss())) {
+        if (receiver == null || link.cut || isOpening(link) || happens(conditions.loss())) {
             return;
         }
         for (int copies = happens(conditions.duplication()) ? 2 : 1; copies > 0; copies--) {
@@ -89,6 +99,14 @@ public final class SimulatedNetwork {
                 }
             });
         }
+    }
+
+    private boolean isOpening(Link link) {
+        if (maxOpeningUs > 0 && events.nowUs() >= link.idleAtUs) {
+            link.openAtUs = events.nowUs() + random.nextLong(maxOpeningUs);
+        }
+        link.idleAtUs = events.usAfter(IDLE_AFTER_MS);
+        return events.nowUs() < link.openAtUs;
     }
 
     private long arrivalUs(Link link, Lane lane) {
