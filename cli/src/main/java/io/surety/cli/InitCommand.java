@@ -12,9 +12,9 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -26,6 +26,12 @@ import picocli.CommandLine.Parameters;
                 "Form nodes, each on its own machine, into a cluster. With --secrets, first make its certificates and tokens.")
 final class InitCommand implements Callable<Integer> {
     private static final Duration POLL = Duration.ofMillis(500);
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+    private static final Duration PATIENCE_PER_NODE = Duration.ofMillis(100);
+    private static final int ASKED_AT_ONCE = 48;
+
+    /** The first packets to a machine may be slow. */
+    private static final int ATTEMPTS = 4;
 
     @Parameters(arity = "1..*", paramLabel = "URL", description = "Every node's HTTP address.")
     List<String> urls = List.of();
@@ -53,15 +59,11 @@ final class InitCommand implements Callable<Integer> {
             return 0;
         }
         ClusterApi api = new ClusterApi(urls, credentials);
-        List<NodeAddress> nodes = new ArrayList<>();
-        for (String url : urls) {
-            ClusterStatus status = awaitStatus(api.at(List.of(url)));
-            if (status.cluster() != null) {
-                throw new IllegalStateException(url + " already belongs to cluster " + status.cluster());
-            }
-            nodes.add(status.node());
-        }
-        Documents.form(api, nodes, singleMachine);
+        List<NodeAddress> nodes = urls.stream()
+                .gather(Gatherers.mapConcurrent(ASKED_AT_ONCE, url -> unformedNodeAt(api, url)))
+                .toList();
+        Documents.form(
+                api.withPatience(PATIENCE.plus(PATIENCE_PER_NODE.multipliedBy(nodes.size()))), nodes, singleMachine);
         System.out.println("Formed a cluster of "
                 + String.join(", ", nodes.stream().map(NodeAddress::id).toList()) + ".");
         return 0;
@@ -94,17 +96,31 @@ final class InitCommand implements Callable<Integer> {
         return Credentials.read(secrets.authorityFile(), secrets.tokenFile(Role.ADMIN));
     }
 
+    private NodeAddress unformedNodeAt(ClusterApi api, String url) {
+        try {
+            ClusterStatus status = awaitStatus(api.at(List.of(url)));
+            if (status.cluster() != null) {
+                throw new IllegalStateException(url + " already belongs to cluster " + status.cluster());
+            }
+            return status.node();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("interrupted", e);
+        }
+    }
+
     /** Nodes with secrets cannot have been started before those were made, so they are waited for. */
     private ClusterStatus awaitStatus(ClusterApi node) throws InterruptedException {
         String shown = "";
-        while (true) {
+        for (int attempt = 1; ; attempt++) {
             try {
                 return Documents.status(node);
             } catch (SuretyException e) {
-                if (secretsDirectory == null || !e.code().retryable()) {
+                if ((secretsDirectory == null && attempt == ATTEMPTS)
+                        || !e.code().retryable()) {
                     throw e;
                 }
-                if (!e.detail().equals(shown)) {
+                if (secretsDirectory != null && !e.detail().equals(shown)) {
                     shown = e.detail();
                     System.out.println("Waiting: " + shown);
                 }

@@ -43,6 +43,7 @@ final class Member {
     private final Dataflow dataflow;
     private final ClientRequests requests;
     private @Nullable ControlReplica controlReplica;
+    private long standbyVersion = -1;
     private boolean sweptDisk;
 
     Member(Platform platform, Messenger messenger, Formation formation, NodeSettings settings) {
@@ -115,6 +116,10 @@ final class Member {
         ControlState state = services.control().state();
         placeControlReplica();
         dataflow.update(state);
+        if (state.map().version() != standbyVersion) {
+            standbyVersion = state.map().version();
+            services.links().peers().setStandby(state.map().partnersOf(address.id()));
+        }
         if (!sweptDisk) {
             // What was deleted, or moved away, while this node was down.
             sweptDisk = true;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.FileSizes;
+import io.surety.cluster.api.Gateway;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,25 @@ class LargeClusterTest {
         live.run(6);
         assertThat(live.checkedLabels(TASK)).containsOnly("exact");
         assertThat(live.refused()).isZero();
+    }
+
+    @Test
+    void aDistantNodeNeedsNoLinkToTheControlNodes() {
+        LiveCluster live = start(4, 30);
+        int distant = 29;
+        for (int node = 0; node < 3; node++) {
+            live.simulation
+                    .network()
+                    .cut(
+                            live.cluster.machine(distant).address(),
+                            live.cluster.machine(node).address());
+        }
+        live.run(1);
+
+        Gateway gateway = live.cluster.gateway(distant);
+        assertThat(live.simulation.await(gateway.status()).controller())
+                .isEqualTo(live.cluster.status(0).controller());
+        live.simulation.await(gateway.apply(live.simulation.await(gateway.manifest()), false));
     }
 
     @Test

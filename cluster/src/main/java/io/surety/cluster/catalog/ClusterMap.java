@@ -8,7 +8,11 @@ import io.surety.query.plan.Measure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The nodes, streams and tasks of a cluster, and where their parts live.
@@ -30,6 +34,8 @@ public record ClusterMap(
         List<StreamEntry> streams,
         List<TaskEntry> tasks,
         List<ClusterStatus.Decision> decisions) {
+    private static final int NODES_TO_SPARE_CONTROL = 128;
+
     public Optional<StreamEntry> stream(String name) {
         return streams.stream().filter(stream -> stream.name().equals(name)).findFirst();
     }
@@ -102,6 +108,31 @@ public record ClusterMap(
             }
         }
         return feeds;
+    }
+
+    /** The nodes that one must deal with at once, should it take over a group: its peers, and for a root the range owners. */
+    public Set<String> partnersOf(String node) {
+        List<Placement> ranges = streams.stream()
+                .flatMap(stream -> stream.counts().stream())
+                .flatMap(counts -> counts.ranges().stream())
+                .map(CountsEntry.Range::placement)
+                .toList();
+        Stream<Placement> shared = Stream.of(Stream.of(control), partitionPlacements(), ranges.stream())
+                .flatMap(placements -> placements)
+                .filter(placement -> placement.hosts().contains(node));
+        return Stream.concat(shared, control.hosts().contains(node) ? ranges.stream() : Stream.empty())
+                .flatMap(placement -> placement.hosts().stream())
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** Whether a node is to be given no parts. In a large cluster the roots need the control nodes' cores, and others are to spare. */
+    public boolean keptForControl(String node) {
+        return nodes.size() - draining.size() >= NODES_TO_SPARE_CONTROL
+                && control.destination().contains(node);
+    }
+
+    private Stream<Placement> partitionPlacements() {
+        return streams.stream().flatMap(stream -> stream.partitions().stream()).map(PartitionEntry::placement);
     }
 
     /** The partition that makes a feed of blocks or rows. */

@@ -77,6 +77,10 @@ public final class Draft {
         return ++lastId;
     }
 
+    boolean has(NodeAddress node) {
+        return node.equals(nodes.get(node.id()));
+    }
+
     public void put(NodeAddress node) {
         nodes.put(node.id(), node);
     }

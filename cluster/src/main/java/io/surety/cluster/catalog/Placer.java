@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -70,16 +71,32 @@ public final class Placer {
     }
 
     private static List<Placement> spreadOver(List<NodeAddress> nodes, int parts) {
+        long zones = zones(nodes);
         List<Placement> placements = new ArrayList<>();
         for (int part = 0; part < parts; part++) {
-            List<NodeAddress> ring = new ArrayList<>(nodes);
-            Collections.rotate(ring, -(int) (parts < nodes.size() ? (long) part * nodes.size() / parts : part));
-            placements.add(Placement.on(byTurnsOfZone(ring).stream()
-                    .limit(Identity.REPLICAS)
-                    .map(NodeAddress::id)
-                    .toList()));
+            int first = (int) (parts < nodes.size() ? (long) part * nodes.size() / parts : part);
+            List<String> replicas = new ArrayList<>(threeFrom(nodes, first, zones));
+            // Followers stand for election in their order, so they take turns, and share what a lost leader led.
+            if (part / nodes.size() % 2 == 1) {
+                Collections.reverse(replicas.subList(1, replicas.size()));
+            }
+            placements.add(Placement.on(List.copyOf(replicas)));
         }
         return placements;
+    }
+
+    /** Goes round the ring only until it has seen enough nodes and zones. */
+    private static List<String> threeFrom(List<NodeAddress> ring, int first, long zones) {
+        List<NodeAddress> seen = new ArrayList<>();
+        Set<String> seenZones = new HashSet<>();
+        while (seen.size() < ring.size() && (seen.size() < Identity.REPLICAS || seenZones.size() < zones)) {
+            seen.add(ring.get((first + seen.size()) % ring.size()));
+            seenZones.add(seen.getLast().failureDomain());
+        }
+        return byTurnsOfZone(seen).stream()
+                .limit(Identity.REPLICAS)
+                .map(NodeAddress::id)
+                .toList();
     }
 
     /** Unreachable nodes are used only where there would otherwise be fewer than three. */
@@ -91,7 +108,7 @@ public final class Placer {
                 .flatMap(part -> part.placement().destination().stream())
                 .forEach(node -> load.merge(node, 1, Integer::sum));
         ToIntFunction<NodeAddress> unfitness = node -> (map.draining().contains(node.id()) ? 2 : 0)
-                + (draft.unreachable().contains(node.id()) ? 1 : 0);
+                + (draft.unreachable().contains(node.id()) || map.keptForControl(node.id()) ? 1 : 0);
         long fit = map.nodes().stream()
                 .filter(node -> unfitness.applyAsInt(node) == 0)
                 .count();

@@ -34,6 +34,7 @@ public final class ControlCalls {
 
     /** What only the controller knows. {@code busy} is by node, as last surveyed. */
     public record Report(
+            String controller,
             List<ClusterStatus.TaskStatus> tasks,
             List<String> missingReplicas,
             List<RangeLoad> rangeLoads,

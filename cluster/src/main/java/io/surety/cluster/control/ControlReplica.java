@@ -128,7 +128,7 @@ public final class ControlReplica {
     }
 
     private void serve(Leaders.Office office) {
-        office.serve(ControlCalls.BARRIER, _ -> controller().edit(_ -> {}));
+        office.serve(ControlCalls.BARRIER, _ -> controller().barrier());
         office.serve(ControlCalls.JOIN, node -> controller().join(node));
         office.serve(ControlCalls.REMOVE_NODE, node -> controller().removeNode(node));
         office.serve(

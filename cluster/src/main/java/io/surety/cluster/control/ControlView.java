@@ -9,7 +9,6 @@ import io.surety.cluster.feed.Mark;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Formation;
 import io.surety.cluster.net.Identity;
-import io.surety.cluster.net.Leaders;
 import io.surety.cluster.net.Links;
 import io.surety.cluster.net.Method;
 import io.surety.cluster.net.Waiters;
@@ -31,6 +30,7 @@ public final class ControlView implements FeedDirectory {
     public static final long PATIENCE_MS = 5_000;
     private static final long SPREAD_PATIENCE_MS = 1_000;
     private static final long PEEK_PERIOD_MS = 1_000;
+    private static final long PEEK_GAP_PER_NODE_MS = 50;
     private static final long JOIN_GAP_PER_NODE_MS = 3;
 
     private final Links links;
@@ -38,6 +38,7 @@ public final class ControlView implements FeedDirectory {
     private final Formation formation;
     private final Waiters waiters;
     private final StateTree tree;
+    private final Uplink uplink;
     private final List<Runnable> listeners = new ArrayList<>();
     private long heardAtMs;
     private volatile ControlState state;
@@ -54,6 +55,10 @@ public final class ControlView implements FeedDirectory {
         this.state = ControlState.founding(formation.identity());
         this.tree = new StateTree(links, state);
         this.controllers = formation.identity().controllers();
+        this.uplink = new Uplink(
+                links,
+                this::toAsk,
+                () -> tree.parents(toAsk(), formation.identity().nodes()));
         links.rpc().serve(ControlCalls.CATCH_UP, version -> reached(version).thenApply(_ -> true));
         links.rpc().serve(ControlCalls.PEEK, version -> CompletableFuture.completedFuture(state.since(version)));
         links.rpc().serve(ControlCalls.DECLARE_LOST, node -> {
@@ -123,9 +128,7 @@ public final class ControlView implements FeedDirectory {
     }
 
     public <Q, A> CompletableFuture<A> ask(Method<Q, A> method, Q request, long patienceMs) {
-        return links.leaders()
-                .call(ControlCalls.GROUP, toAsk(), patienceMs, method, request)
-                .thenApply(Leaders.Reply::value);
+        return Async.call(loop, () -> uplink.ask(method, request, map().version(), patienceMs));
     }
 
     /** Has the controller commit a change, and completes with a state that includes it. */
@@ -190,9 +193,9 @@ public final class ControlView implements FeedDirectory {
     private void join(NodeAddress self) {
         long gapMs = joinGapMs();
         loop.when(
-                links.leaders().call(ControlCalls.GROUP, toAsk(), PATIENCE_MS, gapMs, ControlCalls.JOIN, self),
+                ask(ControlCalls.JOIN, self, PATIENCE_MS),
                 version -> {
-                    joinVersion = version.value();
+                    joinVersion = version;
                     changed();
                 },
                 failure -> {
@@ -205,7 +208,7 @@ public final class ControlView implements FeedDirectory {
                 });
     }
 
-    /** When all nodes start at once, this spreads their attempts, and the connections that those open. */
+    /** When all nodes start at once, this spreads their attempts. */
     private long joinGapMs() {
         return JOIN_GAP_PER_NODE_MS * Math.max(1, formation.identity().nodes().size());
     }
@@ -238,7 +241,10 @@ public final class ControlView implements FeedDirectory {
             // The election may need this node's vote, while its old-disk guard waits for a node that has been removed.
             formation.consult(node.id(), node.peer());
         }
-        loop.schedule(PEEK_PERIOD_MS, this::peekIfUnheard);
+        // While the control group is down all nodes do this, and each look opens a link and fetches the members.
+        loop.schedule(
+                PEEK_PERIOD_MS + links.platform().random().nextLong(PEEK_GAP_PER_NODE_MS * nodes.size()),
+                this::peekIfUnheard);
     }
 
     private void adopt(ControlState.Update update) {

@@ -4,20 +4,18 @@ import io.surety.cluster.api.Applied;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.catalog.CatalogEdits;
 import io.surety.cluster.catalog.ClusterMap;
-import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.Draft;
+import io.surety.cluster.catalog.NodeEdits;
 import io.surety.cluster.catalog.Placement;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.ClusterClock;
 import io.surety.cluster.net.Links;
 import io.surety.cluster.planning.Loads;
+import io.surety.cluster.planning.Shortfall;
 import io.surety.cluster.planning.Steward;
 import io.surety.platform.Loop;
-import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,7 +23,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -39,30 +36,30 @@ final class Controller {
     private static final long LEAST_SURVEY_GAP_MS = 1_000;
 
     private static final long REBUILD_AFTER_MS = 120_000;
-    private static final int MAX_WAITING_EDITS = 4_096;
 
     private final Links links;
     private final ControlReplica replica;
     private final ControlReplica.TaskRoots roots;
     private final Loop loop;
     private final Splitter splitter;
-    private final Deque<Edit> edits = new ArrayDeque<>();
+    private final Edits edits;
     private final Map<String, Long> unreachableSinceMs = new TreeMap<>();
     private final Steward steward = new Steward();
-    private final Joiners joiners;
+    private final SharedCommits joins;
+    private final SharedCommits barriers;
     private @Nullable Survey survey;
     private long marksVersion;
-    private boolean committing;
-    private boolean stopped;
 
-    private record Edit(Supplier<Draft> base, Consumer<Draft> change, CompletableFuture<Long> version) {}
+    private boolean stopped;
 
     Controller(Links links, ControlReplica replica, ControlReplica.TaskRoots roots) {
         this.links = links;
         this.replica = replica;
         this.roots = roots;
         this.loop = replica.loop();
-        this.joiners = new Joiners(loop, this::editMembers);
+        this.edits = new Edits(replica, links.platform().subscriberLoop(0));
+        this.joins = new SharedCommits(loop, this::editMembers);
+        this.barriers = new SharedCommits(loop, this::edit);
         this.splitter = new Splitter(links, loop);
     }
 
@@ -80,17 +77,17 @@ final class Controller {
     void stop() {
         stopped = true;
         roots.stop();
-        commitNext();
+        edits.stop();
     }
 
-    /** Commits a change, even an empty one, which proves that this node still leads. Completes with its version. */
+    /** Commits a change, and completes with its version. */
     CompletableFuture<Long> edit(Consumer<Draft> change) {
-        return edit(this::draft, change);
+        return edits.add(this::draft, Edits.Change.of(change));
     }
 
     /** Needs no cluster time: where two clocks disagree, only a third node's joining can settle it. */
     private CompletableFuture<Long> editMembers(Consumer<Draft> change) {
-        return edit(
+        return edits.add(
                 () -> {
                     long nowMs = links.clock().nowMs();
                     return new Draft(
@@ -99,17 +96,7 @@ final class Controller {
                                     ? nowMs
                                     : links.platform().clock().wallMs());
                 },
-                change);
-    }
-
-    private CompletableFuture<Long> edit(Supplier<Draft> base, Consumer<Draft> change) {
-        if (edits.size() >= MAX_WAITING_EDITS) {
-            throw new SuretyException(ErrorCode.OVERLOADED, "the controller has too many changes waiting");
-        }
-        Edit edit = new Edit(base, change, new CompletableFuture<>());
-        edits.add(edit);
-        commitNext();
-        return edit.version;
+                Edits.Change.of(change));
     }
 
     CompletableFuture<ControlCalls.Outcome> apply(ControlCalls.Apply request) {
@@ -119,12 +106,19 @@ final class Controller {
                     replica.state().version()));
         }
         List<Applied> applied = new ArrayList<>();
-        return edit(draft -> applied.add(CatalogEdits.apply(draft, request.manifest())))
+        return edits.add(this::draft, draft -> () -> applied.add(CatalogEdits.apply(draft, request.manifest())))
                 .thenApply(version -> new ControlCalls.Outcome(applied.getFirst(), version));
     }
 
     CompletableFuture<Long> join(NodeAddress node) {
-        return joiners.join(node, replica.state().map().nodes().size());
+        return joins.add(
+                draft -> NodeEdits.admit(draft, node),
+                replica.state().map().nodes().size());
+    }
+
+    /** Completes with a version that was committed after this call. */
+    CompletableFuture<Long> barrier() {
+        return barriers.add(_ -> {}, replica.state().map().nodes().size());
     }
 
     CompletableFuture<Long> removeNode(String id) {
@@ -138,6 +132,7 @@ final class Controller {
 
     ControlCalls.Report report() {
         return new ControlCalls.Report(
+                links.self(),
                 roots.status(),
                 missingReplicas(),
                 roots.rangeLoads(),
@@ -170,47 +165,6 @@ final class Controller {
         return draft;
     }
 
-    /** Refusals wait for a commit too: a deposed leader must not refuse from a stale state. */
-    private void commitNext() {
-        while (!committing && !edits.isEmpty()) {
-            Edit edit = edits.remove();
-            if (stopped) {
-                edit.version.completeExceptionally(SuretyException.unavailable("the controller is changing over"));
-                continue;
-            }
-            ControlState base = replica.state();
-            try {
-                Draft draft = edit.base.get();
-                edit.change.accept(draft);
-                commit(draft.state().since(base.version()), edit.version, null);
-            } catch (SuretyException refusal) {
-                commit(
-                        new ControlState.Update(base.version() + 1, null, base.clocks(), base.marks(), base.settled()),
-                        edit.version,
-                        refusal);
-            }
-        }
-    }
-
-    private void commit(ControlState.Update update, CompletableFuture<Long> reply, @Nullable SuretyException refusal) {
-        committing = true;
-        loop.when(
-                replica.group().propose(ControlMachine.update(update)),
-                taken -> finish(
-                        update, reply, taken ? refusal : SuretyException.unavailable("another change came first")),
-                failure -> finish(update, reply, failure));
-    }
-
-    private void finish(ControlState.Update update, CompletableFuture<Long> reply, @Nullable Throwable failure) {
-        committing = false;
-        if (failure == null) {
-            reply.complete(update.version());
-        } else {
-            reply.completeExceptionally(failure);
-        }
-        commitNext();
-    }
-
     private void steer() {
         Placement control = replica.state().map().control();
         replica.group()
@@ -233,18 +187,22 @@ final class Controller {
                             LEAST_SURVEY_GAP_MS,
                             dueMs - links.platform().clock().monotonicMs()),
                     this::survey);
-            loop.when(Async.call(loop, () -> edit(draft -> actOn(taken, draft))), _ -> again.run(), _ -> again.run());
+            loop.when(
+                    Async.call(loop, () -> edits.add(this::draft, draft -> actOn(taken, draft))),
+                    _ -> again.run(),
+                    _ -> again.run());
         });
     }
 
-    private void actOn(Survey taken, Draft draft) {
+    private Runnable actOn(Survey taken, Draft draft) {
         long nowMs = links.platform().clock().monotonicMs();
         Retention.advance(draft, taken, replica.machine());
         splitter.advance(draft, taken);
         // A replica's word that it is whole counts only if it knew the marks that it must be whole up to.
         Loads loads = new Loads(taken.loadsSince(marksVersion), taken.busy(), absent(draft, nowMs));
         marksVersion = draft.version();
-        steward.plan(draft, loads, Strain.of(draft, replica.machine()), nowMs);
+        Shortfall shortfall = Strain.of(draft, replica.machine());
+        return () -> steward.plan(draft, loads, shortfall, nowMs);
     }
 
     private Set<String> absent(Draft draft, long nowMs) {

@@ -16,6 +16,7 @@ import io.surety.cluster.net.Method;
 import io.surety.ingest.Traffic;
 import io.surety.platform.Loop;
 import io.surety.protocol.StreamSchema;
+import io.surety.query.manifest.StreamDefinition;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,7 +82,7 @@ final class Splitter {
                 watch.nextLookMs = nowMs() + QUIET_AFTER_SPLIT_MS;
                 watch.looksInFavour = 0;
                 stream.currentPartitions().forEach(parent -> fenceIfReady(draft, survey, stream, parent));
-            } else {
+            } else if (stream.currentPartitions().size() < StreamDefinition.MAX_PARTITIONS) {
                 SplitPlan.toReach(
                                 stream.currentPartitions(), stream.definition().partitions())
                         .or(() -> planForLoad(draft.map(), stream, watch))

@@ -22,9 +22,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes the control state from node to node. The reachable members form threes, in their order, and each three follows
- * an earlier one, up to the control nodes. Nodes need not agree on who is reachable: looking only to earlier members
- * makes no circles. Used on the main loop.
+ * Passes the control state from node to node. The members form threes, in their order, and each three follows an
+ * earlier one, up to the control nodes. A node whose three are all silent counts again, among the reachable only. Nodes
+ * need not agree on who those are: looking only to earlier members makes no circles. Used on the main loop.
  */
 final class StateTree {
     private static final int KEPT_MAPS = 16;
@@ -89,16 +89,25 @@ final class StateTree {
                 .thenApply(answer -> answer.value().after(known));
     }
 
-    private List<String> parents(List<String> controllers, List<NodeAddress> members) {
+    /** The three that this node follows, which may be the control nodes. */
+    List<String> parents(List<String> controllers, List<NodeAddress> members) {
         Peers peers = links.peers();
-        // A node that has just started has heard of nobody, and must not take that as a reason to go to the top.
-        boolean informed = peers.hasMajority();
         List<String> below = members.stream()
                 .map(NodeAddress::id)
-                .filter(node -> !controllers.contains(node) && (!informed || peers.reachable(node)))
+                .filter(node -> !controllers.contains(node))
                 .toList();
+        List<String> usual = parentsAmong(below, controllers);
+        // A node that has just started has heard of nobody, and must not take that as a reason to go to the top.
+        return !peers.hasMajority() || usual.stream().anyMatch(peers::reachable)
+                ? usual
+                : parentsAmong(below.stream().filter(peers::reachable).toList(), controllers);
+    }
+
+    private List<String> parentsAmong(List<String> below, List<String> controllers) {
         int place = below.indexOf(links.self());
-        int three = (place < 0 ? below.size() : place) / Identity.REPLICAS / peers.fanOut();
+        int three = (place < 0 ? below.size() : place)
+                / Identity.REPLICAS
+                / links.peers().fanOut();
         return three == 0 ? controllers : below.subList((three - 1) * Identity.REPLICAS, three * Identity.REPLICAS);
     }
 

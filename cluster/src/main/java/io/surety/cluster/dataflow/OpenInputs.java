@@ -127,8 +127,6 @@ final class OpenInputs {
                     .thenApply(Answer::value);
         }
         var about = new CombinerCalls.About<>(branch.keys(), request);
-        return rpc.askAny(hosts, REPLICA_PATIENCE_MS, CombinerCalls.OPEN_COUNTS, about)
-                .thenApply(Answer::value)
-                .exceptionallyCompose(_ -> rpc.call(services.links().self(), CombinerCalls.OPEN_COUNTS, about));
+        return rpc.askAnyOrSelf(hosts, REPLICA_PATIENCE_MS, CombinerCalls.OPEN_COUNTS, about);
     }
 }

@@ -10,10 +10,9 @@ import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.control.ControlCalls;
 import io.surety.cluster.control.ControlView;
-import io.surety.cluster.control.PartitionOrders;
+import io.surety.cluster.control.PartitionSync;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.net.Async;
-import io.surety.cluster.net.Leaders;
 import io.surety.cluster.net.Links;
 import io.surety.cluster.net.Method;
 import io.surety.platform.Loop;
@@ -43,11 +42,13 @@ public final class ClientRequests {
     private final ControlView control;
     private final Subscriptions subscriptions;
     private final IngestRouter router;
+    private final PartitionSync partitions;
 
     public ClientRequests(NodeServices services) {
         this.links = services.links();
         this.loop = links.platform().mainLoop();
         this.control = services.control();
+        this.partitions = new PartitionSync(links, control);
         this.subscriptions = new Subscriptions(services);
         this.router = new IngestRouter(links, control);
     }
@@ -67,7 +68,7 @@ public final class ClientRequests {
                     return Async.then(loop, control.spread(outcome.version()), state -> {
                         List<CompletableFuture<ControlState>> synced = manifest.streams().stream()
                                 .flatMap(stream -> state.map().stream(stream.name()).stream())
-                                .map(stream -> syncPartitions(state, stream.id()))
+                                .map(stream -> partitions.sync(state, stream.id()))
                                 .toList();
                         return Async.all(loop, synced).thenApply(_ -> outcome.applied());
                     });
@@ -115,7 +116,7 @@ public final class ClientRequests {
                 stream -> Async.then(
                         loop,
                         control.edit(ControlCalls.SET_CLOCK, new ControlCalls.SetClock(stream.id(), nowMs)),
-                        state -> syncPartitions(state, stream.id())));
+                        state -> partitions.sync(state, stream.id())));
     }
 
     public CompletableFuture<StreamRoute> route(String name) {
@@ -176,27 +177,6 @@ public final class ClientRequests {
 
     private CompletableFuture<ControlState> delete(Method<Long, Long> method, long id) {
         return Async.then(loop, control.ask(method, id, ControlView.PATIENCE_MS), control::spread);
-    }
-
-    private CompletableFuture<ControlState> syncPartitions(ControlState state, long streamId) {
-        List<CompletableFuture<Leaders.Reply<Boolean>>> synced = new ArrayList<>();
-        state.startedStream(streamId).ifPresent(started -> {
-            StreamEntry stream = started.entry();
-            long floor = started.blocks().floor();
-            for (PartitionEntry partition : stream.partitions()) {
-                // One that ended below the floor has nothing left to judge, and may be deleted at any moment.
-                if (partition.through() > floor) {
-                    synced.add(links.leaders()
-                            .call(
-                                    stream.groupOf(partition.number()),
-                                    partition.placement().replicas(),
-                                    ControlView.PATIENCE_MS,
-                                    PartitionOrders.SYNC,
-                                    state.version()));
-                }
-            }
-        });
-        return Async.all(loop, synced).thenApply(_ -> state);
     }
 
     /** Looks in this node's map, and before saying no, in the controller's. */

@@ -79,12 +79,7 @@ public final class StatusReport {
                             reasons.stream().limit(MAX_REASONS).toList(),
                             Long.toHexString(identity.clusterId()),
                             identity.singleMachine(),
-                            report.isEmpty()
-                                    ? null
-                                    : links.leaders()
-                                            .guess(
-                                                    ControlCalls.GROUP,
-                                                    services.control().controllers()),
+                            report.map(ControlCalls.Report::controller).orElse(null),
                             nodes(
                                     links,
                                     identity,

@@ -39,6 +39,14 @@ public final class Async {
         return then(loop, first, value -> CompletableFuture.completedFuture(step.apply(value)));
     }
 
+    /** Runs a step on a loop if {@code first} is refused. */
+    public static <T> CompletableFuture<T> recover(
+            Loop loop, CompletableFuture<T> first, Function<SuretyException, CompletableFuture<T>> step) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        loop.when(first, result::complete, failure -> run(() -> step.apply(expected(failure)), result));
+        return result;
+    }
+
     /** The values in order, or the first failure as soon as it happens. */
     public static <T> CompletableFuture<List<T>> all(Loop loop, List<CompletableFuture<T>> parts) {
         CompletableFuture<List<T>> result = new CompletableFuture<>();

@@ -33,6 +33,8 @@ public final class Formation {
     private static final Codec<Identity> CODEC = Codec.json(Identity.class);
     private static final long ASK_PERIOD_MS = 200;
     private static final int SEEDS_A_PERIOD = 3;
+    private static final int SEED_BACK_OFF = 10;
+    private static final int MAX_SEED_GAP_PERIODS = 25;
     private static final long FORM_TIMEOUT_MS = 5_000;
     private static final long FORM_TIMEOUT_PER_NODE_MS = 8;
 
@@ -45,6 +47,9 @@ public final class Formation {
     private final Set<String> consulted = new HashSet<>();
     private List<NodeAddress> candidates = List.of();
     private int nextSeed;
+    private int periods;
+    private int nextSeedPeriod;
+    private byte[] encoded = {};
     private boolean invited;
     private @Nullable Identity identity;
     private CompletableFuture<Boolean> lastWrite = CompletableFuture.completedFuture(true);
@@ -73,7 +78,8 @@ public final class Formation {
                 throw new IllegalStateException("this data directory belongs to node " + owner + ", not "
                         + messenger.self().id());
             }
-            announce(CODEC.read(in));
+            encoded = in.getRaw(in.remaining());
+            announce(CODEC.decode(encoded));
         }
         messenger.listen();
         // Nodes that were given one list of seeds start at different places in it.
@@ -88,8 +94,8 @@ public final class Formation {
     /** Takes a changed identity at once, and completes when it is durable. */
     public CompletableFuture<Boolean> update(Identity changed) {
         if (!changed.equals(identity)) {
-            ByteWriter out = new ByteWriter().putString(messenger.self().id());
-            CODEC.write(out, changed);
+            encoded = CODEC.encode(changed);
+            ByteWriter out = new ByteWriter().putString(messenger.self().id()).putRaw(encoded, 0, encoded.length);
             Loop loop = platform.mainLoop();
             lastWrite = Async.then(
                     loop,
@@ -152,14 +158,22 @@ public final class Formation {
 
     private void askAround() {
         if (identity == null) {
-            for (int asked = 0; asked < Math.min(SEEDS_A_PERIOD, seeds.size()); asked++) {
-                nextSeed = (nextSeed + 1) % seeds.size();
-                ask(seeds.get(nextSeed));
+            if (periods++ >= nextSeedPeriod) {
+                askSeeds();
             }
             askCandidates();
             invited = false;
             platform.mainLoop().schedule(ASK_PERIOD_MS, this::askAround);
         }
+    }
+
+    /** Less and less often: all the nodes that wait for {@code surety init} may have the same seeds, and will be invited. */
+    private void askSeeds() {
+        for (int asked = 0; asked < Math.min(SEEDS_A_PERIOD, seeds.size()); asked++) {
+            nextSeed = (nextSeed + 1) % seeds.size();
+            ask(seeds.get(nextSeed));
+        }
+        nextSeedPeriod = periods + Math.min(periods / SEED_BACK_OFF, MAX_SEED_GAP_PERIODS);
     }
 
     private void askCandidates() {
@@ -186,12 +200,12 @@ public final class Formation {
     }
 
     private void answer(String from, ByteReader request) {
-        messenger.sendTo(request.getString(), from, Network.Lane.URGENT, Messenger.Kind.IDENTITY, out -> {
-            out.putBoolean(identity != null);
-            if (identity != null) {
-                CODEC.write(out, identity);
-            }
-        });
+        messenger.sendTo(
+                request.getString(),
+                from,
+                Network.Lane.URGENT,
+                Messenger.Kind.IDENTITY,
+                out -> out.putBoolean(identity != null).putRaw(encoded, 0, encoded.length));
     }
 
     private void onAnswer(String from, ByteReader answer) {

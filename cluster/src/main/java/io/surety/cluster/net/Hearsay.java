@@ -34,7 +34,11 @@ final class Hearsay {
     Hearsay carriedOverTo(Roster next) {
         Hearsay carried = new Hearsay(self, next);
         for (int number = 0; number < roster.size(); number++) {
-            carried.note(roster.ids().get(number), heardAtMs[number]);
+            int there = next.numberOf(roster.ids().get(number));
+            if (there >= 0) {
+                carried.heardAtMs[there] = heardAtMs[number];
+                carried.vouchedAtMs[there] = vouchedAtMs[number];
+            }
         }
         return carried;
     }
@@ -90,6 +94,10 @@ final class Hearsay {
     boolean answersOnlyOthers(String member, long marginMs, long sinceMs) {
         int number = roster.numberOf(member);
         return vouchedAtMs[number] > Math.max(sinceMs, heardAtMs[number] + marginMs);
+    }
+
+    boolean vouchedSince(String member, long sinceMs) {
+        return vouchedAtMs[roster.numberOf(member)] >= sinceMs;
     }
 
     int others() {

@@ -6,6 +6,7 @@ import io.surety.platform.Network;
 import io.surety.platform.Platform;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +47,11 @@ public final class Leaders {
         private final Loop loop;
         private final Map<String, Function<byte[], CompletableFuture<byte[]>>> handlers = new ConcurrentHashMap<>();
 
+        /** Owned by the main loop. */
+        private final List<CompletableFuture<byte[]>> unanswered = new ArrayList<>();
+
+        private boolean sweepDue;
+
         private Office(Group<?> group, Loop loop) {
             this.group = group;
             this.loop = loop;
@@ -55,10 +61,7 @@ public final class Leaders {
         public <Q, A> void serve(Method<Q, A> method, Function<Q, CompletableFuture<A>> handler) {
             handlers.put(
                     method.name(),
-                    request -> Async.call(
-                            loop,
-                            () -> handler.apply(method.request().decode(request))
-                                    .thenApply(method.reply()::encode)));
+                    request -> Async.call(loop, () -> method.encoded(handler).apply(request)));
         }
     }
 
@@ -123,7 +126,8 @@ public final class Leaders {
             if (office.group.leads() && handler != null) {
                 CompletableFuture<byte[]> reply =
                         handler.apply(envelope.request).copy();
-                failIfDeposed(office, envelope.group, reply);
+                office.unanswered.add(reply);
+                sweepSoon(office, envelope.group);
                 return reply;
             }
             // One more hop reaches a leader that the caller does not know, or cannot reach itself.
@@ -137,16 +141,20 @@ public final class Leaders {
     }
 
     /** A replica whose loop is stuck on its disk loses the lead, but cannot itself tell those who are waiting. */
-    private void failIfDeposed(Office office, String group, CompletableFuture<byte[]> reply) {
+    private void sweepSoon(Office office, String group) {
+        if (office.sweepDue || office.unanswered.isEmpty()) {
+            return;
+        }
+        office.sweepDue = true;
         loop.schedule(DEPOSED_CHECK_MS, () -> {
-            if (reply.isDone()) {
-                return;
+            office.sweepDue = false;
+            office.unanswered.removeIf(CompletableFuture::isDone);
+            if (!office.group.leads()) {
+                List.copyOf(office.unanswered)
+                        .forEach(reply -> reply.completeExceptionally(
+                                SuretyException.unavailable(peers.self() + " no longer leads " + group)));
             }
-            if (office.group.leads()) {
-                failIfDeposed(office, group, reply);
-            } else {
-                reply.completeExceptionally(SuretyException.unavailable(peers.self() + " no longer leads " + group));
-            }
+            sweepSoon(office, group);
         });
     }
 

@@ -6,6 +6,7 @@ import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.ByteReader;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -54,6 +56,7 @@ public final class Peers {
     private final Messenger messenger;
     private final ClusterClock clusterClock;
     private final Pings pings;
+    private final OpenLinks links;
     private final int fanOut;
     private final List<Consumer<String>> unreachableListeners = new ArrayList<>();
     private final List<Runnable> cutOffListeners = new ArrayList<>();
@@ -66,6 +69,7 @@ public final class Peers {
 
     private Hearsay hearsay;
     private List<String> candidates = List.of();
+    private Collection<String> standby = List.of();
     private Supplier<Stream<String>> awaited = Stream::of;
     private BiConsumer<String, String> onStranger = (_, _) -> {};
     private boolean[] answeringByNumber = {};
@@ -79,6 +83,7 @@ public final class Peers {
         this.messenger = messenger;
         this.clusterClock = clusterClock;
         this.fanOut = fanOut;
+        this.links = new OpenLinks(platform.clock());
         this.pings = new Pings(platform, messenger);
         this.hearsay = new Hearsay(messenger.self().id(), new Roster(List.of()));
         messenger.handle(Messenger.Kind.PING, this::onPing);
@@ -94,6 +99,10 @@ public final class Peers {
         return fanOut;
     }
 
+    public int size() {
+        return hearsay.roster().size();
+    }
+
     public void setMembers(List<NodeAddress> members) {
         Roster roster = new Roster(members.stream().map(NodeAddress::id).toList());
         hearsay = hearsay.carriedOverTo(roster);
@@ -101,6 +110,11 @@ public final class Peers {
         candidates = roster.successors(self(), SPARE_FACTOR * fanOut);
         answeringByNumber = new boolean[0];
         pings.membersChanged();
+    }
+
+    /** Names the nodes that a failover would turn to, so that their links are open by then. */
+    public void setStandby(Collection<String> nodes) {
+        standby = nodes;
     }
 
     public void start() {
@@ -149,15 +163,27 @@ public final class Peers {
         awaited = nodes;
     }
 
-    /** Whether a call to the node is worth making. If not, the node is watched, so that a later one may be. */
-    boolean approach(String node) {
+    /** Keeps the link to a node open for a while, since a call may be made to it. */
+    void mayCall(String node) {
+        links.noteUse(node);
+    }
+
+    /**
+     * Runs a call once the node is known to answer, which also means that it knows where to reply. If it does not, it is
+     * watched, so that a later call may be made.
+     */
+    <A> CompletableFuture<A> approach(String node, Supplier<CompletableFuture<A>> call) {
         if (!reachable(node)) {
             probe(node);
-        } else if (!answeredPingAtMs.containsKey(node)) {
-            // It may not know yet where to send its reply.
+            return Async.unavailable("node " + node + " is unreachable");
+        }
+        if (links.isOpen(node)) {
+            return call.get();
+        }
+        if (!links.opening().contains(node)) {
             pings.send(node, hearsay.roster(), false);
         }
-        return reachable(node);
+        return Async.then(platform.mainLoop(), links.open(node), _ -> call.get());
     }
 
     private void tick() {
@@ -166,7 +192,8 @@ public final class Peers {
         Set<String> neighbours = neighbours(nowMs);
         Set<String> watched = new TreeSet<>(neighbours);
         probeUntilMs.values().removeIf(untilMs -> untilMs < nowMs);
-        Stream.concat(awaited.get(), probeUntilMs.keySet().stream())
+        Stream.of(awaited.get(), probeUntilMs.keySet().stream(), links.opening().stream())
+                .flatMap(nodes -> nodes)
                 .filter(this::isPeer)
                 .forEach(watched::add);
         silentAtMs.keySet().retainAll(watched);
@@ -178,6 +205,10 @@ public final class Peers {
                 pings.send(node, hearsay.roster(), neighbours.contains(node) && watched.size() < hearsay.others());
             }
         }
+        links.takeDue(
+                        Stream.concat(standby.stream(), candidates.stream()),
+                        node -> isPeer(node) && reachable(node) && !watched.contains(node))
+                .forEach(node -> pings.send(node, hearsay.roster(), false));
         clusterClock.update(self(), neighbours);
         setPingsWithoutMajority(hasMajority() ? 0 : Math.min(GRACE_PINGS, pingsWithoutMajority + 1));
         platform.mainLoop().schedule(PING_PERIOD_MS, this::tick);
@@ -245,7 +276,10 @@ public final class Peers {
             return;
         }
         answeredPingAtMs.put(from, pong.askedAtMs());
-        silentAtMs.computeIfPresent(from, (_, atMs) -> Math.max(atMs, pong.askedAtMs() + REACHABLE_MS));
+        // The answer that opens a link is old through no fault of its node.
+        long answeredAtMs = links.excuses(from) ? platform.clock().monotonicMs() : pong.askedAtMs();
+        silentAtMs.computeIfPresent(from, (_, atMs) -> Math.max(atMs, answeredAtMs + REACHABLE_MS));
+        links.answered(from);
         if (showsContact(from, pong.askedAtMs())) {
             probeUntilMs.remove(from);
             hearsay.note(from, pong.askedAtMs());
@@ -293,7 +327,8 @@ public final class Peers {
         }
         silentAtMs.forEach((node, atMs) -> {
             if (isPeer(node)) {
-                recent[roster.numberOf(node)] = nowMs <= atMs;
+                recent[roster.numberOf(node)] =
+                        nowMs <= atMs || (links.excuses(node) && hearsay.vouchedSince(node, nowMs - STALE_MS));
             }
         });
         if (!Arrays.equals(recent, answeringByNumber)) {
@@ -317,6 +352,7 @@ public final class Peers {
                     // Or hearsay would bring it back, though only others can reach it.
                     probe(node);
                 }
+                links.giveUp(node);
                 unreachableListeners.forEach(listener -> listener.accept(node));
             }
         }

@@ -11,7 +11,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Puts one question to many nodes, with few calls at each. A node cuts its list into runs, and hands each run to its
- * first node, or to the next if that one fails. Any loop may call.
+ * first node. If that one fails, one from the run's end stands in and cuts it the same way, so that one list always
+ * takes nearly the same links, whoever asks. Any loop may call.
  */
 public final class Relay {
     /** Each level gives up this much sooner than the one above, so that what it has gathered arrives in time. */
@@ -45,25 +46,25 @@ public final class Relay {
         this.loop = platform.mainLoop();
         this.rpc = rpc;
         this.peers = peers;
-        rpc.serve(RELAY, this::run);
+        rpc.serve(RELAY, errand -> run(errand, errand.nodes.indexOf(peers.self()) == 0));
     }
 
     /** The replies that came in time, by node. It never fails. A node may be asked more than once. */
     public <Q, A> CompletableFuture<SortedMap<String, A>> askAll(
             List<String> nodes, long patienceMs, Method<Q, A> method, Q request) {
         Errand errand = new Errand(method.name(), method.request().encode(request), patienceMs, nodes);
-        return Async.map(loop, Async.call(loop, () -> run(errand)), answers -> {
+        return Async.map(loop, Async.call(loop, () -> run(errand, false)), answers -> {
             SortedMap<String, A> replies = new TreeMap<>();
             answers.forEach(answer -> replies.put(answer.node(), method.reply().decode(answer.value())));
             return replies;
         });
     }
 
-    private CompletableFuture<List<Answer<byte[]>>> run(Errand errand) {
+    private CompletableFuture<List<Answer<byte[]>>> run(Errand errand, boolean heads) {
         long deadlineMs = platform.clock().monotonicMs() + errand.patienceMs;
         List<CompletableFuture<List<Answer<byte[]>>>> parts = new ArrayList<>();
-        List<String> others = new ArrayList<>(errand.nodes);
-        if (others.remove(peers.self())) {
+        List<String> others = errand.nodes.subList(heads ? 1 : 0, errand.nodes.size());
+        if (heads) {
             parts.add(Async.map(
                     loop,
                     Async.call(loop, () -> rpc.callHere(errand.method, errand.request)),
@@ -71,8 +72,8 @@ public final class Relay {
         }
         int runs = Math.min(peers.fanOut(), others.size());
         for (int run = 0; run < runs; run++) {
-            parts.add(handOver(
-                    errand, others.subList(run * others.size() / runs, (run + 1) * others.size() / runs), deadlineMs));
+            List<String> nodes = others.subList(run * others.size() / runs, (run + 1) * others.size() / runs);
+            parts.add(handOver(errand, nodes, nodes.getFirst(), deadlineMs));
         }
         parts.replaceAll(part -> Async.orElse(Async.within(loop, errand.patienceMs, "replies", part), List.of()));
         return Async.map(
@@ -81,18 +82,26 @@ public final class Relay {
                 all -> all.stream().flatMap(List::stream).toList());
     }
 
-    private CompletableFuture<List<Answer<byte[]>>> handOver(Errand errand, List<String> run, long deadlineMs) {
+    private CompletableFuture<List<Answer<byte[]>>> handOver(
+            Errand errand, List<String> run, String to, long deadlineMs) {
         long patienceMs = deadlineMs - platform.clock().monotonicMs() - RETURN_MS;
-        if (run.isEmpty() || patienceMs <= 0) {
+        if (patienceMs <= 0) {
             return CompletableFuture.completedFuture(List.of());
         }
         CompletableFuture<List<Answer<byte[]>>> result = new CompletableFuture<>();
         loop.when(
-                rpc.call(run.getFirst(), RELAY, new Errand(errand.method, errand.request, patienceMs, run)),
+                rpc.call(to, RELAY, new Errand(errand.method, errand.request, patienceMs, run)),
                 result::complete,
                 failure -> {
                     Async.expected(failure);
-                    loop.when(handOver(errand, run.subList(1, run.size()), deadlineMs), result::complete);
+                    List<String> rest =
+                            run.stream().filter(node -> !node.equals(to)).toList();
+                    rest.reversed().stream()
+                            .filter(peers::reachable)
+                            .findFirst()
+                            .ifPresentOrElse(
+                                    standIn -> loop.when(handOver(errand, rest, standIn, deadlineMs), result::complete),
+                                    () -> result.complete(List.of()));
                 });
         return result;
     }

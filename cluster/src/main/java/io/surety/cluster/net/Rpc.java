@@ -7,6 +7,7 @@ import io.surety.platform.Platform;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.MalformedBytesException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -16,9 +17,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Requests and replies between nodes, this one included. Any loop may call; handlers start on the main loop. */
 public final class Rpc {
+    private static final Logger LOG = LoggerFactory.getLogger(Rpc.class);
     private static final long TIMEOUT_MS = 10_000;
     /** Longer than a call waits for the next slide, so that a healthy cluster makes few enquiries. */
     private static final long ENQUIRE_AFTER_MS = 1_200;
@@ -39,17 +44,23 @@ public final class Rpc {
 
     private record Service<Q, A>(Method<Q, A> method, Function<Q, CompletableFuture<A>> handler) {
         CompletableFuture<byte[]> answer(byte[] request) {
-            return handler.apply(method.request().decode(request)).thenApply(method.reply()::encode);
+            return method.encoded(handler).apply(request);
         }
     }
 
-    private record Call<A>(String node, Network.Lane lane, long sentMs, Codec<A> codec, CompletableFuture<A> result) {
+    /** @param hedged whether others were asked at the same time, so that nobody waits for this one to fail */
+    private record Call<A>(
+            String node, Network.Lane lane, long sentMs, boolean hedged, Codec<A> codec, CompletableFuture<A> result) {
         void complete(ByteReader reply) {
-            if (reply.getBoolean()) {
-                result.complete(codec.read(reply));
-            } else {
-                result.completeExceptionally(
-                        new SuretyException(CODES[reply.getCount(CODES.length - 1)], reply.getString()));
+            try {
+                if (reply.getBoolean()) {
+                    result.complete(codec.read(reply));
+                } else {
+                    result.completeExceptionally(
+                            new SuretyException(CODES[reply.getCount(CODES.length - 1)], reply.getString()));
+                }
+            } catch (MalformedBytesException e) {
+                result.completeExceptionally(malformed("the reply from " + node, e));
             }
         }
     }
@@ -66,7 +77,7 @@ public final class Rpc {
         messenger.handle(Messenger.Kind.ENQUIRY, this::onEnquiry);
         loop.schedule(ENQUIRY_PERIOD_MS, this::enquire);
         peers.onUnreachable(this::abandonCallsTo);
-        peers.watchWhileAwaited(() -> calls.values().stream().map(Call::node));
+        peers.watchWhileAwaited(this::awaited);
     }
 
     public <Q, A> void serve(Method<Q, A> method, Function<Q, CompletableFuture<A>> handler) {
@@ -75,13 +86,19 @@ public final class Rpc {
 
     /** Fails once the node stops answering pings, or the request or its reply proves lost. The request may have run even so. */
     public <Q, A> CompletableFuture<A> call(String node, Method<Q, A> method, Q request) {
+        return call(node, method, request, false);
+    }
+
+    private <Q, A> CompletableFuture<A> call(String node, Method<Q, A> method, Q request, boolean hedged) {
         return Async.call(
                 loop,
                 () -> Async.within(
                         loop,
                         TIMEOUT_MS,
                         node,
-                        node.equals(peers.self()) ? callHere(method, request) : send(node, method, request)));
+                        node.equals(peers.self())
+                                ? callHere(method, request)
+                                : peers.approach(node, () -> send(node, method, request, hedged))));
     }
 
     /**
@@ -96,13 +113,37 @@ public final class Rpc {
     /** Like {@link #askAny}, in the order given. */
     public <Q, A> CompletableFuture<Answer<A>> askInTurn(
             List<String> replicas, long patienceMs, Method<Q, A> method, Q request) {
-        Race<A> race = new Race<>(loop, replicas, patienceMs, node -> call(node, method, request));
-        loop.execute(race::askNext);
+        boolean hedged = patienceMs == 0 && replicas.size() > 1;
+        Race<A> race = new Race<>(loop, replicas, patienceMs, node -> call(node, method, request, hedged));
+        loop.execute(() -> {
+            replicas.forEach(peers::mayCall);
+            race.askNext();
+        });
         return race.result();
     }
 
+    /**
+     * Like {@link #askAny}, for work that any node can do. This node stands in only if most of the others are lost. Were it
+     * to do so when they are merely behind, all askers would go past them at once.
+     */
+    public <Q, A> CompletableFuture<A> askAnyOrSelf(
+            List<String> nodes, long patienceMs, Method<Q, A> method, Q request) {
+        return orSelf(askAny(nodes, patienceMs, method, request), nodes, method, request);
+    }
+
+    /** The same, for nodes that have been asked in some other way. */
+    public <Q, A> CompletableFuture<A> orSelf(
+            CompletableFuture<Answer<A>> asked, List<String> nodes, Method<Q, A> method, Q request) {
+        return Async.recover(loop, asked.thenApply(Answer::value), refusal -> {
+            if (2 * nodes.stream().filter(peers::reachable).count() >= nodes.size()) {
+                throw refusal;
+            }
+            return call(peers.self(), method, request);
+        });
+    }
+
     /** This node first. Otherwise nodes start at different replicas, which spreads the load and the risk. */
-    private List<String> nearestFirst(List<String> replicas) {
+    public List<String> nearestFirst(List<String> replicas) {
         List<String> order = new ArrayList<>(replicas);
         int own = order.indexOf(peers.self());
         Collections.rotate(order, own >= 0 ? -own : peers.self().hashCode());
@@ -121,10 +162,7 @@ public final class Rpc {
         return service == null ? Async.unavailable("this node is starting") : service.handler.apply(request);
     }
 
-    private <Q, A> CompletableFuture<A> send(String node, Method<Q, A> method, Q request) {
-        if (!peers.approach(node)) {
-            return Async.unavailable("node " + node + " is unreachable");
-        }
+    private <Q, A> CompletableFuture<A> send(String node, Method<Q, A> method, Q request, boolean hedged) {
         long id = nextCallId++;
         CompletableFuture<A> result = new CompletableFuture<>();
         messenger.send(
@@ -132,9 +170,16 @@ public final class Rpc {
                 method.lane(),
                 Messenger.Kind.REQUEST,
                 out -> method.request().write(out.putLong(id).putString(method.name()), request));
-        calls.put(id, new Call<>(node, method.lane(), clock.monotonicMs(), method.reply(), result));
+        calls.put(id, new Call<>(node, method.lane(), clock.monotonicMs(), hedged, method.reply(), result));
         loop.when(result, _ -> {}, _ -> calls.remove(id));
         return result;
+    }
+
+    private Stream<String> awaited() {
+        long overdueMs = clock.monotonicMs() - ENQUIRE_AFTER_MS;
+        return calls.values().stream()
+                .filter(call -> !call.hedged || call.sentMs <= overdueMs)
+                .map(Call::node);
     }
 
     private void onRequest(String from, ByteReader message) {
@@ -205,7 +250,15 @@ public final class Rpc {
                     failure -> refuse(from, id, Async.expected(failure)));
         } catch (SuretyException refusal) {
             refuse(from, id, refusal);
+        } catch (MalformedBytesException e) {
+            refuse(from, id, malformed("the request from " + from, e));
         }
+    }
+
+    /** The caller may then turn to another node at once. */
+    private static SuretyException malformed(String message, MalformedBytesException cause) {
+        LOG.warn("{} is malformed", message, cause);
+        return SuretyException.unavailable(message + " is malformed");
     }
 
     /** A reply that is too large must not halt this node, or the caller would halt each replica in turn. */

@@ -33,6 +33,9 @@ final class Balancer {
     /** Where nothing fits the lightest nodes of a zone, trying every part on all the rest would hold up results. */
     private static final int MISSES_PER_ZONE = 8;
 
+    /** Each move opens links and copies history, so a large cluster does not make all that it could at once. */
+    private static final int MAX_MOVING = 48;
+
     private static final long NO_RETURN_MS = 600_000;
     private static final long LEADER_REST_MS = 60_000;
 
@@ -73,11 +76,17 @@ final class Balancer {
                 .toList());
         double leastGap = GAP_OF_MEAN
                 * layout.usable().stream().mapToDouble(layout::load).average().orElse(0);
+        long mayStart = MAX_MOVING
+                - layout.parts().stream()
+                        .filter(part -> part.placement().move() != null)
+                        .count();
+        int atRest = movable.size();
         Map<String, Integer> missesByZone = new HashMap<>();
         for (String to : layout.usable().stream()
                 .sorted(Comparator.comparingDouble(layout::load))
                 .toList()) {
-            if (!layout.receiving(to)
+            if (atRest - movable.size() < mayStart
+                    && !layout.receiving(to)
                     && layout.loads().busy(to) < Loads.SHORT
                     && missesByZone.getOrDefault(layout.zoneOf(to), 0) < MISSES_PER_ZONE) {
                 int before = movable.size();

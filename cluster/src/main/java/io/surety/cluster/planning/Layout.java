@@ -41,7 +41,7 @@ final class Layout {
         this.draining = map.draining();
         this.usable = map.nodes().stream()
                 .map(NodeAddress::id)
-                .filter(node -> loads.answered(node) && !draining.contains(node))
+                .filter(node -> loads.answered(node) && !draining.contains(node) && !map.keptForControl(node))
                 .toList();
         map.nodes().forEach(node -> domains.put(node.id(), node.failureDomain()));
         map.nodes().forEach(node -> zoneByNode.put(node.id(), node.zone()));

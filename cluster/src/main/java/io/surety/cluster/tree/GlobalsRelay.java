@@ -4,7 +4,6 @@ import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.control.ControlView;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.FeedReader;
-import io.surety.cluster.net.Answer;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Codec;
 import io.surety.cluster.net.Links;
@@ -74,9 +73,6 @@ public final class GlobalsRelay {
         Request upward = new Request(new Read(read.taskId, read.after, read.through, level), hash);
         List<String> relays =
                 map.replicasOf(FeedId.rows(read.taskId, path.get(level).middle()));
-        return links.rpc()
-                .askAny(relays, FeedReader.PATIENCE_FOR_NEW_MS, RELAY, upward)
-                .thenApply(Answer::value)
-                .exceptionallyCompose(_ -> links.rpc().call(links.self(), RELAY, upward));
+        return links.rpc().askAnyOrSelf(relays, FeedReader.PATIENCE_FOR_NEW_MS, RELAY, upward);
     }
 }

@@ -4,7 +4,6 @@ import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.control.ControlView;
 import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
-import io.surety.cluster.net.Answer;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Codec;
 import io.surety.cluster.net.Links;
@@ -98,11 +97,10 @@ public final class PartitionPoll<T> {
         Request request = new Request(topic, asks);
         List<String> hosts = control.replicas(FeedId.rows(topic.taskId, branch.middle()));
         int first = topic.patienceMs == 0 ? Math.min(COMBINERS_AT_ONCE, hosts.size()) : hosts.size();
-        return links.rpc()
+        var asked = links.rpc()
                 .askAny(hosts.subList(0, first), topic.patienceMs, method, request)
-                .exceptionallyCompose(_ -> links.rpc().askAny(hosts.subList(first, hosts.size()), 0, method, request))
-                .thenApply(Answer::value)
-                .exceptionallyCompose(_ -> links.rpc().call(links.self(), method, request));
+                .exceptionallyCompose(_ -> links.rpc().askAny(hosts.subList(first, hosts.size()), 0, method, request));
+        return links.rpc().orSelf(asked, hosts, method, request);
     }
 
     /**

@@ -81,6 +81,19 @@ class PeersTest {
     }
 
     @Test
+    void aNodeThatTurnsToItsSparesFindsTheirLinksOpen() {
+        Mesh slow = new Mesh(3, 30);
+        slow.simulation.network().openLinksSlowly(1);
+        slow.simulation.runFor(31_000);
+        slow.simulation.network().openLinksSlowly(5_000);
+
+        slow.machine(0).pause(1_000);
+        slow.simulation.runFor(1_200);
+        assertThat(slow.simulation.runUntil(() -> !slow.node(0).peers().hasMajority(), 2_000))
+                .isFalse();
+    }
+
+    @Test
     void nodesThatKnowDifferentMembersStillVouchForEachOther() {
         for (int node = 0; node < NODES; node++) {
             int unknown = (node + 1) % NODES;

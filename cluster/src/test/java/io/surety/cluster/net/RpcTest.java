@@ -7,6 +7,7 @@ import io.surety.platform.Network;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 
 class RpcTest {
@@ -59,11 +60,39 @@ class RpcTest {
     }
 
     @Test
+    void aLinkThatIsSlowToOpenFailsNoCallButItsNodesDeathStillDoes() {
+        Mesh mesh = new Mesh(5, 60);
+        mesh.simulation.network().openLinksSlowly(1_200);
+        mesh.machine(59).kill();
+        List<CompletableFuture<String>> calls = mesh.those(_ -> true).stream()
+                .map(node -> mesh.node(0).rpc().call(Mesh.id(node), Mesh.NAME, true))
+                .toList();
+
+        mesh.simulation.runFor(750);
+        assertThat(calls.getLast()).isCompletedExceptionally();
+        mesh.simulation.runFor(2_000);
+        assertThat(calls.subList(0, 59)).allMatch(call -> call.state() == Future.State.SUCCESS);
+    }
+
+    @Test
+    void aMalformedRequestOrReplyFailsItsCallAtOnce() {
+        Mesh mesh = new Mesh(6, 2);
+        Codec<Boolean> nothing = new Codec<>((_, _) -> {}, _ -> true);
+        Rpc caller = mesh.node(0).rpc();
+        var badRequest = caller.call("n1", new Method<>("zeros", Network.Lane.BULK, nothing, Codec.BYTES), true);
+        var badReply = caller.call("n1", new Method<>("zeros", Network.Lane.BULK, Codec.LONG, Codec.DOUBLE), 0L);
+
+        mesh.simulation.runFor(50);
+        assertThat(badRequest.exceptionNow()).hasMessage("the request from n0 is malformed");
+        assertThat(badReply.exceptionNow()).hasMessage("the reply from n1 is malformed");
+    }
+
+    @Test
     void aRelayedQuestionGoesRoundSilentNodes() {
         Mesh mesh = new Mesh(3, 120);
         List<String> all = mesh.those(_ -> true).stream().map(Mesh::id).toList();
         // The first of these heads a run, and the second would stand in for it.
-        List<Integer> paused = List.of(1, 2, 60, 119);
+        List<Integer> paused = List.of(20, 39, 1, 2, 60, 119);
         paused.forEach(node -> mesh.machine(node).pause(10_000));
 
         SortedMap<String, String> names =
