@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
             ClusterCommand.class,
             NodeCommand.class,
             InitCommand.class,
+            TrainCommand.class,
             DrainCommand.class,
             RemoveCommand.class,
             ApplyCommand.class,

@@ -2,19 +2,15 @@ package io.surety.cli.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.surety.cli.Main;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.platform.host.DirectoryLock;
-import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +29,8 @@ final class NodeProcess {
     private final List<String> command = new ArrayList<>();
     private final Process process;
 
-    NodeProcess(Path clusterDirectory, Layout layout, int node, @Nullable Path secrets) throws IOException {
+    NodeProcess(Path clusterDirectory, Layout layout, int node, @Nullable Path secrets, List<String> jvmOptions)
+            throws IOException {
         NodePorts ports = layout.ports(node);
         requireFree(ports);
         address = layout.addresses(secrets != null).get(node);
@@ -44,7 +41,7 @@ final class NodeProcess {
                 .limit(MAX_SEEDS)
                 .map(NodeAddress::peer)
                 .collect(Collectors.joining(","));
-        command.addAll(javaCommand());
+        command.addAll(NodeJvm.command(jvmOptions));
         command.addAll(List.of("node", "--id", address.id(), "--dir", directory.toString()));
         command.addAll(List.of("--port", Integer.toString(ports.http()), "--seeds", seeds));
         if (secrets != null) {
@@ -64,32 +61,6 @@ final class NodeProcess {
             } catch (IOException e) {
                 throw new IllegalStateException("cannot use port " + port + ": " + e.getMessage(), e);
             }
-        }
-    }
-
-    static List<String> javaCommand() throws IOException {
-        List<String> java = new ArrayList<>();
-        java.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        java.addAll(optionsIn("node-jvm.options"));
-        if (System.getProperty("os.name").equals("Linux")) {
-            java.addAll(optionsIn("node-jvm-linux.options"));
-        }
-        Stream.of(System.getenv().getOrDefault("SURETY_JAVA_OPTS", "").split("\\s+", -1))
-                .filter(option -> !option.isEmpty())
-                .forEach(java::add);
-        String classPath = Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
-                .map(entry -> Path.of(entry).toAbsolutePath().toString())
-                .collect(Collectors.joining(File.pathSeparator));
-        java.addAll(List.of("-cp", classPath, Main.class.getName()));
-        return java;
-    }
-
-    private static List<String> optionsIn(String resource) throws IOException {
-        try (InputStream options = Objects.requireNonNull(NodeProcess.class.getResourceAsStream(resource))) {
-            return new String(options.readAllBytes(), UTF_8)
-                    .lines()
-                    .filter(line -> line.startsWith("-"))
-                    .toList();
         }
     }
 

@@ -48,6 +48,7 @@ public final class ProcessCluster implements AutoCloseable {
     private final ClusterApi api;
     private final List<NodeProcess> nodes = new ArrayList<>();
     private volatile boolean closed;
+    private volatile boolean stopping;
 
     public ProcessCluster(Path directory, Layout layout, boolean tls, Consumer<String> notices) throws IOException {
         this.directory = directory.toAbsolutePath().normalize();
@@ -77,7 +78,7 @@ public final class ProcessCluster implements AutoCloseable {
 
     /** What runs this command line in another JVM. */
     public static List<String> suretyCommand() throws IOException {
-        return NodeProcess.javaCommand();
+        return NodeJvm.command(List.of());
     }
 
     public static Optional<Layout> formedLayout(Path directory) {
@@ -87,7 +88,12 @@ public final class ProcessCluster implements AutoCloseable {
 
     /** Starts the nodes, forms them if the directory is new, and returns once all serve. */
     public void start() throws IOException, InterruptedException {
-        launch();
+        start(List.of());
+    }
+
+    /** The same, with more options for the first node's JVM. */
+    public void start(List<String> firstNodeOptions) throws IOException, InterruptedException {
+        launch(firstNodeOptions);
         if (formedLayout(directory).isEmpty()) {
             // An earlier start may have been stopped between forming the cluster and recording it.
             if (awaitAll(status -> true).stream().allMatch(status -> status.cluster() == null)) {
@@ -101,7 +107,7 @@ public final class ProcessCluster implements AutoCloseable {
                 Map.of("nodes", nodes.stream().map(NodeProcess::describe).toList()));
         for (NodeProcess node : nodes) {
             var _ = node.process().onExit().thenRun(() -> {
-                if (!closed) {
+                if (!closed && !stopping) {
                     notices.accept(node.exitNotice());
                 }
             });
@@ -112,9 +118,17 @@ public final class ProcessCluster implements AutoCloseable {
         return api.urls();
     }
 
-    private synchronized void launch() throws IOException {
+    /** Waits for whatever its JVM does at exit, however long that takes. */
+    public void stopFirstNode() throws InterruptedException {
+        stopping = true;
+        Process process = nodes.getFirst().process();
+        process.destroy();
+        process.waitFor();
+    }
+
+    private synchronized void launch(List<String> firstNodeOptions) throws IOException {
         for (int node = 0; node < layout.nodes() && !closed; node++) {
-            nodes.add(new NodeProcess(directory, layout, node, nodeSecrets));
+            nodes.add(new NodeProcess(directory, layout, node, nodeSecrets, node == 0 ? firstNodeOptions : List.of()));
         }
     }
 
