@@ -63,7 +63,7 @@ class LargeClusterTest {
         Gateway gateway = live.cluster.gateway(distant);
         assertThat(live.simulation.await(gateway.status()).controller())
                 .isEqualTo(live.cluster.status(0).controller());
-        live.simulation.await(gateway.apply(live.simulation.await(gateway.manifest()), false));
+        assertThat(live.simulation.await(gateway.manifest()).tasks()).hasSize(1);
     }
 
     @Test
