@@ -23,6 +23,10 @@ final class Lane {
     private static final long OVERLOADED_BACKOFF_NS = Duration.ofMillis(500).toNanos();
     private static final long AVOID_NS = Duration.ofSeconds(1).toNanos();
 
+    // Carrying large batches again and again would keep a struggling cluster from ever answering one.
+    private static final long BACKOFF_NS_A_ROW = 2000;
+    private static final int LEAST_WINDOW_ROWS = 1 << 15;
+
     /** A batch with no verdicts yet. The first answer counts, whichever attempt it belongs to. */
     private static final class Flight {
         final MergedBatch batch;
@@ -42,6 +46,11 @@ final class Lane {
             this.request = request;
             this.startedNs = startedNs;
         }
+
+        /** Whether a node has it, and may be expected to answer. */
+        boolean isOut() {
+            return node != null && node.alive();
+        }
     }
 
     private final long streamId;
@@ -53,6 +62,9 @@ final class Lane {
     private String leader;
     private @Nullable NodeLink avoided;
     private long avoidedUntilNs;
+    /** No batch leaves while this many rows are out. It grows with every verdict, and starts afresh at a resend. */
+    private long windowRows = LEAST_WINDOW_ROWS;
+
     private long nextBatchNs;
     private long backoffNs;
     private long backoffUntilNs;
@@ -77,19 +89,31 @@ final class Lane {
         if (nowNs < backoffUntilNs) {
             return;
         }
-        while (flights.size() < options.batchesInFlight()) {
+        for (Flight flight : flights) {
+            if (!flight.isOut()) {
+                windowRows = LEAST_WINDOW_ROWS;
+                if (rowsOut() < windowRows) {
+                    send(flight);
+                }
+            }
+        }
+        while (flights.size() < options.batchesInFlight() && rowsOut() < windowRows) {
             MergedBatch batch = outbox.take(partition, nowNs >= nextBatchNs, flights.isEmpty());
             if (batch == null) {
                 break;
             }
             flights.add(new Flight(batch, new Message.Ingest(streamId, partition, batch.readings.encode()), nowNs));
             nextBatchNs = nowNs + options.batchInterval().toNanos();
+            send(flights.getLast());
         }
+    }
+
+    private long rowsOut() {
+        long rows = 0;
         for (Flight flight : flights) {
-            if (flight.node == null || !flight.node.alive()) {
-                send(flight, chooseNode());
-            }
+            rows += flight.isOut() ? flight.batch.size() : 0;
         }
+        return rows;
     }
 
     boolean busy() {
@@ -115,7 +139,9 @@ final class Lane {
         NodeLink node = nodes.alive(newLeader);
         if (node != null) {
             avoided = null;
-            flights.stream().filter(flight -> flight.node != node).forEach(flight -> send(flight, node));
+            backoffUntilNs = 0;
+            flights.stream().filter(flight -> flight.node != node).forEach(flight -> flight.node = null);
+            dispatch();
         }
     }
 
@@ -138,7 +164,8 @@ final class Lane {
         return node == null ? nodes.best(null) : node;
     }
 
-    private void send(Flight flight, @Nullable NodeLink node) {
+    private void send(Flight flight) {
+        NodeLink node = chooseNode();
         if (node != null) {
             flight.node = node;
             int attempt = ++flight.attempt;
@@ -157,6 +184,7 @@ final class Lane {
         if (reply instanceof Message.Judged judged && judged.verdicts().rows() == flight.batch.size()) {
             flights.remove(flight);
             backoffNs = 0;
+            windowRows += flight.batch.size();
             if (flight.atLarge > 1 && judged.verdicts().count(Verdict.FUTURE) > 0) {
                 outbox.completeExceptFuture(flight.batch, judged.verdicts());
             } else {
@@ -188,7 +216,9 @@ final class Lane {
         if (nowNs >= backoffUntilNs) {
             backoffNs = Math.clamp(
                     2 * backoffNs, FIRST_BACKOFF_NS, overloaded ? OVERLOADED_BACKOFF_NS : UNAVAILABLE_BACKOFF_NS);
-            backoffUntilNs = nowNs + ThreadLocalRandom.current().nextLong(backoffNs / 2, backoffNs);
+            backoffUntilNs = nowNs
+                    + ThreadLocalRandom.current().nextLong(backoffNs / 2, backoffNs)
+                    + BACKOFF_NS_A_ROW * flight.batch.size();
         }
         lastFailure = failure.detail();
         flight.node = null;

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -164,6 +165,33 @@ class StreamWriterTest {
     }
 
     @Test
+    void sendsOneLargeBatchAtATimeUntilItsPartitionAnswers() throws Exception {
+        StreamWriter writer = open(ClientOptions.DEFAULTS.withSilence(Duration.ofMinutes(1)));
+        AtomicInteger held = new AtomicInteger();
+        AtomicInteger mostHeld = new AtomicInteger();
+        AtomicInteger calls = new AtomicInteger();
+        cluster.gateways.forEach(gateway -> gateway.beforeIngest = () -> {
+            if (calls.incrementAndGet() > 3) {
+                return after(0);
+            }
+            mostHeld.accumulateAndGet(held.incrementAndGet(), Math::max);
+            return after(100).thenRun(() -> {
+                held.decrementAndGet();
+                throw SuretyException.unavailable("no leader");
+            });
+        });
+        List<CompletableFuture<Verdicts>> answers = new ArrayList<>();
+        for (int send = 0; send < 3; send++) {
+            ReadingBatch oneHome = readings(0, ReadingBatch.MAX_ROWS);
+            Arrays.fill(oneHome.longs(0), -1);
+            Arrays.fill(oneHome.longs(1), 7);
+            answers.add(writer.send(oneHome));
+        }
+        answers.forEach(answer -> assertThat(answer.join().refused()).isEqualTo(ReadingBatch.MAX_ROWS));
+        assertThat(mostHeld).hasValue(1);
+    }
+
+    @Test
     void reportsWhatResendingCannotMend() throws IOException {
         StreamWriter writer = open(ClientOptions.DEFAULTS.withGiveUpAfter(Duration.ofSeconds(1)));
         assertThatThrownBy(() -> client.writer("other")).hasMessage("no stream other");
@@ -172,7 +200,8 @@ class StreamWriterTest {
                 () -> CompletableFuture.failedFuture(new SuretyException(ErrorCode.NOT_FOUND, "deleted")));
         assertThatThrownBy(() -> writer.send(readings(0, 10)).join()).hasMessageContaining("deleted");
         cluster.gateways.forEach(gateway -> gateway.beforeIngest = CompletableFuture::new);
-        assertThatThrownBy(() -> writer.send(readings(0, 10)).join()).hasMessageContaining("may or may not be saved");
+        // One partition only: another that gave up a moment later would take the next send with it.
+        assertThatThrownBy(() -> writer.send(readings(0, 1)).join()).hasMessageContaining("may or may not be saved");
         CompletableFuture<Verdicts> abandoned = writer.send(readings(0, 10));
         client.close();
         assertThatThrownBy(abandoned::join).hasMessageContaining("the client was closed");

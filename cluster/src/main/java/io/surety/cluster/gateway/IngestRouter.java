@@ -32,6 +32,9 @@ final class IngestRouter {
     private static final long PATIENCE_MS = 2_000;
     private static final long RETRY_DELAY_MS = 15;
 
+    /** Large batches are retried less often, or carrying them would starve the election that they wait for. */
+    private static final int RETRY_BYTES_A_MS = 4000;
+
     private final Links links;
     private final ControlView control;
 
@@ -98,6 +101,7 @@ final class IngestRouter {
                             stream.groupOf(partition.number()),
                             partition.placement().replicas(),
                             deadlineMs - nowMs(),
+                            batch.length / RETRY_BYTES_A_MS,
                             PartitionCalls.INGEST,
                             new PartitionCalls.Send(clockMs, batch))
                     .thenApply(reply -> {
