@@ -6,9 +6,12 @@ import io.surety.protocol.Verdict;
 import io.surety.storage.MissingSlidesException;
 import io.surety.storage.block.BlockStore;
 import io.surety.storage.block.HashKeyTable;
+import io.surety.storage.block.SlideReadings;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Valid rows that came too late to be saved. A closed slide never changes, so one replica can tell by itself whether each
@@ -78,11 +81,10 @@ final class LateRows {
         // The floor starts at the origin, before which nothing was saved.
         boolean forgotten = slide <= machine.forgottenThrough(clockMs)
                 || (slide <= store.floor() && slide > machine.spec().origin());
+        BitSet suspects = findSuspects(from, next, forgotten);
+        SlideReadings saved = suspects.isEmpty() ? null : store.search(slide, suspects);
         for (int row = from; row < next; row++) {
-            if ((row - from) % HashKeyTable.LOOKUP_ROWS == 0) {
-                store.keys().findAll(readings, row, Math.min(HashKeyTable.LOOKUP_ROWS, next - row), ids);
-            }
-            Verdict verdict = lookUp(slide, row, forgotten);
+            Verdict verdict = lookUp(row, saved);
             String detail = switch (verdict) {
                 case LATE -> forgotten ? details.forgotten : details.late;
                 case CONFLICT -> details.conflict;
@@ -93,15 +95,28 @@ final class LateRows {
         }
     }
 
-    private Verdict lookUp(long slide, int row, boolean forgotten) {
-        BlockStore store = machine.store();
+    /** Finds the rows' ids, and returns those of the keys that may have these readings already. */
+    private BitSet findSuspects(int from, int to, boolean forgotten) {
+        HashKeyTable keys = machine.store().keys();
+        BitSet suspects = new BitSet();
+        for (int row = from; row < to; row++) {
+            if ((row - from) % HashKeyTable.LOOKUP_ROWS == 0) {
+                keys.findAll(readings, row, Math.min(HashKeyTable.LOOKUP_ROWS, to - row), ids);
+            }
+            if (!forgotten
+                    && ids[row] != HashKeyTable.ABSENT
+                    && !keys.isAfterNewest(ids[row], timesMs[row], readings.sequenceOf(row))) {
+                suspects.set(ids[row]);
+            }
+        }
+        return suspects;
+    }
+
+    private Verdict lookUp(int row, @Nullable SlideReadings saved) {
         if (ids[row] == HashKeyTable.ABSENT) {
             return machine.spec().keys().contains(readings.hashOf(row)) ? Verdict.LATE : Verdict.INVALID;
         }
-        if (forgotten || store.keys().isAfterNewest(ids[row], timesMs[row], readings.sequenceOf(row))) {
-            return Verdict.LATE;
-        }
-        Verdict earlier = store.search(slide).compare(ids[row], readings, row);
+        Verdict earlier = saved == null ? null : saved.compare(ids[row], readings, row);
         return earlier == null ? Verdict.LATE : earlier;
     }
 }

@@ -91,6 +91,21 @@ class PartitionTest {
     }
 
     @Test
+    void aClosedSlideAnswersAlikeHoweverOftenItIsSearched() {
+        stream.send(fleet(now + 7, 3000));
+        stream.advance(7000);
+        for (int plug = 0; plug < 3000; plug += 299) {
+            long load = plug % 3 * 1001L;
+            Verdicts verdicts = stream.send(plugs(
+                    new long[] {now + 7, plug / 7, plug % 7, load},
+                    new long[] {now + 7, plug / 7, plug % 7, load + 1},
+                    new long[] {now + 6, plug / 7, plug % 7, load}));
+            assertThat(IntStream.range(0, 3).mapToObj(verdicts::of))
+                    .containsExactly(Verdict.DUPLICATE, Verdict.CONFLICT, Verdict.LATE);
+        }
+    }
+
+    @Test
     void aRowThatIsDueToCloseWaitsForTheBatchesAheadOfIt() {
         var first = partition.ingest(fleet(now, 5000).encode());
         stream.manualClockMs += 6000;

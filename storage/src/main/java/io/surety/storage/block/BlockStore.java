@@ -7,11 +7,13 @@ import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.MissingSlidesException;
 import io.surety.storage.SlideLog;
 import io.surety.storage.Span;
+import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class BlockStore implements BlockSource {
     private static final int CACHED_BLOCKS = 6;
     private static final int CACHED_SEARCHES = 4;
+    private static final int PICKS_BEFORE_CACHING = 4;
 
     /** Larger slides are cached fewer at a time, and the newest always. */
     private static final int CACHED_ROWS = 400_000;
@@ -39,6 +42,9 @@ public final class BlockStore implements BlockSource {
     private final Long2ObjectSortedMap<SlideReadings> open = new Long2ObjectAVLTreeMap<>();
     private final Long2ObjectLinkedOpenHashMap<PagedBlock> blocks = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectLinkedOpenHashMap<SlideReadings> searches = new Long2ObjectLinkedOpenHashMap<>();
+    /** How often each of the slides that were searched last has had keys picked out of it. */
+    private final Long2IntLinkedOpenHashMap picks = new Long2IntLinkedOpenHashMap();
+
     private HashKeyTable keys;
     private long closedThrough;
     private long floor;
@@ -182,8 +188,13 @@ public final class BlockStore implements BlockSource {
         if (block != null) {
             return block;
         }
+        block = load(slide);
+        return block.size() == 0 ? block : cache(slide, block);
+    }
+
+    private PagedBlock load(long slide) {
         byte[] bytes = slide <= origin ? null : log.get().get(slide);
-        return bytes == null ? PagedBlock.empty(layout, slide) : cache(slide, BlockFormat.decode(layout, slide, bytes));
+        return bytes == null ? PagedBlock.empty(layout, slide) : BlockFormat.decode(layout, slide, bytes);
     }
 
     @Override
@@ -200,18 +211,27 @@ public final class BlockStore implements BlockSource {
         return BlockFormat.decodeBetween(layout, slide, parts, low, high);
     }
 
-    /** A closed slide, for looking up identities. The last few are cached. */
-    public SlideReadings search(long slide) {
+    /**
+     * A closed slide's readings of these keys at least, for looking up identities. They are picked out of its block, unless
+     * it is searched so often that it is worth decoding and caching whole.
+     */
+    public SlideReadings search(long slide, BitSet keyIds) {
+        requireClosed(slide);
         SlideReadings readings = searches.getAndMoveToLast(slide);
-        return readings != null
-                ? readings
-                : keep(
-                        searches,
-                        slide,
-                        SlideReadings.of(layout, slide, read(slide)),
-                        CACHED_SEARCHES,
-                        SlideReadings::size,
-                        _ -> {});
+        if (readings != null) {
+            return readings;
+        }
+        PagedBlock block = blocks.containsKey(slide) ? blocks.get(slide) : load(slide);
+        int picked = picks.remove(slide);
+        if (picked == PICKS_BEFORE_CACHING) {
+            SlideReadings whole = SlideReadings.of(layout, slide, block, _ -> true);
+            return keep(searches, slide, whole, CACHED_SEARCHES, SlideReadings::size, _ -> {});
+        }
+        picks.put(slide, picked + 1);
+        if (picks.size() > CACHED_SEARCHES) {
+            picks.removeFirstInt();
+        }
+        return SlideReadings.of(layout, slide, block, keyIds::get);
     }
 
     /** Writes everything but the blocks. */

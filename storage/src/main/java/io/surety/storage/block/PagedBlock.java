@@ -133,7 +133,7 @@ final class PagedBlock implements Block {
     }
 
     /** Decodes one chunk of the page that has a row into values[at...], and returns the page's number of rows. */
-    private int readChunk(int row, int chunk, long[] values, int at) {
+    int readChunk(int row, int chunk, long[] values, int at) {
         int page = row / BlockFormat.PAGE_ROWS;
         int start = pageStarts()[page];
         ByteReader in = new ByteReader(bytes, start, bytes.length - start);

@@ -6,6 +6,7 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One slide's readings in the order that they were saved, searchable by identity. */
@@ -43,17 +44,39 @@ public final class SlideReadings {
         columns = new long[layout.stored().length][0];
     }
 
-    /** Makes a closed slide searchable. It shares the block's arrays, so nothing may be added. */
-    static SlideReadings of(BlockColumns layout, long slide, Block block) {
+    /** Makes some keys' readings in a closed slide searchable. Only the pages that hold them are decoded whole. */
+    static SlideReadings of(BlockColumns layout, long slide, PagedBlock block, IntPredicate wantsKey) {
         SlideReadings readings = new SlideReadings(layout, slide, new SpareColumns());
-        readings.size = block.size();
-        readings.stamps = new int[block.size()];
-        int[] keyIds = block.keyIds();
-        long[] timesMs = block.column(layout.timeColumn());
-        for (int row = 0; row < block.size(); row++) {
-            readings.stamps[row] = readings.stampOf(keyIds[row], timesMs[row]);
+        int stored = layout.stored().length;
+        long[] page = new long[BlockFormat.PAGE_ROWS];
+        int[] wanted = new int[BlockFormat.PAGE_ROWS];
+        for (int from = 0; from < block.size(); from += BlockFormat.PAGE_ROWS) {
+            int rows = block.readChunk(from, 0, page, 0);
+            int count = 0;
+            for (int row = 0; row < rows; row++) {
+                if (wantsKey.test((int) page[row])) {
+                    wanted[count++] = row;
+                }
+            }
+            int first = readings.size;
+            if (first + count > readings.stamps.length) {
+                readings.resize(Math.min(block.size(), 2 * (first + count)));
+            }
+            for (int i = 0; i < count; i++) {
+                readings.stamps[first + i] = (int) page[wanted[i]] << MILLISECOND_BITS;
+            }
+            for (int position = 0; count > 0 && position <= stored; position++) {
+                block.readChunk(from, 1 + position, page, 0);
+                for (int i = 0; i < count; i++) {
+                    if (position < stored) {
+                        readings.columns[position][first + i] = page[wanted[i]];
+                    } else {
+                        readings.stamps[first + i] |= (int) page[wanted[i]];
+                    }
+                }
+            }
+            readings.size += count;
         }
-        Arrays.setAll(readings.columns, position -> block.column(layout.stored()[position]));
         return readings;
     }
 
