@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
  * close enough. The keyed operators then need not judge every key again at every slide.
  */
 final class HeldQuantiles {
-    private final Map<GlobalWindow, WindowSeries> series;
+    private final TaskWindows windows;
     private final Map<GlobalAggregate, Long> held = new HashMap<>();
 
-    HeldQuantiles(Map<GlobalWindow, WindowSeries> series) {
-        this.series = series;
+    HeldQuantiles(TaskWindows windows) {
+        this.windows = windows;
     }
 
     /** The exact globals of a result, with the held value of each quantile whose error is at most {@code allowed}. */
@@ -34,7 +34,7 @@ final class HeldQuantiles {
             GlobalAggregate aggregate = task.plan().globals().get(index);
             Long value = values.get(index);
             if (aggregate.mayBeApproximate() && value != null) {
-                RankEvidence earlier = Objects.requireNonNull(series.get(GlobalWindow.of(aggregate)))
+                RankEvidence earlier = windows.of(GlobalWindow.of(aggregate))
                         .at(windowEnd)
                         .watched()
                         .get(held.getOrDefault(aggregate, value));
@@ -58,13 +58,15 @@ final class HeldQuantiles {
     }
 
     private void watch(TaskEntry task) {
-        series.forEach((window, found) -> found.watched()
-                .watch(
-                        task.id(),
-                        task.plan().globals().stream()
-                                .filter(aggregate -> GlobalWindow.of(aggregate).equals(window))
-                                .map(held::get)
-                                .filter(Objects::nonNull)
-                                .toList()));
+        windows.series()
+                .forEach((window, found) -> found.watched()
+                        .watch(
+                                task.id(),
+                                task.plan().globals().stream()
+                                        .filter(aggregate ->
+                                                GlobalWindow.of(aggregate).equals(window))
+                                        .map(held::get)
+                                        .filter(Objects::nonNull)
+                                        .toList()));
     }
 }

@@ -1,5 +1,7 @@
 package io.surety.cluster.root;
 
+import static io.surety.cluster.root.RowCounts.UNKNOWN;
+
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
@@ -24,7 +26,6 @@ import java.util.stream.Stream;
 
 /** How far each partition has come with a task's rows, by its quickest replica, and how many rows it has. */
 final class RowProgress {
-    private static final long UNKNOWN = -1;
     private static final long COUNT_PATIENCE_MS = 50;
 
     private final NodeServices services;
@@ -40,7 +41,7 @@ final class RowProgress {
     private static final class Followed {
         PartitionEntry entry;
         long through;
-        long rowCount = UNKNOWN;
+        final RowCounts counts = new RowCounts();
         long progressedAtMs;
 
         Followed(PartitionEntry entry, long through, long nowMs) {
@@ -74,13 +75,14 @@ final class RowProgress {
                     Followed followed =
                             new Followed(entry, from, services.links().clock().nowMs());
                     // A partition that takes over later starts with rows of its parent.
-                    followed.rowCount = from == task.start() ? 0 : UNKNOWN;
+                    followed.counts.note(from, from == task.start() ? 0 : UNKNOWN);
                     partitions.put(entry.number(), followed);
                     added.add(followed);
                 }
             }
         }
         partitions.values().removeIf(followed -> followed.entry.through() <= decided);
+        partitions.values().forEach(followed -> followed.counts.forgetBefore(decided));
         poller.follow(followedEntries());
         added.forEach(this::follow);
     }
@@ -89,7 +91,7 @@ final class RowProgress {
     void recall(long decided, List<Long> counts) {
         for (Followed followed : partitions.headMap(counts.size()).values()) {
             if (followed.entry.owns(decided)) {
-                followed.rowCount = counts.get(followed.entry.number());
+                followed.counts.note(followed.through, counts.get(followed.entry.number()));
             }
         }
     }
@@ -103,8 +105,8 @@ final class RowProgress {
                 .orElse(Long.MAX_VALUE);
     }
 
-    List<Long> lastKnownCounts() {
-        return byNumber(followed -> followed.rowCount, UNKNOWN);
+    List<Long> countsAt(TaskEntry task, long slide) {
+        return byNumber(followed -> followed.counts.at(slide, task.plan().slideSeconds()), UNKNOWN);
     }
 
     String waitingFor(long slide) {
@@ -149,7 +151,7 @@ final class RowProgress {
             return CompletableFuture.completedFuture(0L);
         }
         if (followed.through <= slide) {
-            return CompletableFuture.completedFuture(followed.rowCount);
+            return CompletableFuture.completedFuture(followed.counts.newest());
         }
         CompletableFuture<Long> count = counts.ask(new PartitionPoll.Ask(followed.entry.number(), slide - 1))
                 .thenApply(PartitionCalls.RowsReached::rowCount);
@@ -183,7 +185,7 @@ final class RowProgress {
                 () -> poller.ask(new PartitionPoll.Ask(number, followed.through)),
                 reached -> {
                     followed.through = reached.through();
-                    followed.rowCount = reached.rowCount();
+                    followed.counts.note(reached.through(), reached.rowCount());
                     followed.progressedAtMs = services.links().clock().nowMs();
                     follow(followed);
                     onProgress.run();

@@ -35,7 +35,9 @@ final class StreamRoots {
                                         window.quantilesFor(tasks),
                                         this::advance)));
             }
-            roots.put(task.id(), new TaskRoot(services, control, task, used, this::advance));
+            roots.put(
+                    task.id(),
+                    new TaskRoot(services, control, task, new TaskWindows(task.plan(), used), this::advance));
         }
     }
 

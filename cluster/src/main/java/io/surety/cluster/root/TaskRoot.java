@@ -9,6 +9,7 @@ import io.surety.cluster.control.ResultHeader;
 import io.surety.cluster.control.Strain;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.net.Async;
 import io.surety.cluster.net.ClusterClock;
 import io.surety.operators.Globals;
 import io.surety.storage.MissingSlidesException;
@@ -16,7 +17,6 @@ import io.surety.storage.Span;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -32,38 +32,33 @@ final class TaskRoot {
     private final NodeServices services;
     private final ControlReplica control;
     private final long taskId;
-    private final Map<GlobalWindow, WindowSeries> series;
+    private final TaskWindows windows;
     private final Runnable onDecision;
     private final RowProgress rows;
     private final ContractKeeper keeper;
     private final Set<FeedId> deciding = new HashSet<>();
     private boolean stopped;
 
-    TaskRoot(
-            NodeServices services,
-            ControlReplica control,
-            TaskEntry task,
-            Map<GlobalWindow, WindowSeries> series,
-            Runnable onDecision) {
+    TaskRoot(NodeServices services, ControlReplica control, TaskEntry task, TaskWindows windows, Runnable onDecision) {
         this.services = services;
         this.control = control;
         this.taskId = task.id();
-        this.series = series;
+        this.windows = windows;
         this.onDecision = onDecision;
         this.rows = new RowProgress(services, control.loop(), taskId, this::advance);
         rows.update(stream(), task, resultsThrough());
         rows.recall(resultsThrough(), lastRowCounts(task));
+        ClusterClock clock = services.links().clock();
         this.keeper = new ContractKeeper(
-                services.links().clock(),
                 control.loop(),
-                series,
+                windows,
                 rows,
-                () -> control.state().map().overload(),
-                this::advance);
+                new Alarm(clock, control.loop(), this::advance),
+                new Causes(clock, () -> control.state().map().overload()));
     }
 
     boolean uses(GlobalWindow window) {
-        return series.containsKey(window);
+        return windows.series().containsKey(window);
     }
 
     long globalsThrough() {
@@ -90,7 +85,7 @@ final class TaskRoot {
     String waitingFor() {
         return globalsThrough() > resultsThrough()
                 ? rows.waitingFor(resultsThrough() + 1)
-                : WindowSeries.slowest(series.values()).waitingFor();
+                : windows.slowest().waitingFor();
     }
 
     void stop() {
@@ -99,7 +94,7 @@ final class TaskRoot {
     }
 
     private void advanceGlobals(StreamEntry stream, TaskEntry task) {
-        long known = WindowSeries.slowest(series.values()).through();
+        long known = windows.slowest().through();
         long oldestResult = task.resultAfter(resultsThrough());
         if (known > globalsThrough()) {
             decideGlobals(globalsUpTo(known));
@@ -161,24 +156,16 @@ final class TaskRoot {
         List<Span.Item> items = new ArrayList<>();
         long next = task.resultAfter(after);
         while (next <= known) {
-            long slide = next;
-            if (series.values().stream().allMatch(window -> window.at(slide).isEmpty())) {
-                long change = series.values().stream()
-                        .mapToLong(window -> window.changeAfter(slide))
-                        .min()
-                        .orElseThrow();
-                next = task.resultAfter(Math.min(change - 1, known));
+            if (windows.emptyAt(next)) {
+                next = task.resultAfter(Math.min(windows.changeAfter(next) - 1, known));
                 continue;
             }
-            Globals globals = WindowSummary.globalsOf(
-                    task.plan(),
-                    window -> Objects.requireNonNull(series.get(window)).at(slide));
-            items.add(new Span.Item(
-                    slide, keeper.affordable(task, slide, globals, onFallback).encode()));
+            Globals globals = keeper.affordable(task, next, windows.exactAt(next), onFallback);
+            items.add(new Span.Item(next, globals.encode()));
             if (items.size() == MAX_GLOBALS_PER_DECISION) {
-                return new Span(after, slide, items);
+                return new Span(after, next, items);
             }
-            next = task.resultAfter(slide);
+            next = task.resultAfter(next);
         }
         return new Span(after, known, items);
     }
@@ -197,11 +184,10 @@ final class TaskRoot {
                 onDecision.run();
             }
         };
-        control.loop()
-                .when(
-                        control.decide(decisions),
-                        _ -> done.run(),
-                        _ -> control.loop().schedule(RETRY_DELAY_MS, done));
+        control.loop().when(control.decide(decisions), _ -> done.run(), failure -> {
+            Async.expected(failure);
+            control.loop().schedule(RETRY_DELAY_MS, done);
+        });
     }
 
     private TaskEntry task() {

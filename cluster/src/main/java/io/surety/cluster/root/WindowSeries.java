@@ -13,8 +13,6 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -68,12 +66,6 @@ final class WindowSeries {
         this.onProgress = onProgress;
         this.estimator = new WindowEstimator(services, directory, seconds, quantiles);
         this.progressedAtMs = services.links().clock().nowMs();
-    }
-
-    static WindowSeries slowest(Collection<WindowSeries> series) {
-        return series.stream()
-                .min(Comparator.comparingLong(WindowSeries::through))
-                .orElseThrow();
     }
 
     WindowEstimator estimator() {

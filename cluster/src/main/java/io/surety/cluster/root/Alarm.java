@@ -1,0 +1,47 @@
+package io.surety.cluster.root;
+
+import io.surety.cluster.net.ClusterClock;
+import io.surety.platform.Loop;
+import org.jspecify.annotations.Nullable;
+
+/** Wakes a root at the earliest moment that it has found to be still ahead. */
+final class Alarm {
+    private final ClusterClock clock;
+    private final Loop loop;
+    private final Runnable wake;
+    private Loop.@Nullable Timer timer;
+    private long timerAtMs;
+
+    Alarm(ClusterClock clock, Loop loop, Runnable wake) {
+        this.clock = clock;
+        this.loop = loop;
+        this.wake = wake;
+    }
+
+    long nowMs() {
+        return clock.nowMs();
+    }
+
+    /** Whether a moment has come. If not, the root is woken then, or earlier. */
+    boolean hasCome(long atMs) {
+        long nowMs = clock.nowMs();
+        if (nowMs >= atMs) {
+            return true;
+        }
+        if (timer == null || atMs < timerAtMs) {
+            if (timer != null) {
+                timer.cancel();
+            }
+            timerAtMs = atMs;
+            timer = loop.schedule(atMs - nowMs, () -> {
+                timer = null;
+                wake.run();
+            });
+        }
+        return false;
+    }
+
+    void ring() {
+        wake.run();
+    }
+}

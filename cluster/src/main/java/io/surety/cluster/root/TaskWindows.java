@@ -1,0 +1,72 @@
+package io.surety.cluster.root;
+
+import io.surety.cluster.catalog.GlobalWindow;
+import io.surety.cluster.catalog.StreamEntry;
+import io.surety.cluster.net.Async;
+import io.surety.operators.Globals;
+import io.surety.platform.Loop;
+import io.surety.query.plan.GlobalAggregate;
+import io.surety.query.plan.QueryPlan;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The windows that one task's global aggregates come from. */
+record TaskWindows(QueryPlan plan, Map<GlobalWindow, WindowSeries> series) {
+    WindowSeries of(GlobalWindow window) {
+        return Objects.requireNonNull(series.get(window));
+    }
+
+    WindowSeries slowest() {
+        return series.values().stream()
+                .min(Comparator.comparingLong(WindowSeries::through))
+                .orElseThrow();
+    }
+
+    boolean emptyAt(long slide) {
+        return series.values().stream().allMatch(window -> window.at(slide).isEmpty());
+    }
+
+    /** The next slide at which some window may differ, or Long.MAX_VALUE. */
+    long changeAfter(long slide) {
+        return series.values().stream()
+                .mapToLong(window -> window.changeAfter(slide))
+                .min()
+                .orElseThrow();
+    }
+
+    Globals exactAt(long slide) {
+        return WindowSummary.globalsOf(plan, window -> of(window).at(slide));
+    }
+
+    /** The globals as far as they can be seen now; empty if nothing is proven about one of them. */
+    CompletableFuture<Optional<Globals>> estimate(Loop loop, StreamEntry stream, long slide) {
+        List<GlobalWindow> windows = List.copyOf(series.keySet());
+        List<CompletableFuture<WindowEstimator.Estimate>> estimates = windows.stream()
+                .map(window -> of(window).estimator().estimate(stream, slide))
+                .toList();
+        return Async.all(loop, estimates).thenApply(found -> globalsOf(window -> found.get(windows.indexOf(window))));
+    }
+
+    private Optional<Globals> globalsOf(Function<GlobalWindow, WindowEstimator.Estimate> estimates) {
+        List<@Nullable Long> values = new ArrayList<>();
+        double error = 0;
+        for (GlobalAggregate aggregate : plan.globals()) {
+            RankEvidence evidence =
+                    estimates.apply(GlobalWindow.of(aggregate)).evidence().get(aggregate.quantile());
+            if (evidence == null) {
+                return Optional.empty();
+            }
+            values.add(evidence.value());
+            error = Math.max(error, evidence.error(aggregate.quantile()));
+        }
+        return Optional.of(new Globals(
+                values, estimates.apply(GlobalWindow.newestSlideOf(plan)).present(), error, null));
+    }
+}
