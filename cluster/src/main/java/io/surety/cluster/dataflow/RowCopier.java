@@ -1,7 +1,6 @@
 package io.surety.cluster.dataflow;
 
 import io.surety.cluster.catalog.Placement;
-import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.net.Async;
 import io.surety.platform.Loop;
@@ -13,15 +12,15 @@ import org.jspecify.annotations.Nullable;
  * They are as exact and as durable as before, but if that replica fails, the others must first load their windows.
  */
 final class RowCopier {
-    /** Loading a window takes CPU that is already short, so a pause is sat out. */
-    private static final long TAKE_OVER_AFTER_MS = 3_000;
-
     private static final long RETRY_MS = 200;
 
     /** The producer whose work it may spare. */
     interface Producer {
         /** The slide after which it wants rows. */
         long position();
+
+        /** Whether its operators have loaded their window and reached the newest slide. */
+        boolean caughtUp();
 
         void copied(Span rows);
 
@@ -32,11 +31,11 @@ final class RowCopier {
     private final Loop loop;
     private final FeedId rows;
     private final Producer producer;
+    private final SourceWatch watch = new SourceWatch();
     private boolean lightened;
     private @Nullable String source;
     private boolean copying;
     private boolean pulling;
-    private long reachableAtMs;
 
     RowCopier(NodeServices services, Loop loop, FeedId rows, Producer producer) {
         this.services = services;
@@ -60,7 +59,7 @@ final class RowCopier {
         // At first the source may be behind for want of the very CPU that this frees. Later it must prove itself.
         if (!computes && !lightened) {
             copying = true;
-            reachableAtMs = services.links().platform().clock().monotonicMs();
+            watch.sentRows();
         }
         copying &= !computes;
         lightened = lighten;
@@ -72,11 +71,25 @@ final class RowCopier {
         copying = false;
     }
 
-    private void takeOver() {
-        if (copying) {
+    private void copy(Span span) {
+        if (source != null && span.through() >= producer.position()) {
+            copying = true;
+            producer.copied(span);
+        }
+    }
+
+    private void act(SourceWatch.Verdict verdict) {
+        if (verdict == SourceWatch.Verdict.FAILED && copying) {
             copying = false;
             producer.wake();
+        } else if (verdict == SourceWatch.Verdict.WORKING && !copying && !producer.caughtUp()) {
+            // A starved source sends no rows to prove itself, and a replica that is still loading holds up every move.
+            copy(Span.empty(producer.position(), producer.position()));
         }
+    }
+
+    private long nowMs() {
+        return services.links().platform().clock().monotonicMs();
     }
 
     private void pull() {
@@ -85,28 +98,19 @@ final class RowCopier {
             return;
         }
         pulling = true;
-        long nowMs = services.links().platform().clock().monotonicMs();
-        if (services.links().peers().reachable(node)) {
-            reachableAtMs = nowMs;
-        } else if (nowMs - reachableAtMs > TAKE_OVER_AFTER_MS) {
-            takeOver();
-        }
+        long askedAtMs = nowMs();
         loop.when(
                 services.feeds().reader().readFrom(node, rows, producer.position()),
                 span -> {
                     pulling = false;
-                    if (source != null && span.through() >= producer.position()) {
-                        copying = true;
-                        producer.copied(span);
-                    }
+                    watch.sentRows();
+                    copy(span);
                     pull();
                 },
                 failure -> {
                     var _ = Async.expected(failure);
-                    // Even a source with nothing new says so sooner. This one answers pings, but its worker is stuck.
-                    if (services.links().platform().clock().monotonicMs() - nowMs > Feed.WAIT_MS + TAKE_OVER_AFTER_MS) {
-                        takeOver();
-                    }
+                    act(watch.sentNone(
+                            askedAtMs, nowMs(), services.links().peers().reachable(node)));
                     loop.schedule(RETRY_MS, () -> {
                         pulling = false;
                         pull();

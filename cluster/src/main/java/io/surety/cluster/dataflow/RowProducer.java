@@ -124,6 +124,11 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
     }
 
     @Override
+    public boolean caughtUp() {
+        return run.caughtUp;
+    }
+
+    @Override
     public void copied(Span copy) {
         run = new Run(copy.through());
         rows.append(copy);
