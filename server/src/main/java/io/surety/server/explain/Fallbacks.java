@@ -20,7 +20,13 @@ final class Fallbacks {
         double rankError = fallback == null ? contract.rankError() : fallback.rankError();
         double minCoverage = fallback == null ? 1 : fallback.minCoverage();
         List<String> lines = new ArrayList<>();
-        lines.add(line("rank_error", rankError > 0 ? rankError : null, againstRankError(task.plan(), stream)));
+        String obstacle = againstRankError(task.plan(), stream);
+        if (obstacle != null && task.canHoldQuantiles()) {
+            lines.add(line("rank_error", rankError, null)
+                    + " under overload only. The task WAITS FOR MISSING INPUT, since " + obstacle);
+        } else {
+            lines.add(line("rank_error", rankError > 0 ? rankError : null, obstacle));
+        }
         lines.add(line("min_coverage", minCoverage < 1 ? minCoverage : null, againstWithholding(task.plan())));
         if (!stream.wallClock()) {
             lines.add("none applies while stream " + stream.name() + " has a manual clock");

@@ -53,6 +53,9 @@ class ExplanationTest {
         String unlimited = example("response-times").replace("max_rate: 1000000", "");
         assertThat(explain("fleet_latency", unlimited, NOTHING).fallbacks().getFirst())
                 .contains("not usable", "no max_rate");
+        String unbounded = example("voltline").replaceAll("max_rate: .*", "").replace("ceiling: 1s", "ceiling: 6s");
+        assertThat(explain("outliers_24h", unbounded, NOTHING).fallbacks().getFirst())
+                .contains("usable under overload only", "WAITS FOR MISSING INPUT", "no max_rate");
     }
 
     @Test
