@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.FileSizes;
-import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.NodeSettings;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.api.Subscription;
@@ -80,16 +79,18 @@ final class LiveCluster {
     }
 
     /** Each task is given as its name and the rest of its contract. */
-    void apply(String... tasks) {
+    static Manifest manifest(String streamField, String... tasks) {
         StringBuilder manifest = new StringBuilder(STREAM.formatted(streamField));
         for (String task : tasks) {
             String[] words = task.split(" ", 2);
             manifest.append("  %s:\n    sql: %s\n    contract: {quality: exact, ceiling: 4s, %s}\n"
                     .formatted(words[0], OUTLIERS, words[1]));
         }
-        Gateway gateway = cluster.gateway(contact);
-        simulation.await(gateway.apply(
-                ManifestCompiler.compile(manifest.toString(), new Manifest(List.of(), List.of())), false));
+        return ManifestCompiler.compile(manifest.toString(), new Manifest(List.of(), List.of()));
+    }
+
+    void apply(String... tasks) {
+        simulation.await(cluster.gateway(contact).apply(manifest(streamField, tasks), false));
     }
 
     void start(String... tasks) {

@@ -33,6 +33,10 @@ public record Part(Kind kind, String name, String title, Placement placement, bo
         return parts;
     }
 
+    public static boolean anyMoving(ClusterMap map) {
+        return allOf(map).stream().anyMatch(part -> part.placement.move() != null);
+    }
+
     /** Gives each part the placement that a function returns for it. */
     public static void placeAll(Draft draft, Function<Part, Placement> place) {
         ClusterMap map = draft.map();

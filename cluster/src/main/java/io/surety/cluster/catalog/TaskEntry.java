@@ -30,6 +30,10 @@ public record TaskEntry(
         return definition.plan();
     }
 
+    public int priority() {
+        return definition.contract().priority();
+    }
+
     /** The slide that its feeds start after. */
     public long start() {
         return Objects.requireNonNull(first) - 1;

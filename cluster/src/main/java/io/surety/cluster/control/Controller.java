@@ -197,11 +197,11 @@ final class Controller {
     private Runnable actOn(Survey taken, Draft draft) {
         long nowMs = links.platform().clock().monotonicMs();
         Retention.advance(draft, taken, replica.machine());
-        splitter.advance(draft, taken);
+        Shortfall shortfall = Strain.of(draft, replica.machine());
+        splitter.advance(draft, taken, shortfall);
         // A replica's word that it is whole counts only if it knew the marks that it must be whole up to.
         Loads loads = new Loads(taken.loadsSince(marksVersion), taken.busy(), absent(draft, nowMs));
         marksVersion = draft.version();
-        Shortfall shortfall = Strain.of(draft, replica.machine());
         return () -> steward.plan(draft, loads, shortfall, nowMs);
     }
 

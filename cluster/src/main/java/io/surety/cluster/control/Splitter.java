@@ -13,6 +13,7 @@ import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Leaders;
 import io.surety.cluster.net.Links;
 import io.surety.cluster.net.Method;
+import io.surety.cluster.planning.Shortfall;
 import io.surety.ingest.Traffic;
 import io.surety.platform.Loop;
 import io.surety.protocol.StreamSchema;
@@ -73,7 +74,7 @@ final class Splitter {
     }
 
     /** Called after every survey. */
-    void advance(Draft draft, Survey survey) {
+    void advance(Draft draft, Survey survey, Shortfall shortfall) {
         watches.keySet().removeIf(id -> draft.map().stream(id).isEmpty());
         draft.map().startedStreams().forEach(stream -> Partitioning.deleteSpent(draft, stream));
         for (StreamEntry stream : draft.map().startedStreams()) {
@@ -85,17 +86,17 @@ final class Splitter {
             } else if (stream.currentPartitions().size() < StreamDefinition.MAX_PARTITIONS) {
                 SplitPlan.toReach(
                                 stream.currentPartitions(), stream.definition().partitions())
-                        .or(() -> planForLoad(draft.map(), stream, watch))
+                        .or(() -> planForLoad(draft.map(), shortfall, stream, watch))
                         .ifPresent(plan -> Partitioning.split(draft, stream.id(), plan, crowded(survey)));
             }
         }
     }
 
     /** A plan must be found at two looks in a row, so that a burst splits nothing. */
-    private Optional<SplitPlan> planForLoad(ClusterMap map, StreamEntry stream, Watch watch) {
+    private Optional<SplitPlan> planForLoad(ClusterMap map, Shortfall shortfall, StreamEntry stream, Watch watch) {
         List<PartitionEntry> current = stream.currentPartitions();
         List<Integer> numbers = current.stream().map(PartitionEntry::number).toList();
-        if (watch.looksInFavour >= (isUnsettled(map) ? LOOKS_WHILE_UNSETTLED : LOOKS)
+        if (watch.looksInFavour >= (isUnsettled(map, shortfall) ? LOOKS_WHILE_UNSETTLED : LOOKS)
                 && numbers.equals(watch.partitions)) {
             watch.looksInFavour = 0;
             return Optional.ofNullable(watch.plan);
@@ -141,9 +142,9 @@ final class Splitter {
                 .collect(Collectors.toSet());
     }
 
-    private static boolean isUnsettled(ClusterMap map) {
-        return map.overload().declared()
-                || Part.allOf(map).stream().anyMatch(part -> part.placement().move() != null);
+    /** A split is cheapest while an overload still has tasks on one replica, so it waits only until they are on time. */
+    private static boolean isUnsettled(ClusterMap map, Shortfall shortfall) {
+        return (map.overload().declared() && !shortfall.strained().isEmpty()) || Part.anyMoving(map);
     }
 
     private void fenceIfReady(Draft draft, Survey survey, StreamEntry stream, PartitionEntry parent) {

@@ -31,12 +31,12 @@ public final class Strain {
         return new Shortfall(
                 tasksWithin(STRAINED_MARGIN, map, machine, nowMs),
                 tasksWithin(LATE_MARGIN, map, machine, nowMs),
-                liveTasks(map).filter(task -> priority(task) <= lowest).toList());
+                liveTasks(map).filter(task -> task.priority() <= lowest).toList());
     }
 
     /** Whether a task was moved to its fallback, and every task of lower priority is still giving way. */
     public static boolean keepsToFallback(ClusterMap map, ControlMachine machine, TaskEntry task, long nowMs) {
-        return map.overload().degrades(task.id()) && priority(task) <= lowestPriorityServed(map, machine, nowMs);
+        return map.overload().degrades(task.id()) && task.priority() <= lowestPriorityServed(map, machine, nowMs);
     }
 
     /** The lowest priority of a task that has not given way. One with no keyed operators has nothing to give. */
@@ -48,13 +48,9 @@ public final class Strain {
                     double margin = task.definition().contract().fallback() == null ? 0 : LATE_MARGIN;
                     return !isWithin(margin, map, task, machine, nowMs - BEHIND_MS);
                 })
-                .mapToInt(Strain::priority)
+                .mapToInt(TaskEntry::priority)
                 .min()
                 .orElse(Integer.MAX_VALUE);
-    }
-
-    private static int priority(TaskEntry task) {
-        return task.definition().contract().priority();
     }
 
     private static Stream<TaskEntry> liveTasks(ClusterMap map) {

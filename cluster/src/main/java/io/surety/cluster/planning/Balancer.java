@@ -64,7 +64,8 @@ final class Balancer {
     }
 
     void balance(Layout layout, long nowMs) {
-        if (surveys < SURVEYS_BEFORE_BALANCING) {
+        // An overload can unseat each controller before its weights have settled.
+        if (surveys < SURVEYS_BEFORE_BALANCING && !layout.overloaded()) {
             return;
         }
         List<Part> movable = new ArrayList<>(layout.parts().stream()

@@ -73,6 +73,10 @@ final class Layout {
         return draining.contains(node);
     }
 
+    boolean overloaded() {
+        return lightened;
+    }
+
     /** Whether an overload has left some task's rows to this replica. */
     boolean computesAlone(Part part, String node) {
         return lightened

@@ -4,17 +4,11 @@ import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.Draft;
 import io.surety.cluster.catalog.Overload;
 import io.surety.cluster.catalog.Part;
-import io.surety.cluster.catalog.PartitionEntry;
+import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
-import io.surety.query.manifest.Contract;
-import io.surety.query.plan.GlobalAggregate;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,107 +28,60 @@ final class Relief {
 
     private static final int MOST_LATE_SURVEYS = 64;
 
-    private static final double IDLE = 0.5;
-    private static final double FITS = 0.7;
-    /** What a task is taken to cost at its declared quality, over its cost on its fallback. */
-    private static final double FULL_QUALITY_COST = 2;
+    /** How long moves and splits may put off restoring. A split of a long window outlasts this. */
+    private static final int SURVEYS_FOR_LAYOUT = 150;
 
     private static final int LEAST_CALM_SURVEYS = 4;
     private static final int MOST_CALM_SURVEYS = 256;
     private static final long RELAPSE_MS = 120_000;
 
     /** The order in which tasks give way. */
-    private static final Comparator<TaskEntry> WEAKEST_FIRST = Comparator.comparingInt(Relief::priority)
+    private static final Comparator<TaskEntry> WEAKEST_FIRST = Comparator.comparingInt(TaskEntry::priority)
             .thenComparing(task -> task.definition().contract().fallback() == null)
             .thenComparing(Comparator.comparingLong(TaskEntry::id).reversed());
 
-    /** By task id, the surveys in a row that have found it late since the last step. */
-    private Map<Long, Integer> lateSurveys = Map.of();
+    /** Since the last step. */
+    private final Streaks lateStreaks = new Streaks();
+
+    /** A lower priority that is behind only now and then has not given way. */
+    private final Streaks nextStreaks = new Streaks();
 
     private int lateNeeded = LEAST_LATE_SURVEYS;
     private int shortSurveys;
     private int surveysGivenToMoves;
+    private int surveysGivenToLayout;
     private int surveysLeftToLoad;
     private int calmSurveys;
     private int calmNeeded = LEAST_CALM_SURVEYS;
     private long relapseUntilMs = Long.MIN_VALUE;
 
     void plan(Draft draft, Loads loads, Shortfall shortfall, long nowMs) {
-        List<Part> parts = Part.allOf(draft.map());
-        List<String> shortNodes = shortNodes(parts, loads::busy, Loads.SHORT);
+        Headroom headroom = new Headroom(draft.map(), loads);
+        List<String> shortNodes = headroom.shortNodes();
         List<TaskEntry> starved = shortNodes.isEmpty() ? List.of() : shortfall.strained();
-        List<TaskEntry> stillLate = countLate(shortfall.late());
-        boolean loaded = parts.stream()
-                .filter(part -> part.started() && part.kind() == Part.Kind.PARTITION)
-                .allMatch(part -> loads.ready(part, part.placement().replicas()));
+        List<TaskEntry> stillLate = lateStreaks.extend(shortfall.late(), lateNeeded);
+        List<TaskEntry> stillNext = nextStreaks.extend(shortfall.nextToGiveWay(), lateNeeded);
         // The first survey after a task is restored is from before its replicas began to load.
-        surveysLeftToLoad = loaded && surveysLeftToLoad < SURVEYS_TO_LOAD ? 0 : Math.max(0, surveysLeftToLoad - 1);
+        surveysLeftToLoad = headroom.operatorsLoaded() && surveysLeftToLoad < SURVEYS_TO_LOAD
+                ? 0
+                : Math.max(0, surveysLeftToLoad - 1);
         shortSurveys = starved.isEmpty() || surveysLeftToLoad > 0 ? 0 : shortSurveys + 1;
         if (shortSurveys >= SURVEYS_PER_STEP) {
             shortSurveys = 0;
             declare(draft, loads, shortNodes, starved);
-            if (!waitsForMoves(parts, loads)) {
-                giveWay(draft, starved, stillLate, shortfall.nextToGiveWay(), nowMs);
+            if (!waitsForMoves(headroom)) {
+                giveWay(draft, starved, stillLate, stillNext, nowMs);
             }
         }
-        if (draft.map().overload().declared()) {
-            comeBack(draft, parts, loads, starved, shortfall.nextToGiveWay(), nowMs);
+        List<TaskEntry> unrelieved = headroom.mayBeShort() ? shortfall.strained() : List.of();
+        Overload overload = draft.map().overload();
+        TaskEntry degraded = strongest(draft.map(), overload.onFallback());
+        // Quality comes back first, and does not wait for weaker tasks to catch up. Spare operators do.
+        if (degraded != null) {
+            returnQuality(draft, degraded, headroom.affordsQuality(degraded, unrelieved), shortfall, nowMs);
+        } else if (overload.declared()) {
+            restore(draft, headroom, unrelieved.isEmpty() && !waitsForLayout(draft.map()), nowMs);
         }
-    }
-
-    /** Returns the tasks that have been late for long enough to cost some task its quality. */
-    private List<TaskEntry> countLate(List<TaskEntry> late) {
-        lateSurveys = late.stream()
-                .collect(Collectors.toMap(
-                        TaskEntry::id,
-                        task -> Math.min(MOST_LATE_SURVEYS, lateSurveys.getOrDefault(task.id(), 0) + 1)));
-        return late.stream()
-                .filter(task -> lateSurveys.getOrDefault(task.id(), 0) >= lateNeeded)
-                .toList();
-    }
-
-    /** One busy replica delays nothing, since the others answer. Returns the busy nodes of a part that has two. */
-    private static List<String> shortNodes(List<Part> parts, ToDoubleFunction<String> busy, double limit) {
-        return parts.stream()
-                .filter(part -> part.started() && part.kind() != Part.Kind.CONTROL)
-                .map(part -> part.placement().replicas().stream()
-                        .filter(node -> busy.applyAsDouble(node) >= limit)
-                        .sorted()
-                        .toList())
-                .filter(nodes -> nodes.size() >= 2)
-                .findFirst()
-                .orElse(List.of());
-    }
-
-    /** Whether a task would be on time at its declared quality, given that weaker tasks would give way to it. */
-    private static boolean affordsQuality(
-            ClusterMap map, List<Part> parts, Loads loads, List<TaskEntry> starved, TaskEntry task) {
-        ToDoubleFunction<String> added = node -> (FULL_QUALITY_COST - 1) * loads.taskCores(node, task.id());
-        ToDoubleFunction<String> weaker = node -> map.tasks().stream()
-                .filter(other -> priority(other) < priority(task))
-                .mapToDouble(other -> loads.taskCores(node, other.id()))
-                .sum();
-        // If work that goes after it is on time, then so would it be with that much more.
-        boolean weakerShowRoom = starved.isEmpty() && loads.sum(weaker) > Loads.SHORT * loads.sum(added);
-        return weakerShowRoom
-                || (starved.stream().allMatch(other -> priority(other) < priority(task))
-                        && fits(
-                                parts,
-                                node -> loads.busy(node)
-                                        + (added.applyAsDouble(node) - weaker.applyAsDouble(node))
-                                                / loads.cores(node)));
-    }
-
-    /** How busy each node would be if all its replicas computed a task again. */
-    private static ToDoubleFunction<String> busyOnAllReplicas(ClusterMap map, Loads loads, TaskEntry task) {
-        List<PartitionEntry> partitions =
-                map.stream(task.streamId()).orElseThrow().currentPartitions();
-        double coresEach = loads.sum(node -> loads.taskCores(node, task.id())) / partitions.size();
-        Map<String, Double> added = new HashMap<>();
-        partitions.stream()
-                .flatMap(partition -> partition.placement().replicas().stream().skip(1))
-                .forEach(node -> added.merge(node, coresEach, Double::sum));
-        return node -> loads.busy(node) + added.getOrDefault(node, 0.0) / loads.cores(node);
     }
 
     private static void declare(Draft draft, Loads loads, List<String> nodes, List<TaskEntry> strained) {
@@ -152,10 +99,8 @@ final class Relief {
         }
     }
 
-    private boolean waitsForMoves(List<Part> parts, Loads loads) {
-        boolean moving = parts.stream()
-                .flatMap(part -> Stream.ofNullable(part.placement().move()))
-                .anyMatch(move -> loads.answered(move.to()) && loads.busy(move.to()) < IDLE);
+    private boolean waitsForMoves(Headroom headroom) {
+        boolean moving = headroom.movingToIdleNodes();
         surveysGivenToMoves += moving ? SURVEYS_PER_STEP : 0;
         return moving && surveysGivenToMoves <= SURVEYS_FOR_MOVES;
     }
@@ -174,7 +119,7 @@ final class Relief {
         if (task == null) {
             return;
         }
-        lateSurveys = Map.of();
+        lateStreaks.reset();
         calmSurveys = 0;
         calmNeeded = nowMs < relapseUntilMs
                 ? Math.min(MOST_CALM_SURVEYS, 2 * calmNeeded)
@@ -192,56 +137,59 @@ final class Relief {
 
     /** No task gives way to one of lower priority, and one with no fallback only to one of higher priority. */
     private static boolean yields(TaskEntry task, TaskEntry other) {
-        return priority(task) < priority(other)
-                || (priority(task) == priority(other)
+        return task.priority() < other.priority()
+                || (task.priority() == other.priority()
                         && task.definition().contract().fallback() != null);
     }
 
     /** Only for keyed operators that are really late, since all other work already goes before them. */
     private static boolean mayDegrade(ClusterMap map, TaskEntry task, List<TaskEntry> late) {
-        Contract.Fallback fallback = task.definition().contract().fallback();
-        return fallback != null
-                && fallback.rankError() > 0
+        return task.definition().canHoldQuantiles()
                 && !map.overload().degrades(task.id())
                 && map.stream(task.streamId()).orElseThrow().definition().wallClock()
-                && task.plan().globals().stream().anyMatch(GlobalAggregate::mayBeApproximate)
                 && late.stream().anyMatch(other -> other.plan().keyed() != null && yields(task, other));
     }
 
-    /** Quality comes back first, and does not wait for weaker tasks to catch up. Spare operators do. */
-    private void comeBack(
-            Draft draft, List<Part> parts, Loads loads, List<TaskEntry> starved, List<TaskEntry> next, long nowMs) {
-        ClusterMap map = draft.map();
-        Overload overload = map.overload();
-        TaskEntry degraded = strongest(map, overload.onFallback());
-        TaskEntry lightened = strongest(map, overload.lightened());
-        if (degraded != null && !next.contains(degraded)) {
+    private void returnQuality(Draft draft, TaskEntry task, boolean fits, Shortfall shortfall, long nowMs) {
+        String cause;
+        if (!shortfall.nextToGiveWay().contains(task)) {
             // This does not wait for calm, so it is the way back to the fallback that gets longer.
             lateNeeded = Math.min(MOST_LATE_SURVEYS, 2 * lateNeeded);
-            lateSurveys = Map.of();
+            lateStreaks.reset();
             calmSurveys = 0;
-            draft.setOverload(overload.degrading(degraded.id(), false));
-            draft.record(
-                    "returned " + degraded.name() + " to its declared quality", "a task of lower priority is on time");
-        } else if (degraded != null) {
-            if (staysCalm(affordsQuality(map, parts, loads, starved, degraded), calmNeeded)) {
-                relapseUntilMs = nowMs + RELAPSE_MS;
-                draft.setOverload(overload.degrading(degraded.id(), false));
-                draft.record("returned " + degraded.name() + " to its declared quality", "there is CPU for it again");
-            }
-        } else if (lightened != null) {
-            if (staysCalm(starved.isEmpty() && fits(parts, busyOnAllReplicas(map, loads, lightened)), calmNeeded)) {
-                relapseUntilMs = nowMs + RELAPSE_MS;
-                surveysLeftToLoad = SURVEYS_TO_LOAD;
-                draft.setOverload(overload.lightening(lightened.id(), false));
-                draft.record("restored " + lightened.name(), "there is CPU for all its replicas again");
-            }
-        } else if (staysCalm(starved.isEmpty(), LEAST_CALM_SURVEYS)) {
+            cause = "a task of lower priority is on time";
+        } else if (staysCalm(fits, calmNeeded)) {
+            relapseUntilMs = nowMs + RELAPSE_MS;
+            cause = "there is CPU for it again";
+        } else {
+            return;
+        }
+        draft.setOverload(draft.map().overload().degrading(task.id(), false));
+        draft.record("returned " + task.name() + " to its declared quality", cause);
+    }
+
+    /** Gives the strongest task its spare operators back. With none left to give, ends the overload. */
+    private void restore(Draft draft, Headroom headroom, boolean calm, long nowMs) {
+        Overload overload = draft.map().overload();
+        TaskEntry task = strongest(draft.map(), overload.lightened());
+        if (task != null && staysCalm(calm && headroom.affordsAllReplicas(task), calmNeeded)) {
+            relapseUntilMs = nowMs + RELAPSE_MS;
+            surveysLeftToLoad = SURVEYS_TO_LOAD;
+            draft.setOverload(overload.lightening(task.id(), false));
+            draft.record("restored " + task.name(), "there is CPU for all its replicas again");
+        } else if (task == null && staysCalm(calm, LEAST_CALM_SURVEYS)) {
             surveysGivenToMoves = 0;
+            surveysGivenToLayout = 0;
             lateNeeded = LEAST_LATE_SURVEYS;
             draft.setOverload(Overload.NONE);
             draft.record("ended the overload", "no task is late for want of CPU");
         }
+    }
+
+    /** Moves and splits load every task's window once more. With all replicas computing, that brings the overload back. */
+    private boolean waitsForLayout(ClusterMap map) {
+        boolean changing = Part.anyMoving(map) || map.streams().stream().anyMatch(StreamEntry::splitting);
+        return changing && surveysGivenToLayout++ < SURVEYS_FOR_LAYOUT;
     }
 
     /** Whether enough surveys in a row have been calm. If so, the count starts again. */
@@ -254,10 +202,6 @@ final class Relief {
         return true;
     }
 
-    private static boolean fits(List<Part> parts, ToDoubleFunction<String> busy) {
-        return shortNodes(parts, busy, FITS).isEmpty();
-    }
-
     private static @Nullable TaskEntry strongest(ClusterMap map, List<Long> ids) {
         return map.tasks().stream()
                 .filter(task -> ids.contains(task.id()))
@@ -268,9 +212,5 @@ final class Relief {
     private static String lateTasks(List<TaskEntry> strained) {
         return "results are at or past their ceiling for "
                 + strained.stream().limit(5).map(TaskEntry::name).collect(Collectors.joining(", "));
-    }
-
-    private static int priority(TaskEntry task) {
-        return task.definition().contract().priority();
     }
 }
