@@ -40,7 +40,10 @@ final class Ramp {
     private static final int STEPS = 80;
     private static final int FIRST_STEP = 2;
     private static final int SECONDS_PER_STEP = 5;
-    private static final int WARM_UP_SECONDS = 40;
+    /** Leaves the controller time to act, so that the load ends near the least that needs the fallback. */
+    private static final int SECONDS_PER_LATE_STEP = 20;
+
+    private static final int WARM_UP_SECONDS = 70;
     private static final int RECOVERED_SECONDS = 20;
     private static final int PATIENCE_SECONDS = 300;
     private static final double FALLBACK_ERROR = 0.05;
@@ -89,6 +92,8 @@ final class Ramp {
                 .orElseThrow(() ->
                         new IllegalArgumentException("ramp needs a cluster that the benchmark has started itself"));
         cluster.confineTo(FIRST_CORES);
+        // Three cold JVMs that compile on one core are overloaded by that alone.
+        cluster.runOn(Runtime.getRuntime().availableProcessors());
         return new Ramp(settings, site.api(), progress).run(site, cluster);
     }
 
@@ -147,18 +152,10 @@ final class Ramp {
 
     private void drive(LocalCluster cluster) throws IOException, InterruptedException {
         pass(WARM_UP_SECONDS);
-        // Cold code and a filling window can pass for overload, so the rise starts from a calm cluster.
+        cluster.runOn(FIRST_CORES);
         awaitCalm(1);
-        for (int step = FIRST_STEP + 1; !timeline.onFallback(); step++) {
-            if (step > STEPS) {
-                throw new IOException("the cluster carried all " + settings.plugs() + " plugs; raise --plugs");
-            }
-            plugsFrom.put(Session.nowSecond() + 2, plugsOfStep(step));
-            for (int second = 0; second < SECONDS_PER_STEP && !timeline.onFallback(); second++) {
-                pass(1);
-            }
-        }
-        pass(settings.seconds());
+        timeline.note(System.currentTimeMillis(), Timeline.RISE, "the benchmark", progress);
+        rise();
         int added = api.urls().size();
         timeline.note(System.currentTimeMillis(), "started " + added + " more nodes", "the benchmark", progress);
         addedAtSecond = Session.nowSecond();
@@ -167,6 +164,23 @@ final class Ramp {
                 FIRST_CORES,
                 Math.min(MAX_ADDED_CORES, Runtime.getRuntime().availableProcessors() - FIRST_CORES));
         awaitCalm(RECOVERED_SECONDS);
+    }
+
+    /** Until the fallback has lasted. Code gets faster as it is compiled, so a shortage can pass. */
+    private void rise() throws IOException, InterruptedException {
+        int step = FIRST_STEP;
+        int sinceStep = 0;
+        for (int held = 0; held < settings.seconds(); held = timeline.onFallback() ? held + 1 : 0) {
+            boolean keepsUp = timeline.wasOnTime("tolerant", Session.nowSecond() - LATENESS_SECONDS - 2);
+            if (!timeline.onFallback() && ++sinceStep >= (keepsUp ? SECONDS_PER_STEP : SECONDS_PER_LATE_STEP)) {
+                if (++step > STEPS) {
+                    throw new IOException("the cluster carried all " + settings.plugs() + " plugs; raise --plugs");
+                }
+                plugsFrom.put(Session.nowSecond() + 2, plugsOfStep(step));
+                sinceStep = 0;
+            }
+            pass(1);
+        }
     }
 
     private void awaitCalm(int seconds) throws IOException, InterruptedException {
@@ -186,7 +200,7 @@ final class Ramp {
         if (waited > PATIENCE_SECONDS) {
             throw new IOException("waited " + PATIENCE_SECONDS + " s for " + goal + "; the status is " + api.view());
         }
-        Thread.sleep(1000 - System.currentTimeMillis() % 1000);
+        WallClock.sleepUntil(Session.nowSecond() + 1);
         for (JsonNode decision : JsonMapper.shared().readTree(api.view()).path("decisions")) {
             timeline.note(
                     decision.required("at_ms").asLong(),
@@ -212,7 +226,7 @@ final class Ramp {
         report.put("peak_plugs", plugsAt(lastEnd));
         report.put("seconds", lastEnd - startSecond);
         timeline.addFigures(addedAtSecond, lastEnd, report);
-        report.put("refused", tally.refused().values().stream().reduce(0L, Long::sum));
+        report.put("refused", tally.refusedInAll());
         report.put("wrong", findings.wrong());
         report.setPlot(new RampPlot(timeline, lastEnd).svg());
         return report;

@@ -18,6 +18,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** What a ramp's tasks and its controller did, second by second. Thread-safe. */
 final class Timeline {
+    static final String RISE = "began to raise the load";
+
     /** These stop reading at their field, long before the rows. */
     private static final ObjectReader QUALITY = fieldReader("/quality");
 
@@ -80,6 +82,12 @@ final class Timeline {
         return onFallback;
     }
 
+    synchronized boolean wasOnTime(String task, long windowEnd) {
+        List<Point> ofTask = points.getOrDefault(task, List.of());
+        int index = (int) (windowEnd - startSecond - 1);
+        return index < ofTask.size() && ofTask.get(index).label().equals("exact");
+    }
+
     synchronized String describe(long windowEnd) {
         StringBuilder line = new StringBuilder(String.format(
                 Locale.ROOT, "%4d s  %,9d readings/s", windowEnd - startSecond, plugs.applyAsInt(windowEnd)));
@@ -110,6 +118,17 @@ final class Timeline {
                     0);
             report.put(task + "_recovered_s", Math.max(0, lastShortfallSecond(all) - addedAtSecond), 0);
         });
+        report.put("steps_taken_again", stepsTakenAgain());
+    }
+
+    /** The flaps: how often, once the rise had begun, the controller took a step against overload that it had undone. */
+    private long stepsTakenAgain() {
+        List<String> steps = events.stream()
+                .map(Event::action)
+                .dropWhile(action -> !action.equals(RISE))
+                .filter(action -> action.matches("declared an overload|left .*|moved .* to its fallback"))
+                .toList();
+        return steps.size() - steps.stream().distinct().count();
     }
 
     /** When the last result that was degraded or delayed was decided. */

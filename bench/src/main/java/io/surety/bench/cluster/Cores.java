@@ -12,6 +12,8 @@ import java.util.stream.IntStream;
 final class Cores {
     private static final String FIELD = "Cpus_allowed_list:";
 
+    private static final int PIN_ATTEMPTS = 3;
+
     private Cores() {}
 
     /** For each node, what to put before its command. */
@@ -25,6 +27,22 @@ final class Cores {
 
     /** What to put before a command to confine it to some of the cores, which are numbered from 0. */
     static List<String> pinningCommand(int first, int count) throws IOException {
+        return List.of("taskset", "-c", list(first, count));
+    }
+
+    /** Confines all the threads of a running process to the first so many cores. */
+    static void pin(long pid, int count) throws IOException, InterruptedException {
+        ProcessBuilder taskset = new ProcessBuilder("taskset", "-apc", list(0, count), Long.toString(pid))
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD);
+        // It fails if a thread ends under it.
+        for (int attempt = 1; taskset.start().waitFor() != 0; attempt++) {
+            if (attempt == PIN_ATTEMPTS) {
+                throw new IOException("cannot move process " + pid + " to other cores");
+            }
+        }
+    }
+
+    private static String list(int first, int count) throws IOException {
         List<String> allowed = Files.readAllLines(Path.of("/proc/self/status")).stream()
                 .filter(line -> line.startsWith(FIELD))
                 .flatMap(line ->
@@ -38,6 +56,6 @@ final class Cores {
             throw new IllegalArgumentException(
                     "cannot give a node " + count + " cores after the first " + first + ", out of " + allowed.size());
         }
-        return List.of("taskset", "-c", String.join(",", allowed.subList(first, first + count)));
+        return String.join(",", allowed.subList(first, first + count));
     }
 }

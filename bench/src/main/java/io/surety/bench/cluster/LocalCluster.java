@@ -121,6 +121,13 @@ public final class LocalCluster implements AutoCloseable {
         restartAll();
     }
 
+    /** Moves the running nodes to the first so many cores. They keep the threads that they started with. */
+    public synchronized void runOn(int cores) throws IOException, InterruptedException {
+        for (int node = 0; node < nodes.size(); node++) {
+            Cores.pin(running.get(node).pid(), cores);
+        }
+    }
+
     /** Starts nodes that join the cluster, and that share some cores. */
     public synchronized void addNodes(int count, int firstCore, int cores) throws IOException {
         for (int added = 0; added < count; added++) {
