@@ -13,6 +13,7 @@ import io.surety.simulation.history.Sighting;
 import io.surety.simulation.history.Violation;
 import io.surety.simulation.setup.Dice;
 import io.surety.simulation.setup.Setup;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -58,9 +59,11 @@ public final class Scenario {
     private Scenario(long seed) {
         SplittableRandom random = new SplittableRandom(~seed);
         Setup setup = Setup.choose(new Dice(random.split()));
-        SimulatedCluster cluster =
-                new SimulatedCluster(seed, setup.nodes(), setup.fileSizes(), setup.fanOut(), setup.fanIn());
-        simulation = cluster.simulation();
+        simulation = new Simulation(seed);
+        // Row feeds have a base every 300 s, and a run is too short to reach one unless it starts late.
+        simulation.runFor(seed % 3 == 0 ? 285_000 : 0);
+        SimulatedCluster cluster = new SimulatedCluster(
+                simulation, Collections.nCopies(setup.nodes(), ""), setup.fileSizes(), setup.fanOut(), setup.fanIn());
         calls = new Calls(cluster);
         calls.tell(setup.toString());
         history = new History(setup);

@@ -32,15 +32,15 @@ public final class SimulatedCluster {
     }
 
     public SimulatedCluster(long seed, int nodes, FileSizes fileSizes, int fanOut, int fanIn) {
-        this(seed, Collections.nCopies(nodes, ""), fileSizes, fanOut, fanIn);
+        this(new Simulation(seed), Collections.nCopies(nodes, ""), fileSizes, fanOut, fanIn);
     }
 
     /** Starts and forms a cluster with a node for each entry of {@code zones}, and runs until every node serves. */
-    public SimulatedCluster(long seed, List<String> zones, FileSizes fileSizes, int fanOut, int fanIn) {
+    public SimulatedCluster(Simulation simulation, List<String> zones, FileSizes fileSizes, int fanOut, int fanIn) {
         this.fanIn = fanIn;
         this.fanOut = fanOut;
         this.fileSizes = fileSizes;
-        simulation = new Simulation(seed);
+        this.simulation = simulation;
         zones.forEach(this::addNode);
         simulation.await(gateway(0).form(List.copyOf(addresses), false));
         awaitServing();

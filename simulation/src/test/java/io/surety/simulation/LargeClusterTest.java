@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.FileSizes;
 import io.surety.cluster.api.Gateway;
+import io.surety.platform.sim.Simulation;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -85,7 +86,8 @@ class LargeClusterTest {
     private static LiveCluster start(long seed, int nodes) {
         List<String> zones =
                 IntStream.range(0, nodes).mapToObj(LargeClusterTest::zoneOf).toList();
-        LiveCluster live = new LiveCluster(new SimulatedCluster(seed, zones, FileSizes.DEFAULT, FAN_OUT, FAN_IN));
+        LiveCluster live =
+                new LiveCluster(new SimulatedCluster(new Simulation(seed), zones, FileSizes.DEFAULT, FAN_OUT, FAN_IN));
         live.contact = nodes - 2;
         live.start(TASK + " priority: 0");
         return live;

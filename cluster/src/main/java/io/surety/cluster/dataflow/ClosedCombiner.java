@@ -125,6 +125,7 @@ final class ClosedCombiner {
             if (merged.size() > KEPT_SPANS) {
                 merged.removeLast();
             }
+            Milestone.COMBINED.passed(services, scope.keys().from(), through);
             demanded = false;
             cursors.remove(after);
             after = merged.getFirst().through();

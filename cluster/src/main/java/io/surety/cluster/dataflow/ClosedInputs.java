@@ -4,6 +4,7 @@ import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.feed.FeedReader;
 import io.surety.cluster.net.Answer;
 import io.surety.cluster.net.Async;
+import io.surety.cluster.net.ClusterClock;
 import io.surety.cluster.net.Rpc;
 import io.surety.cluster.tree.Branch;
 import io.surety.operators.counts.ValueRange;
@@ -21,6 +22,8 @@ import java.util.concurrent.CompletableFuture;
  */
 final class ClosedInputs {
     private static final Span NOTHING = Span.empty(Long.MIN_VALUE, Long.MIN_VALUE);
+    /** How long after a slide's close its counts normally take to come up one level of the tree. */
+    private static final long DUE_MS_PER_LEVEL = 35;
 
     private final NodeServices services;
     private final Loop loop;
@@ -124,12 +127,27 @@ final class ClosedInputs {
         Rpc rpc = services.links().rpc();
         List<String> hosts = services.control().replicas(scope.hostOf(branch));
         PartitionCalls.CountsRequest request = scope.request(branch, range, after);
-        return branch.isLeaf()
-                ? rpc.askAny(hosts, FeedReader.PATIENCE_FOR_NEW_MS, PartitionCalls.COUNTS, request)
-                : rpc.askAny(
-                        hosts,
-                        FeedReader.PATIENCE_FOR_NEW_MS,
-                        CombinerCalls.COUNTS,
-                        new CombinerCalls.About<>(branch.keys(), request));
+        long patienceMs = patienceMs(branch);
+        if (!branch.isLeaf()) {
+            return rpc.askAny(
+                    hosts, patienceMs, CombinerCalls.COUNTS, new CombinerCalls.About<>(branch.keys(), request));
+        }
+        // The first replica leads, and so closes a slide before the others.
+        return hosts.contains(services.links().self())
+                ? rpc.askAny(hosts, patienceMs, PartitionCalls.COUNTS, request)
+                : rpc.askInTurn(hosts, patienceMs, PartitionCalls.COUNTS, request);
+    }
+
+    /** Among hundreds of nodes one is always slow, so a second replica is asked as soon as a slide is overdue. */
+    private long patienceMs(Branch branch) {
+        long nowMs = services.links().clock().nowMs();
+        return services.control().map().stream(scope.streamId())
+                .filter(stream -> stream.definition().wallClock() && nowMs != ClusterClock.UNKNOWN)
+                .map(stream -> (after + 1) * 1000
+                        + stream.schema().latenessMs()
+                        + (branch.height() + 1) * DUE_MS_PER_LEVEL
+                        - nowMs)
+                .filter(untilDueMs -> untilDueMs > 0 && untilDueMs < FeedReader.PATIENCE_FOR_NEW_MS)
+                .orElse(FeedReader.PATIENCE_FOR_NEW_MS);
     }
 }

@@ -16,6 +16,7 @@ import java.util.List;
  * further than the boundaries are settled, and uses an answer only for the slides whose range it asked for.
  */
 final class CountsCollector {
+    private final NodeServices services;
     private final Feed ring;
     private final Runnable onGrowth;
     private final ClosedInputs inputs;
@@ -29,6 +30,7 @@ final class CountsCollector {
 
     CountsCollector(
             NodeServices services, Loop loop, StreamEntry stream, CountsEntry counts, Feed ring, Runnable onGrowth) {
+        this.services = services;
         this.counts = counts;
         this.ring = ring;
         this.onGrowth = onGrowth;
@@ -90,6 +92,7 @@ final class CountsCollector {
             });
             ring.append(new Span(position, through, merged));
             position = through;
+            Milestone.COLLECTED.passed(services, ring.id(), through);
             lastCollected = new RangeCalls.Collected(through, layout.after());
             onGrowth.run();
             if (through == layout.through()) {

@@ -62,6 +62,9 @@ public final class Dataflow {
                 PartitionCalls.ROWS_REACHED,
                 request -> on(request.blocks(), PartitionHost.class, host -> host.rowsReached(request)));
         rpc.serve(
+                PartitionCalls.NEXT_ROWS,
+                request -> on(request.blocks(), PartitionHost.class, host -> host.nextRows(request)));
+        rpc.serve(
                 RangeCalls.OVERLAY,
                 request -> forEstimate(
                         request.window().ring(),

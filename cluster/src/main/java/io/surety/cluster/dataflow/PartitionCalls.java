@@ -115,5 +115,9 @@ public final class PartitionCalls {
                     (out, reached) -> out.putSigned(reached.through).putVarint(reached.rowCount),
                     in -> new RowsReached(in.getSigned(), in.getVarint())));
 
+    /** For a reader who has all earlier rows. Unlike a read of the feed, it may give a base slide's changes alone. */
+    static final Method<RowsRequest, Span> NEXT_ROWS =
+            new Method<>("partition.next-rows", Network.Lane.URGENT, ROWS_REACHED.request(), Codec.SPAN);
+
     private PartitionCalls() {}
 }

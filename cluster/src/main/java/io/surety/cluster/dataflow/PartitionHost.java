@@ -142,10 +142,11 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
     }
 
     CompletableFuture<PartitionCalls.RowsReached> rowsReached(PartitionCalls.RowsRequest request) {
-        RowProducer producer = producers.get(request.taskId());
-        return producer == null
-                ? Async.unavailable("task " + request.taskId() + " is not known here")
-                : producer.reached(request.after(), request.limit());
+        return producerOf(request.taskId()).reached(request.after(), request.limit());
+    }
+
+    CompletableFuture<Span> nextRows(PartitionCalls.RowsRequest request) {
+        return producerOf(request.taskId()).follow(request.after(), request.limit());
     }
 
     CompletableFuture<Extract> extract(PartitionCalls.ExtractRequest request) {
@@ -161,6 +162,14 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
         return CompletableFuture.completedFuture(Traffic.of(partition.blocks(), partition.closedThrough()));
     }
 
+    private RowProducer producerOf(long taskId) {
+        RowProducer producer = producers.get(taskId);
+        if (producer == null) {
+            throw SuretyException.unavailable("task " + taskId + " is not known here");
+        }
+        return producer;
+    }
+
     private CountsEntry countsEntry(long id) {
         return context.stream().counts().stream()
                 .filter(entry -> entry.id() == id)
@@ -171,6 +180,7 @@ final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
     @Override
     public void slidesClosed() {
         hasCaughtUp = hasCaughtUp || partition.group().status().waitingFor() == null;
+        Milestone.CLOSED.passed(services, blocks.id(), partition.closedThrough());
         blocks.grown();
         headStart.plan();
         handover.wake();

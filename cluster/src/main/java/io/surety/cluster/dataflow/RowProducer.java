@@ -8,6 +8,7 @@ import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.Mark;
 import io.surety.cluster.load.PartLoop;
+import io.surety.cluster.load.Urgency;
 import io.surety.cluster.net.Async;
 import io.surety.ingest.Partition;
 import io.surety.operators.Globals;
@@ -19,6 +20,8 @@ import io.surety.storage.Span;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +44,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
     private final TaskEntry task;
     private final long windowSeconds;
     private final Feed rows;
+    private final BasePreview preview;
     private final Slices slices;
     private final CheckpointFile checkpoints;
     private final long start;
@@ -89,6 +93,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         this.windowSeconds = Objects.requireNonNull(task.plan().keyed()).longestWindowSeconds();
         this.rows = services.feeds().open(FeedId.rows(task.id(), entry.number()), loop, this);
         this.run = new Run(resumePoint());
+        this.preview = new BasePreview(loop);
         this.slices = new Slices(this::queue, this::work);
         this.copier = new RowCopier(services, loop, rows.id(), this);
         this.checkpoints = new CheckpointFile(
@@ -105,8 +110,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         restoring = !map.overload().lightens(task.id()) && (copier.copying() || (restoring && !run.caughtUp));
         copier.update(map.overload().lightens(task.id()) && !finished(), entry.placement());
         if (copier.copying()) {
-            run = new Run(Math.max(run.position, resumePoint()));
-            heap.release();
+            startRun(Math.max(run.position, resumePoint()));
         }
         wake();
     }
@@ -130,20 +134,42 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
 
     @Override
     public void copied(Span copy) {
-        run = new Run(copy.through());
+        startRun(copy.through());
         rows.append(copy);
     }
 
     void restart() {
-        run = new Run(resumePoint());
+        startRun(resumePoint());
         wake();
     }
 
     CompletableFuture<PartitionCalls.RowsReached> reached(long after, long limit) {
-        return rows.whenPast(after, held -> {
-            long through = Math.min(held, limit);
-            return new PartitionCalls.RowsReached(through, rowCountAt(task.resultThrough(through)));
-        });
+        return next(
+                after,
+                limit,
+                changes -> new PartitionCalls.RowsReached(
+                        changes.through(),
+                        changes.items().isEmpty()
+                                ? rowCountAt(task.resultThrough(after))
+                                : RowChanges.rowCountOf(
+                                        changes.items().getFirst().value())),
+                () -> rows.whenPast(after, held -> {
+                    long through = Math.min(held, limit);
+                    return new PartitionCalls.RowsReached(through, rowCountAt(task.resultThrough(through)));
+                }));
+    }
+
+    /** The next rows, for a reader who has all up to a slide. */
+    CompletableFuture<Span> follow(long after, long limit) {
+        return next(after, limit, changes -> changes, () -> rows.read(after, limit));
+    }
+
+    private <T> CompletableFuture<T> next(
+            long after, long limit, Function<Span, T> fromChanges, Supplier<CompletableFuture<T>> fromFeed) {
+        long result = task.resultAfter(after);
+        return result <= limit && KeyedOperators.baseOf(task.plan(), start + 1, result) == result
+                ? preview.answer(after, fromChanges, fromFeed)
+                : fromFeed.get();
     }
 
     private long rowCountAt(long windowEnd) {
@@ -204,7 +230,15 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
     /** No result waits for a child that is being prepared, or for a replica that an overload had left idle. */
     private void queue(Runnable slice) {
         boolean spare = entry.pending() || (restoring && !run.caughtUp);
-        loop.executeSlice(task.id(), spare ? Integer.MIN_VALUE : priority, spare || !run.caughtUp, slice);
+        Urgency urgency = spare || !run.caughtUp ? Urgency.LOADING : standsBy() ? Urgency.STANDBY : Urgency.AWAITED;
+        loop.executeSlice(task.id(), spare ? Integer.MIN_VALUE : priority, urgency, slice);
+    }
+
+    /** Readers wait at a partition's first replica, and not for a base. The rest gives way, but not so far as to fall behind. */
+    private boolean standsBy() {
+        boolean first =
+                entry.placement().replicas().getFirst().equals(services.links().self());
+        return (!first || preview.slide() > run.position) && partition.closedThrough() <= run.position + 1;
     }
 
     /** Whether the partition was split, and has made all the rows that are its to make. */
@@ -221,7 +255,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
     private boolean staysWithinHeap() {
         if (!heap.hold(run.operators == null ? 0 : run.operators.growingBytes())) {
             LOG.warn("Stopped {}: {}", rows.id(), heapShortage());
-            dropState();
+            startRun(run.position);
             shortOfHeap = true;
             loop.schedule(HEAP_RETRY_MS, () -> {
                 shortOfHeap = false;
@@ -236,8 +270,8 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
                 + " give the nodes more memory, add nodes, or delete a task";
     }
 
-    private void dropState() {
-        run = new Run(run.position);
+    private void startRun(long position) {
+        run = new Run(position);
         heap.release();
     }
 
@@ -251,7 +285,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
             return false;
         }
         if (inputsAreGone(false)) {
-            run = new Run(resumePoint());
+            startRun(resumePoint());
         }
         if (keysMayBeRecycled()) {
             // This node's marks are older than its partition. Newer ones will wake this, and move it on.
@@ -295,14 +329,17 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         }
         long limit = Math.min(current.globals.through(), partition.closedThrough());
         if (limit == current.position) {
+
             return operators.prepare();
         }
         Span changes = operators.advance(current.globals.slice(current.position, limit));
+        preview.offer(operators.changesAtBase());
         if (changes.through() > current.position) {
             current.position = changes.through();
             current.caughtUp |=
                     current.position == current.globals.through() && current.position == partition.closedThrough();
             rows.append(changes);
+            Milestone.ROWS_MADE.passed(services, rows.id(), current.position);
             if (operators.canCheckpoint()) {
                 checkpoints.maybeSave(current.position, operators::checkpoint);
             }
@@ -329,14 +366,16 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
                 loop,
                 () -> !deleted && run == current && !finished(),
                 () -> services.fanIn()
-                        .globals()
-                        .read(task.id(), after, through, entry.keys().from()),
+                        .decisions()
+                        .readForPartition(
+                                task.id(), after, through, entry.keys().from()),
                 span -> {
                     current.pulling = false;
                     if (current.operators == null) {
                         start(current, span.items());
                     } else {
                         current.globals = span;
+                        Milestone.GLOBALS_RECEIVED.passed(services, rows.id(), span.through());
                     }
                     wake();
                 });

@@ -21,6 +21,7 @@ public final class Feed {
     /** A local operator may hold back trimming by this many slides, so one that is stuck cannot fill the disk. */
     public static final long MAX_HOLD_SLIDES = 3_600;
 
+    private static final int MAX_READ_BYTES = 256 << 10;
     private static final int SCRUB_BYTES = 128 << 10;
 
     /** The local operator that writes a feed, and those that read it from the disk. */
@@ -105,6 +106,11 @@ public final class Feed {
             }
             return held == after ? null : answer.apply(held);
         });
+    }
+
+    /** At least one slide of (after, through], once there is one. */
+    public CompletableFuture<Span> read(long after, long through) {
+        return whenPast(after, _ -> log().read(after, through, MAX_READ_BYTES));
     }
 
     /**

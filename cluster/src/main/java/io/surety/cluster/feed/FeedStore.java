@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 public final class FeedStore {
     private static final String DIRECTORY = "feeds";
     private static final long MAINTENANCE_PERIOD_MS = 500;
-    private static final int READ_BYTES = 256 << 10;
 
     private final Links links;
     private final Platform platform;
@@ -115,10 +114,7 @@ public final class FeedStore {
     }
 
     private CompletableFuture<Span> read(FeedReader.Request request) {
-        return onFeed(
-                request.feed(),
-                feed -> feed.whenPast(
-                        request.after(), _ -> feed.log().read(request.after(), request.through(), READ_BYTES)));
+        return onFeed(request.feed(), feed -> feed.read(request.after(), request.through()));
     }
 
     private <T> CompletableFuture<T> onFeed(FeedId id, Function<Feed, CompletableFuture<T>> step) {

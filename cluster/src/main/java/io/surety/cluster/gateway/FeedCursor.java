@@ -1,6 +1,7 @@
 package io.surety.cluster.gateway;
 
 import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.net.Async;
 import io.surety.platform.Loop;
 import io.surety.storage.Span;
 import java.util.ArrayDeque;
@@ -31,6 +32,7 @@ final class FeedCursor {
     private final Set<Long> reading = new HashSet<>();
 
     private long through;
+    private boolean hasRead;
 
     FeedCursor(Source source, FeedId feed, long after) {
         this.source = source;
@@ -41,6 +43,11 @@ final class FeedCursor {
     /** The last slide that has been read. */
     long through() {
         return through;
+    }
+
+    /** Whether any read has come back. Until one has, a reader of rows still lacks its base. */
+    boolean hasRead() {
+        return hasRead;
     }
 
     /** Passes over everything up to a slide, read or not. */
@@ -77,10 +84,14 @@ final class FeedCursor {
                         if (span.through() > through) {
                             items.addAll(span.slice(through, span.through()).items());
                             through = span.through();
+                            hasRead = true;
                         }
                         done.run();
                     },
-                    _ -> source.loop.schedule(RETRY_DELAY_MS, done));
+                    failure -> {
+                        Async.expected(failure);
+                        source.loop.schedule(RETRY_DELAY_MS, done);
+                    });
         }
         return through >= slide;
     }

@@ -3,7 +3,9 @@ package io.surety.cluster.gateway;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.TaskEntry;
+import io.surety.cluster.dataflow.Milestone;
 import io.surety.cluster.dataflow.NodeServices;
+import io.surety.cluster.feed.FeedId;
 import io.surety.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -30,6 +32,8 @@ final class LineMaker {
     /** The line for a slide, as sent to someone who last got {@code previous}. */
     private record Line(long previous, long windowEnd, byte[] bytes) {}
 
+    private final NodeServices services;
+    private final FeedId feed;
     private final ResultAssembler assembler;
     private final boolean changesOnly;
     private final long slideSeconds;
@@ -47,6 +51,8 @@ final class LineMaker {
                         services, loop, task.id(), () -> List.copyOf(readers).forEach(Runnable::run)),
                 task,
                 query);
+        this.services = services;
+        this.feed = FeedId.results(task.id());
         this.changesOnly = query.rows() == ResultQuery.Rows.CHANGES;
         this.slideSeconds = task.plan().slideSeconds();
     }
@@ -99,6 +105,7 @@ final class LineMaker {
         if (!assembler.gather(windowEnd, ownersOf.apply(windowEnd))) {
             return null;
         }
+        Milestone.GATHERED.passed(services, feed, windowEnd);
         boolean shown = assembler.settle(windowEnd);
         gathering = NOTHING;
         if (!shown) {
@@ -106,7 +113,9 @@ final class LineMaker {
         }
         long previous = lastWritten;
         lastWritten = windowEnd;
-        return keep(previous, windowEnd, assembler.write(!changesOnly || previous == NOTHING));
+        byte[] bytes = assembler.write(!changesOnly || previous == NOTHING);
+        Milestone.WRITTEN.passed(services, feed, windowEnd);
+        return keep(previous, windowEnd, bytes);
     }
 
     private boolean canRepeat(long previous, long windowEnd) {

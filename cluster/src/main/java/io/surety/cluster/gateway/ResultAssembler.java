@@ -83,20 +83,33 @@ final class ResultAssembler {
             long base = KeyedOperators.baseOf(task.plan(), owner.rowsStart(task) + 1, windowEnd);
             FeedCursor known = rows.get(partition);
             FeedCursor cursor = known == null || known.through() < base - 1 ? forget(partition, base - 1) : known;
-            cursor.takeThrough(windowEnd, changes -> view.apply(partition, changes));
+            cursor.takeThrough(windowEnd, changes -> apply(partition, changes));
             ready &= cursor.reaches(windowEnd, FeedReader.PATIENCE_FOR_KNOWN_MS);
         }
         return ready;
     }
 
-    /** The next result's globals and rows exist before its header does, so it can be written as soon as that comes. */
+    /**
+     * The next result's globals and rows exist before its header does, so they are read and taken in meanwhile. Should
+     * the header withhold some, they are dropped again.
+     */
     private void readAhead(long windowEnd) {
         globals.reaches(windowEnd, FeedReader.PATIENCE_FOR_NEW_MS);
-        for (FeedCursor cursor : rows.values()) {
-            if (cursor.through() >= windowEnd - task.plan().slideSeconds()) {
+        rows.forEach((partition, cursor) -> {
+            if (cursor.hasRead() && cursor.through() >= windowEnd - task.plan().slideSeconds()) {
+                cursor.takeThrough(windowEnd, changes -> apply(partition, changes));
                 cursor.reaches(windowEnd, FeedReader.PATIENCE_FOR_NEW_MS);
             }
+        });
+        // An aggregate over the rows would change with each partition's, and every row would be judged again.
+        if (settled == null && task.plan().gather().summaries().isEmpty()) {
+            view.digest();
         }
+    }
+
+    private void apply(int partition, byte[] changes) {
+        settled = null;
+        view.apply(partition, changes);
     }
 
     /** Fixes a result that needs no more reads. Returns false if it is empty and the subscriber skips those. */
@@ -147,7 +160,7 @@ final class ResultAssembler {
 
     /** Drops a partition's rows, to withhold them or to replay them from a later base. */
     private FeedCursor forget(int partition, long resumeAfter) {
-        view.apply(partition, RowChanges.none(Objects.requireNonNull(task.plan().keyed())));
+        apply(partition, RowChanges.none(Objects.requireNonNull(task.plan().keyed())));
         FeedCursor cursor = feeds.cursor(FeedId.rows(task.id(), partition), resumeAfter);
         rows.put(partition, cursor);
         return cursor;

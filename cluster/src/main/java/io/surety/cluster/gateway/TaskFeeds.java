@@ -10,26 +10,25 @@ import io.surety.cluster.tree.Poller;
 import io.surety.platform.Loop;
 import io.surety.storage.Span;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Where one assembler reads a task's feeds. Rows come through the combining tree. Used on a subscriber loop. */
 final class TaskFeeds {
-    private final FeedReader reader;
+    private final NodeServices services;
     private final FeedCursor.Source source;
-    private final Map<Long, Poller<Span>> rowsByPatience = new TreeMap<>();
+    private final Poller<Span> nextRows;
+    private final Poller<Span> storedRows;
 
     /** {@code onInput} runs after reads have ended, once for all that end together. */
     TaskFeeds(NodeServices services, Loop loop, long taskId, Runnable onInput) {
-        this.reader = services.feeds().reader();
+        this.services = services;
         this.source = new FeedCursor.Source(this::read, loop, new Nudge(loop, onInput));
-        for (long patienceMs : List.of(FeedReader.PATIENCE_FOR_NEW_MS, FeedReader.PATIENCE_FOR_KNOWN_MS)) {
-            rowsByPatience.put(
-                    patienceMs,
-                    services.fanIn().rows().poller(loop, new PartitionPoll.Topic(taskId, Long.MAX_VALUE, patienceMs)));
-        }
+        this.nextRows = services.fanIn()
+                .nextRows()
+                .poller(loop, new PartitionPoll.Topic(taskId, Long.MAX_VALUE, FeedReader.PATIENCE_FOR_NEW_MS));
+        this.storedRows = services.fanIn()
+                .storedRows()
+                .poller(loop, new PartitionPoll.Topic(taskId, Long.MAX_VALUE, FeedReader.PATIENCE_FOR_KNOWN_MS));
     }
 
     FeedCursor cursor(FeedId feed, long after) {
@@ -38,12 +37,15 @@ final class TaskFeeds {
 
     /** Names the partitions whose rows are read from now on. */
     void follow(List<PartitionEntry> partitions) {
-        rowsByPatience.values().forEach(poller -> poller.follow(partitions));
+        nextRows.follow(partitions);
+        storedRows.follow(partitions);
     }
 
     private CompletableFuture<Span> read(FeedId feed, long after, long patienceMs) {
-        return feed.kind() == FeedId.Kind.ROWS
-                ? Objects.requireNonNull(rowsByPatience.get(patienceMs)).ask(new PartitionPoll.Ask(feed.part(), after))
-                : reader.read(feed, after, Long.MAX_VALUE, patienceMs);
+        if (feed.kind() == FeedId.Kind.ROWS) {
+            Poller<Span> rows = patienceMs == FeedReader.PATIENCE_FOR_NEW_MS ? nextRows : storedRows;
+            return rows.ask(new PartitionPoll.Ask(feed.part(), after));
+        }
+        return services.fanIn().decisions().readForSubscriber(feed, after, patienceMs);
     }
 }

@@ -31,11 +31,9 @@ public final class PartLoop implements Loop {
     /**
      * Runs a slice of a task's operators, after the loop's other work and the slices of higher priority. Called on this
      * loop.
-     *
-     * @param loading whether it works through history that no result is waiting for
      */
-    public void executeSlice(long taskId, int priority, boolean loading, Runnable slice) {
-        worker.submit(priority, loading, () -> {
+    public void executeSlice(long taskId, int priority, Urgency urgency, Runnable slice) {
+        worker.submit(priority, urgency, () -> {
             long sliceNanos = charge(slice, true);
             nanosByTask.merge(taskId, sliceNanos, Long::sum);
         });

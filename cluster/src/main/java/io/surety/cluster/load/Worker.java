@@ -16,8 +16,8 @@ final class Worker {
     private static final int TURNS_PER_LOADING_TURN = 4;
 
     private final Loop loop;
-    private final NavigableMap<Integer, Deque<Runnable>> live = new TreeMap<>();
-    private final NavigableMap<Integer, Deque<Runnable>> loading = new TreeMap<>();
+    private final NavigableMap<Long, Deque<Runnable>> live = new TreeMap<>();
+    private final NavigableMap<Long, Deque<Runnable>> loading = new TreeMap<>();
     private final AtomicLong busyMs = new AtomicLong();
     private boolean queued;
     private int turn;
@@ -47,9 +47,9 @@ final class Worker {
         return nowMs - probedAtMs;
     }
 
-    void submit(int priority, boolean isLoading, Runnable slice) {
-        (isLoading ? loading : live)
-                .computeIfAbsent(priority, _ -> new ArrayDeque<>())
+    void submit(int priority, Urgency urgency, Runnable slice) {
+        (urgency == Urgency.LOADING ? loading : live)
+                .computeIfAbsent(2L * priority + (urgency == Urgency.AWAITED ? 1 : 0), _ -> new ArrayDeque<>())
                 .add(slice);
         queueTurn();
     }
@@ -64,7 +64,7 @@ final class Worker {
     private void takeTurn() {
         turn = (turn + 1) % TURNS_PER_LOADING_TURN;
         boolean loads = !loading.isEmpty() && (live.isEmpty() || turn == 0 || loading.lastKey() > live.lastKey());
-        NavigableMap<Integer, Deque<Runnable>> queues = loads ? loading : live;
+        NavigableMap<Long, Deque<Runnable>> queues = loads ? loading : live;
         Deque<Runnable> highest = queues.lastEntry().getValue();
         Runnable slice = highest.remove();
         if (highest.isEmpty()) {

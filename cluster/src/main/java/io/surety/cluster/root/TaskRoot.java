@@ -7,6 +7,7 @@ import io.surety.cluster.control.ControlMachine;
 import io.surety.cluster.control.ControlReplica;
 import io.surety.cluster.control.ResultHeader;
 import io.surety.cluster.control.Strain;
+import io.surety.cluster.dataflow.Milestone;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.net.Async;
@@ -112,6 +113,7 @@ final class TaskRoot {
         long complete = Math.min(globalsThrough(), rows.through());
         long oldestResult = task.resultAfter(resultsThrough());
         if (complete > resultsThrough()) {
+            Milestone.ROWS_COMPLETE.passed(services, FeedId.results(taskId), complete);
             decide(List.of(headersUpTo(complete, null)));
         } else if (stream.definition().wallClock() && oldestResult <= globalsThrough()) {
             ResultHeader.Coverage coverage = keeper.partialCoverage(stream, task, oldestResult);
@@ -179,6 +181,7 @@ final class TaskRoot {
         FeedId feed = decisions.getFirst().feed();
         deciding.add(feed);
         Runnable done = () -> {
+            Milestone.DECIDED.passed(services, feed, decisions.getFirst().span().through());
             deciding.remove(feed);
             if (!stopped) {
                 onDecision.run();

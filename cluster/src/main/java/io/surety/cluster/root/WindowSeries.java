@@ -1,6 +1,7 @@
 package io.surety.cluster.root;
 
 import io.surety.cluster.catalog.CountsEntry;
+import io.surety.cluster.dataflow.Milestone;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.dataflow.RangeCalls;
 import io.surety.cluster.net.Answer;
@@ -105,6 +106,7 @@ final class WindowSeries {
             Async.insist(loop, () -> !stopped, this::nextBatch, batch -> {
                 summaries.putAll(batch.summaries);
                 through = batch.through;
+                Milestone.RANKED.passed(services, seconds, through);
                 estimator.noteExact(through, at(through));
                 progressedAtMs = services.links().clock().nowMs();
                 busy = false;
@@ -161,6 +163,7 @@ final class WindowSeries {
                 }
             }
         }
+        Milestone.TOTALLED.passed(services, seconds, end);
         Batch batch = new Batch(end, new TreeMap<>());
         List<RankSearch> searches = new ArrayList<>();
         WindowTotal[] totals = new WindowTotal[ranges.size()];

@@ -30,6 +30,7 @@ public final class KeyedOperators {
     private static final long BASE_SECONDS = 300;
     private static final long SLICE_READINGS = 400_000;
     private static final long WORK_PER_RESULT = 300;
+    private static final long WORK_PER_BASE_ROW = 200;
 
     /** A result whose rows are being made. */
     private record Target(long windowEnd, Globals globals) {}
@@ -45,6 +46,7 @@ public final class KeyedOperators {
     private @Nullable Target target;
     private int windowsPublished;
     private boolean failing;
+    private Span changesAtBase = Span.empty(Long.MIN_VALUE, Long.MIN_VALUE);
 
     /**
      * Starts with nothing loaded. Blocks are read only past {@link #readsAfter}.
@@ -129,6 +131,11 @@ public final class KeyedOperators {
             more |= window.prepareThresholds(slice);
         }
         return more;
+    }
+
+    /** The changes at the newest base slide. They are known before its item, which has every row. */
+    public Span changesAtBase() {
+        return changesAtBase;
     }
 
     /** About how much heap they take beyond a small amount for each key. */
@@ -226,7 +233,20 @@ public final class KeyedOperators {
         }
         failure = failure == null ? windowFailure() : failure;
         boolean wanted = result.windowEnd > position;
-        byte[] item = rows.take(wanted && baseOf(plan, firstResult, result.windowEnd) == result.windowEnd, failure);
+        boolean base = wanted && baseOf(plan, firstResult, result.windowEnd) == result.windowEnd;
+        if (base && changesAtBase.through() != result.windowEnd) {
+            byte[] changes = rows.take(failure);
+            changesAtBase = new Span(
+                    position,
+                    result.windowEnd,
+                    changes == null ? List.of() : List.of(new Span.Item(result.windowEnd, changes)));
+            // Paid in advance, so that a large base waits for the next call.
+            slice.spend(WORK_PER_BASE_ROW * rows.rowCount());
+            if (slice.isOver()) {
+                return;
+            }
+        }
+        byte[] item = base ? rows.base() : rows.take(failure);
         if (wanted && item != null) {
             items.add(new Span.Item(result.windowEnd, item));
         }

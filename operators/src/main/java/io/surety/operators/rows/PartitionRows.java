@@ -20,6 +20,7 @@ public final class PartitionRows {
     private final List<Pipeline> pipelines;
     private final List<RowTable> tables;
     private @Nullable String takenFailure;
+    private boolean changed;
 
     /** Starts with no rows. */
     public PartitionRows(KeyedPlan plan) {
@@ -58,28 +59,33 @@ public final class PartitionRows {
      * Ends a slide, and returns its item, or null if a reader needs none. After loading the rows that a reader already
      * has, call it once and drop the item.
      *
-     * @param base whether the item must serve a reader who has no earlier one
      * @param windowFailure why the window aggregations fail at this slide, if they do
      */
-    public byte @Nullable [] take(boolean base, @Nullable String windowFailure) {
+    public byte @Nullable [] take(@Nullable String windowFailure) {
         String failure = windowFailure == null ? stageFailure() : windowFailure;
         List<RowChanges.Delta> deltas =
                 tables.stream().map(RowTable::takeChanges).toList();
-        int rowCount = tables.stream().mapToInt(RowTable::size).sum();
-        boolean changed = !Objects.equals(failure, takenFailure)
+        changed = !Objects.equals(failure, takenFailure)
                 || deltas.stream()
                         .anyMatch(delta -> !delta.upserted().isEmpty()
                                 || !delta.removedKeys().isEmpty());
         takenFailure = failure;
-        if (!changed && !(base && (rowCount > 0 || failure != null))) {
+        return changed ? new RowChanges(false, rowCount(), failure, deltas).encode(plan) : null;
+    }
+
+    /** In place of the item just taken, one that also serves a reader who has no earlier one. */
+    public byte @Nullable [] base() {
+        if (!changed && rowCount() == 0 && takenFailure == null) {
             return null;
         }
-        if (base) {
-            deltas = tables.stream()
-                    .map(table -> new RowChanges.Delta(table.rows(), List.of()))
-                    .toList();
-        }
-        return new RowChanges(base, rowCount, failure, deltas).encode(plan);
+        List<RowChanges.Delta> whole = tables.stream()
+                .map(table -> new RowChanges.Delta(table.rows(), List.of()))
+                .toList();
+        return new RowChanges(true, rowCount(), takenFailure, whole).encode(plan);
+    }
+
+    public int rowCount() {
+        return tables.stream().mapToInt(RowTable::size).sum();
     }
 
     private @Nullable String stageFailure() {

@@ -78,10 +78,13 @@ public final class RowView {
             feeds.get(feed).apply(partition, item.base(), item.feeds().get(feed));
         }
         if (feeds.stream().anyMatch(feed -> feed.pendingChanges() > MAX_PENDING_CHANGES)) {
-            advance(
-                    scalars.windowEnd(),
-                    scalars.globals().subList(0, plan.globals().size()));
+            digest();
         }
+    }
+
+    /** Passes what has been applied through the stages now, which leaves less for {@link #settle}. */
+    public void digest() {
+        advance(scalars.windowEnd(), scalars.globals().subList(0, plan.globals().size()));
     }
 
     /**

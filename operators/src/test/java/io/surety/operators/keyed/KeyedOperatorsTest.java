@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +59,37 @@ class KeyedOperatorsTest {
 
         assertThat(changes.through()).isEqualTo(2 * later);
         assertThat(changes.items()).extracting(Span.Item::slide).containsExactly(1L, 11L, later + 1, later + 11);
+    }
+
+    @Test
+    void theChangesAtALargeBaseComeBeforeItsRows() {
+        NavigableMap<Long, List<Sample>> slides = new TreeMap<>();
+        slides.put(
+                299L,
+                IntStream.range(0, 5_000)
+                        .mapToObj(plug -> new Sample(0, "a", plug, 5, 0))
+                        .toList());
+        slides.put(300L, List.of(new Sample(0, "a", 17, 7, 0)));
+        SampleBlocks blocks = new SampleBlocks(slides, 0, new SplittableRandom(0), 0);
+        blocks.closeThrough(300);
+        QueryPlan plan = Plans.of(1, List.of(Plans.byKey(10, Kind.SUM, Plans.LOAD)));
+        KeyedOperators operators = new KeyedOperators(plan, blocks, 0, 1, 299, Globals.ofEmptyWindows(plan));
+        prepare(operators, MAX_PREPARES);
+
+        assertThat(operators.advance(Span.empty(299, 300)).through()).isEqualTo(299);
+        RowChanges changes = RowChanges.decode(
+                plan.keyed(), operators.changesAtBase().items().getFirst().value());
+        RowChanges base = RowChanges.decode(
+                plan.keyed(),
+                operators.advance(Span.empty(299, 300)).items().getFirst().value());
+
+        assertThat(changes.base()).isFalse();
+        assertThat(changes.feeds().getFirst().upserted()).hasSize(1);
+        assertThat(base.base()).isTrue();
+        assertThat(base.feeds().getFirst().upserted())
+                .hasSize(changes.rowCount())
+                .hasSize(5_000)
+                .containsAll(changes.feeds().getFirst().upserted());
     }
 
     @Test

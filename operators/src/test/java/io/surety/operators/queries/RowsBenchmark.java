@@ -94,7 +94,8 @@ public final class RowsBenchmark {
         byte[][] items = new byte[PARTITIONS][];
         for (int partition = 0; partition < PARTITIONS; partition++) {
             partitions.get(partition).apply(0, changes[partition], new Scalars(windowEnd, globals.values()));
-            items[partition] = partitions.get(partition).take(windowEnd == 0, null);
+            byte[] item = partitions.get(partition).take(null);
+            items[partition] = windowEnd == 0 ? partitions.get(partition).base() : item;
         }
         long published = System.nanoTime();
         long bytes = 0;
