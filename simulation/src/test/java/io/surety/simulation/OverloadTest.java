@@ -52,9 +52,7 @@ class OverloadTest {
         assertThat(live.checkedLabels("strict")).containsOnly("exact");
         List<String> tolerant = live.checkedLabels("tolerant");
         List<String> background = live.checkedLabels("background");
-        assertThat(tolerant)
-                .anyMatch(label -> label.matches(".* degraded .*by overload"))
-                .endsWith("exact");
+        assertThat(tolerant).anyMatch(label -> label.endsWith("by overload")).endsWith("exact");
         assertThat(background)
                 .allMatch(label -> label.startsWith("exact"))
                 .contains("exact delayed by overload")
@@ -66,6 +64,19 @@ class OverloadTest {
             assertThat(labels.stream().dropWhile(label -> !label.endsWith("by overload")))
                     .allMatch(label -> label.equals("exact") || label.endsWith("by overload"));
         }
+        assertThat(live.refused()).isZero();
+    }
+
+    /** Equal machines finish their partitions together, which leaves nothing to withhold. */
+    @Test
+    void aTaskDoesWithoutTheRowsOfTheMostOverloadedMachine() {
+        setCost(TOO_SLOW_US);
+        live.cluster.machine(0).setTaskCostUs(TOO_SLOW_US * 5 / 4);
+        live.run(40);
+        setCost(0);
+        requireRecovery();
+
+        assertThat(live.checkedLabels("tolerant")).anyMatch(label -> label.matches(".* degraded .*by overload"));
         assertThat(live.refused()).isZero();
     }
 
