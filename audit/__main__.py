@@ -31,7 +31,8 @@ def contracts(options: argparse.Namespace) -> list[Report]:
     for seed in range(options.seed, options.seed + (options.runs or 1)):
         plans.append(replace(_plan(options, "overload", seed, []), size=3, wide=False, bulk_plugs=0))
         plans.append(replace(_plan(options, "scaling", seed, upgrade.KINDS), size=5, wide=True))
-    return _play(options, [plan for plan in plans if options.script in (None, plan.script)])
+        plans.append(replace(_plan(options, "growth", seed, []), size=3, wide=False, bulk_plugs=0))
+    return _play(options, [plan for plan in plans if plan.script in options.script])
 
 
 def upgrades(options: argparse.Namespace) -> list[Report]:
@@ -119,7 +120,8 @@ def parser() -> argparse.ArgumentParser:
     command.set_defaults(action=faults)
 
     command = commands.add_parser("contracts", parents=[local], help="overload, skew and resize clusters here")
-    command.add_argument("--script", choices=["overload", "scaling"], help="default: both")
+    scripts = ["overload", "scaling", "growth"]
+    command.add_argument("--script", nargs="+", choices=scripts, default=scripts, help="default: all")
     command.set_defaults(action=contracts, size=None, wide=False)
 
     command = commands.add_parser("upgrade", parents=[local, widening], help="upgrade loaded clusters here")

@@ -71,6 +71,20 @@ class Status(Call):
 
 
 @dataclass
+class Excerpt(Call):
+    """Past results, narrowed by the query's parameters."""
+
+    task: str
+    first: int
+    until: int
+    rows: str
+    step: int
+    limit: int
+    key: list[int | str]
+    skips_empty: bool
+
+
+@dataclass
 class Subscription:
     url: str
     task: str
@@ -138,6 +152,16 @@ class Split:
 
 
 @dataclass
+class Placement:
+    """The zone of each replica of each part, as a node's status gave it."""
+
+    url: str
+    at: float
+    zones: int
+    parts: dict[str, list[str]]
+
+
+@dataclass
 class Generated:
     """The last line of a `surety generate`, which counts its verdicts. Empty if it never finished."""
 
@@ -169,6 +193,13 @@ class Survivable(Period):
 
 
 @dataclass
+class Straggler(Period):
+    """This node was paused, and no other had a fault."""
+
+    node: str
+
+
+@dataclass
 class OldDisk(Period):
     """This node ran on an old copy of its disk, while the absent one held the only newer copy."""
 
@@ -193,6 +224,14 @@ class Applied(Period):
 
 
 @dataclass
+class Limited(Period):
+    """The checked stream was given a new `max_rate`. No slide is named if the reply that named it was lost."""
+
+    max_rate: int
+    from_slide: int | None
+
+
+@dataclass
 class Deleted(Period):
     """It is not for good if an unanswered apply could add the task again."""
 
@@ -202,7 +241,7 @@ class Deleted(Period):
 
 @dataclass
 class NewLeader(Period):
-    """Between two looks at a node's status, one of the stream's partitions got another leader."""
+    """Between two looks at a node's status, one of the stream's partitions got another leader. Only in upgrades."""
 
     stream: str
 
@@ -239,8 +278,8 @@ class Exit:
     log: str
 
 
-WideEvent = Publish | Order | Owed | Sample | Decision | Split | Applied | Deleted | NewLeader | Move
-ScriptEvent = Promised | Eased
+WideEvent = Publish | Order | Excerpt | Owed | Sample | Decision | Split | Applied | Limited | Deleted | Move
+ScriptEvent = Promised | Eased | Straggler | Placement | NewLeader
 UsualEvent = (
     Batch | Send | Status | Subscription | Span | Generated | Fault | CutOff | Survivable | OldDisk | Recovery | Exit
 )

@@ -13,11 +13,11 @@ from audit.load.clients import Clients
 from audit.plan import Plan
 from audit.rig import network, sandbox
 from audit.rig.node import Node
-from audit.scripts import SCRIPTS
+from audit.scripts import SCRIPTS, growth
 from audit.waiting import CALM_SLIDES, wait_until
 
-# With more workers, a load that can be checked in full would not be too much.
-TWO_CORES = " -XX:ActiveProcessorCount=2"
+# A script's nodes see the same cores on every machine. With more than two, no load that can be checked overloads them.
+CORES = {"overload": 2, "scaling": 4, "growth": 4}
 
 
 def run(plan: Plan) -> None:
@@ -26,9 +26,12 @@ def run(plan: Plan) -> None:
     sandbox.enter()
     network.create_bridge()
     swarm = plan.script == "overload"
-    java_options = f"-Xmx{plan.heap}" + (TWO_CORES if swarm else "")
+    java_options = f"-Xmx{plan.heap}" + (
+        f" -XX:ActiveProcessorCount={CORES[plan.script]}" if plan.script in CORES else ""
+    )
     launcher = plan.old_launcher or SURETY
-    nodes = [Node(number + 1, Path(plan.out), java_options, launcher) for number in range(plan.size)]
+    zones = growth.ZONES if plan.script == "growth" else [""] * plan.size
+    nodes = [Node(number, Path(plan.out), java_options, launcher, zone) for number, zone in enumerate(zones, start=1)]
     for node in nodes:
         node.start(nodes)
     urls = [node.url for node in nodes]

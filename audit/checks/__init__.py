@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterator
 
-from audit.checks import availability, changes, labels, mqtt, overload, paths, queries, results, verdicts
+from audit.checks import availability, changes, labels, mqtt, overload, paths, queries, results, stragglers, verdicts
 from audit.checks.evidence import Evidence
 
 Check = Callable[[Evidence], Iterator[str]]
@@ -34,6 +34,8 @@ CHECKS: list[Check] = [
     availability.recovers_after_healing,
     availability.no_node_halts,
     availability.errors_say_send_again,
+    stragglers.no_straggler_is_waited_for,
+    changes.replicas_span_the_zones,
     changes.decisions_give_their_cause,
     paths.promised_paths_occur,
 ]
@@ -52,6 +54,7 @@ WIDE_CHECKS: list[Check] = [
     queries.every_shape_is_true,
     queries.sampled_bulk_results_are_true,
     queries.shares_give_each_row_once,
+    queries.excerpts_match_the_whole,
     queries.every_owed_result_comes,
     queries.results_stay_for_their_retain,
     changes.operator_gets_true_answers,

@@ -7,7 +7,7 @@ from audit.checks.availability import STOP_WITHIN_S
 from audit.checks.evidence import Evidence
 from audit.job import AHEAD_S
 from audit.load.calls import SEND_AGAIN
-from audit.record import Decision, Deleted, Move, Order, Split, Subscription
+from audit.record import Decision, Deleted, Move, Order, Placement, Split, Subscription
 
 
 def operator_gets_true_answers(evidence: Evidence) -> Iterator[str]:
@@ -50,6 +50,13 @@ def tasks_exist_until_deleted(evidence: Evidence) -> Iterator[str]:
 def rebalancing_completes(evidence: Evidence) -> Iterator[str]:
     yield from (str(move) for move in evidence.all(Move) if not move.done)
     yield from (str(split) for split in evidence.all(Split) if split.current < split.wanted)
+
+
+def replicas_span_the_zones(evidence: Evidence) -> Iterator[str]:
+    """Also in the midst of a move. No run keeps a zone away for the 2 minutes after which it is given up."""
+    for each in evidence.all(Placement):
+        if crowded := {part: zones for part, zones in each.parts.items() if len(set(zones)) < min(each.zones, 3)}:
+            yield f"{each.url} at {each.at:.3f} has {each.zones} zones, and {crowded}"
 
 
 def decisions_give_their_cause(evidence: Evidence) -> Iterator[str]:

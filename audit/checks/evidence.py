@@ -9,12 +9,12 @@ from functools import cached_property
 from typing import Any, NamedTuple, TypeVar
 
 from audit.checks.truth import Truth
-from audit.job import CHECKED, KNOWN_TASKS, NAMED, STANDING_TASKS, SWARM, SWARM_TASKS, TASKS, Task
-from audit.record import Applied, Batch, Event, Reading, Send, Span, Subscription
+from audit.job import CHECKED, KNOWN_TASKS, MAX_RATE, NAMED, STANDING_TASKS, SWARM, SWARM_TASKS, TASKS, Task
+from audit.record import Applied, Batch, Event, Limited, Reading, Send, Span, Subscription
 from audit.shapes import SHAPES, Row
 
 ACKNOWLEDGED = ("saved", "duplicate", "saved or duplicate")
-# How far from its request a change of contract is taken to lie, when the reply that named its slide was lost.
+# How far from its request a change is taken to lie, when the reply that named its slide was lost.
 UNNAMED_CHANGE_S = 15
 Kind = TypeVar("Kind")
 
@@ -113,6 +113,20 @@ class Evidence:
             firsts[name] = added.from_slide or min(given, default=self.task(name).slide_from(int(added.end)))
         return firsts
 
+    def max_rates(self, slide: int) -> list[int]:
+        """The one in force. There are two near a change whose slide was never named."""
+        rates = [MAX_RATE]
+        for change in self._rate_changes:
+            if slide >= (change.from_slide or change.end + UNNAMED_CHANGE_S):
+                rates = [change.max_rate]
+            elif not change.from_slide and slide >= change.start - UNNAMED_CHANGE_S:
+                rates.append(change.max_rate)
+        return rates
+
+    @cached_property
+    def _rate_changes(self) -> list[Limited]:
+        return self.all(Limited) if self.stream == CHECKED else []
+
     @cached_property
     def sends(self) -> list[Send]:
         return [send for send in self.all(Send) if send.stream == self.stream]
@@ -167,7 +181,7 @@ class Evidence:
             yield Answer(reading, reasons.get(row, accepted), send)
 
     def _results(self, subscription: Subscription) -> Iterator[Result]:
-        for result in _parse(subscription, self.task(subscription.task)):
+        for result in parse(subscription, self.task(subscription.task)):
             for change in self.guests.get(subscription.task, [])[1:]:
                 if result.slide >= (change.from_slide or change.end + UNNAMED_CHANGE_S):
                     result.task = Task(**change.task)
@@ -176,7 +190,7 @@ class Evidence:
             yield result
 
 
-def _parse(subscription: Subscription, task: Task) -> Iterator[Result]:
+def parse(subscription: Subscription, task: Task) -> Iterator[Result]:
     rows: set[Row] = set()
     for received, line in subscription.lines:
         header = json.loads(line, parse_float=Decimal)

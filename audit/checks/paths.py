@@ -3,12 +3,12 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from audit.checks import overload
+from audit.checks import overload, stragglers
 from audit.checks.evidence import Evidence
 from audit.checks.truth import median
 from audit.job import CHECKED, LATENESS_S
 from audit.load.fleet import BURST_MILLIWATTS
-from audit.record import Applied, Decision, Deleted, Fault, Move, Promised, Reading
+from audit.record import Applied, Decision, Deleted, Fault, Limited, Move, Promised, Reading
 
 DECISIONS = {
     "replica moves": "began to move",
@@ -36,7 +36,10 @@ def reached(evidence: Evidence) -> Counter[str]:
     paths["tasks added"] = len(evidence.guests)
     paths["contracts changed"] = len(evidence.all(Applied)) - len(evidence.guests)
     paths["tasks deleted"] = len(evidence.all(Deleted))
+    paths["rates changed"] = len(evidence.all(Limited))
+    paths.update(f"pauses {'unnoticed' if unnoticed else 'noticed'}" for _, unnoticed in stragglers.outcomes(evidence))
     faults = evidence.all(Fault)
+    paths["zones lost"] = sum(fault.kind.startswith("zone_") for fault in faults)
     for result in overload.held(evidence):
         paths["held"] += 1
         paths["held in a fault"] += any(fault.start < result.slide + LATENESS_S < fault.end for fault in faults)

@@ -1,14 +1,15 @@
-"""The results of a wide run's further query shapes, and of shares."""
+"""The results of a wide run's further query shapes, and of shares and excerpts."""
 
 import json
 import math
 from collections import defaultdict
 from collections.abc import Iterator
+from dataclasses import replace
 from decimal import Decimal
 
-from audit.checks.evidence import Evidence, Result
+from audit.checks.evidence import Evidence, Result, parse
 from audit.job import BULK_SAMPLED, LATENESS_S, NAMED, NAMED_MEMORY_S
-from audit.record import Owed, Sample, Subscription
+from audit.record import Excerpt, Owed, Sample, Subscription
 from audit.shapes import SHAPES, Row
 
 
@@ -71,6 +72,28 @@ def shares_give_each_row_once(evidence: Evidence) -> Iterator[str]:
         unowned = [row for row in wholes[name, slide].rows or () if (name, row[0]) not in owners]
         if unowned and len(present) == int(min(present).partition("/")[2]):
             yield f"no share of {name} {slide} has {unowned[:4]}"
+
+
+def excerpts_match_the_whole(evidence: Evidence) -> Iterator[str]:
+    """`until`, `step`, `key`, `empty` and `limit` leave out just what they say, and change no label."""
+    wholes = {(result.task.name, result.slide): result for result in evidence.results}
+    for each in evidence.all(Excerpt):
+        lines = [(each.received, line) for line in each.body.splitlines() if line]
+        if each.status != 200 or not all(line.startswith('{"task"') for _, line in lines):
+            yield f"no answer: {each}"
+            continue
+        asked = Subscription(each.url, each.task, each.first, each.rows, False, each.sent, lines=lines)
+        given = [(result.header, result.rows) for result in parse(asked, evidence.task(each.task))]
+        slides = range(each.first, each.until + 1, each.step)
+        true = [
+            (whole.header, frozenset(row for row in whole.rows or () if list(row[: len(each.key)]) == each.key))
+            for slide in slides
+            if (whole := wholes.get((each.task, slide)))
+        ]
+        true = [(header, rows) for header, rows in true if rows or not each.skips_empty][: each.limit]
+        if given != true:
+            counts = [[(header["window_end"], len(rows or ())) for header, rows in side] for side in (given, true)]
+            yield f"(slide, rows) given {counts[0]}, and true {counts[1]}: {replace(each, body='')}"
 
 
 def every_owed_result_comes(evidence: Evidence) -> Iterator[str]:

@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from audit.checks.evidence import ACKNOWLEDGED, Evidence
-from audit.job import AHEAD_S, LATENESS_S, MAX_RATE
+from audit.job import AHEAD_S, LATENESS_S
 from audit.record import NewLeader, Publish, Reading
 
 FOR_GOOD = ("late", "conflict")
@@ -55,7 +55,7 @@ def refused_never_counts(evidence: Evidence) -> Iterator[str]:
 
 
 def duplicates_and_conflicts_have_a_cause(evidence: Evidence) -> Iterator[str]:
-    """A node retries an MQTT message through an election, so its first send may be a duplicate of itself."""
+    """An older build retries an MQTT message through an election, and may report it as a duplicate of itself."""
     elections = [each for each in evidence.all(NewLeader) if each.stream == evidence.stream]
     unanswered_since: dict[Reading, float] = {}
     unanswered = defaultdict(list)
@@ -100,11 +100,11 @@ def over_rate_only_near_the_limit(evidence: Evidence) -> Iterator[str]:
     counts = evidence.truth.counts()
     refused = {answer.reading.slide: answer for answer in evidence.answers if answer.verdict == "over_rate"}
     for slide, answer in refused.items():
-        if counts[slide] < 0.8 * MAX_RATE:
-            yield f"its second holds only {counts[slide]}: {answer}"
+        if counts[slide] < 0.8 * min(evidence.max_rates(slide)):
+            yield f"its second holds only {counts[slide]} of {evidence.max_rates(slide)}: {answer}"
     for slide, count in counts.items():
-        if count > MAX_RATE:
-            yield f"slide {slide} holds {count} readings"
+        if count > max(evidence.max_rates(slide)):
+            yield f"slide {slide} holds {count} readings, over {evidence.max_rates(slide)}"
 
 
 def invalid_only_for_bad_rows(evidence: Evidence) -> Iterator[str]:

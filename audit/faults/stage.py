@@ -6,7 +6,8 @@ import time
 from collections.abc import Callable, Iterable
 
 from audit.load.clients import Clients
-from audit.record import CutOff, Exit, Fault, Recovery, Survivable
+from audit.load.watcher import newest_view
+from audit.record import CutOff, Exit, Fault, Move, Recovery, Survivable
 from audit.rig.node import Node
 from audit.waiting import PATIENCE_S, SCRIPT_PATIENCE_S, wait_until
 
@@ -47,6 +48,19 @@ class Stage:
         print(f"{time.strftime('%T', time.gmtime())} {what} {'came' if came else 'NEVER CAME'}", flush=True)
         return came
 
+    def await_move(self, what: str, condition: Callable[[], bool]) -> bool:
+        start = time.time()
+        done = wait_until(condition, SCRIPT_PATIENCE_S)
+        self.recorder.add(Move(start, time.time(), what, done))
+        return done
+
+    def await_replicas(self, node: Node) -> None:
+        def holds_one() -> bool:
+            streams = newest_view(self.clients.watchers).get("streams", [])
+            return any(node.id in partition["replicas"] for stream in streams for partition in stream["partitions"])
+
+        self.await_move(f"{node.id} is given replicas", holds_one)
+
     def victim(self) -> Node:
         """Any node, but the controller more often than its share."""
         anyone = self.random.choice(self.nodes)
@@ -67,9 +81,9 @@ class Stage:
         self.start(node)
         return node
 
-    def new_node(self) -> Node:
+    def new_node(self, zone: str = "") -> Node:
         self._numbers_used += 1
-        return Node(self._numbers_used, self.clients.out, self._java_options)
+        return Node(self._numbers_used, self.clients.out, self._java_options, zone=zone)
 
     def swap(self, old: Node, new: Node) -> None:
         slot = self.nodes.index(old)

@@ -21,6 +21,7 @@ from audit.job import (
 from audit.load.bulk import SURETY, Generator
 from audit.load.calls import SEND_AGAIN, call
 from audit.load.decisions import Decisions
+from audit.load.excerpts import excerpts
 from audit.load.fleet import TICKS_A_SECOND, Fleet, HotFleet, SiteFleet, Swarm
 from audit.load.mqtt import Publisher
 from audit.load.operator import Operator
@@ -47,16 +48,20 @@ class Clients:
         launcher: str = SURETY,
     ) -> None:
         self.urls = urls
+        self._seed = seed
         self._wide = wide
         self.swarm = Swarm(seed + 2) if swarm else None
         self.hot_fleet = HotFleet(seed) if wide else None
         self.out = out
         self.recorder = Recorder(out / "record.jsonl")
         self.decisions = Decisions(self.recorder)
-        self.watchers = [Watcher(urls, slot, self.recorder, self.decisions, wide) for slot in range(len(urls))]
+        old_build = launcher != SURETY
+        self.watchers = [
+            Watcher(urls, slot, self.recorder, self.decisions, wide and old_build) for slot in range(len(urls))
+        ]
         self._first_slide = self._apply()
         self._subscribers = self._subscribe()
-        self._mqtt = Publisher() if wide else None
+        self._mqtt = Publisher(always_subscribes=old_build) if wide else None
         fleets: dict[str, Fleet] = {CHECKED: self.hot_fleet or Fleet(seed)}
         fleets |= {NAMED: SiteFleet(seed + 1)} if wide else {}
         fleets |= {SWARM: self.swarm} if self.swarm else {}
@@ -110,7 +115,9 @@ class Clients:
         since = time.time()
         last = int(since) + 1
         again = self._subscribe(first_slot=2)
-        wait_until(lambda: all(subscriber.newest >= last for subscriber in again), limit_s)
+        if wait_until(lambda: all(subscriber.newest >= last for subscriber in again), limit_s) and self._wide:
+            for excerpt in excerpts(self.urls, self._first_slide, last, self._seed):
+                self.recorder.add(excerpt)
         self.recorder.add(Span(self._first_slide, last, list(self.urls), self._wide, bool(self.swarm)))
         for task, share in {(each.task.name, each.share) for each in again if self._wide}:
             self.recorder.add(Owed(task, share, last, since))

@@ -38,20 +38,20 @@ class Connection:
 
     _numbers = itertools.count()
 
-    def __init__(self, url: str, version: int) -> None:
+    def __init__(self, url: str, version: int, subscribes: bool) -> None:
         self.closed = ""
         self._id = f"audit-{next(self._numbers)}"
-        self._subscribed = False
+        self._ready = False
         self._pubacks: dict[int, Puback] = {}
         self._rejections: dict[int, str] = {}
-        self._last_acknowledged = 0
+        self._last_acknowledged = int(subscribes)  # A subscription takes the first packet id.
         self._changed = threading.Condition()
         self._publishing = threading.Lock()
         protocol = paho.MQTTv5 if version == 5 else paho.MQTTv311
         client = paho.Client(CallbackAPIVersion.VERSION2, self._id, protocol=protocol, reconnect_on_failure=False)
         client.max_inflight_messages = 0
-        client.on_connect = lambda *_: client.subscribe(f"rejections/{self._id}")
-        client.on_subscribe = self._on_subscribe
+        client.on_connect = self._subscribe if subscribes else self._on_ready
+        client.on_subscribe = lambda _client, _data, _packet, reasons, _properties: self._note_ready(reasons[0])
         client.on_message = self._on_rejection
         client.on_publish = self._on_puback
         client.on_disconnect = lambda _client, _data, _flags, reason, _properties: self._end(f"disconnected: {reason}")
@@ -62,8 +62,8 @@ class Connection:
 
     def publish(self, topic: str, payload: bytes, timeout_s: float) -> Puback | None:
         with self._changed:
-            self._changed.wait_for(lambda: self._subscribed or self.closed, timeout_s)
-            if self.closed or not self._subscribed:
+            self._changed.wait_for(lambda: self._ready or self.closed, timeout_s)
+            if self.closed or not self._ready:
                 return None
         with self._publishing:
             packet = self._client.publish(topic, payload, qos=1).mid
@@ -91,17 +91,22 @@ class Connection:
             self.closed = self.closed or why
             self._changed.notify_all()
 
-    def _on_subscribe(self, _client: Any, _data: Any, _packet: int, reasons: Any, _properties: Any) -> None:
+    def _subscribe(self, *_: Any) -> None:
+        self._client.subscribe(f"rejections/{self._id}")
+
+    def _on_ready(self, _client: Any, _data: Any, _flags: Any, reason: Any, _properties: Any) -> None:
+        self._note_ready(reason)
+
+    def _note_ready(self, reason: Any) -> None:
         with self._changed:
-            self._subscribed = not reasons[0].is_failure
+            self._ready = not reason.is_failure
             self._changed.notify_all()
 
     def _on_rejection(self, _client: Any, _data: Any, message: Any) -> None:
         self._rejections[json.loads(message.payload)["packet_id"]] = message.payload.decode()
 
     def _on_puback(self, _client: Any, _data: Any, packet: int, reason: Any, _properties: Any) -> None:
-        # The subscription took the first packet id.
-        overtook = packet != max(self._last_acknowledged, 1) + 1
+        overtook = packet != self._last_acknowledged + 1
         self._last_acknowledged = packet
         with self._changed:
             self._pubacks[packet] = Puback(time.time(), reason.value, self._rejections.pop(packet, ""), overtook)
@@ -111,7 +116,9 @@ class Connection:
 class Publisher:
     """Keeps a connection of each version to each node. All senders share them, so messages are pipelined."""
 
-    def __init__(self) -> None:
+    def __init__(self, always_subscribes: bool) -> None:
+        """Otherwise half the connections in version 3.1.1 rely on being sent their rejections unasked."""
+        self._always_subscribes = always_subscribes
         self._connections: dict[tuple[str, int], Connection] = {}
         self._lock = threading.Lock()
 
@@ -135,7 +142,8 @@ class Publisher:
         with self._lock:
             connection = self._connections.get((url, version))
             if not connection or connection.closed:
-                connection = self._connections[url, version] = Connection(url, version)
+                subscribes = self._always_subscribes or version == 5 or random.random() < 0.5
+                connection = self._connections[url, version] = Connection(url, version, subscribes)
             return connection
 
 

@@ -1,4 +1,4 @@
-"""Changes the cluster while it runs: tasks come and go, partitions are split, and nodes are drained and taken back."""
+"""Changes the cluster while it runs: its tasks, `max_rate`, partitions and nodes."""
 
 import json
 import random
@@ -7,16 +7,18 @@ from collections.abc import Callable
 from dataclasses import asdict, replace
 from typing import Any
 
-from audit.job import BULK, CHECKED, LATENESS_S, NAMED, SHAPED_TASKS, STREAMS, Task, manifest_of
+from audit.job import BULK, CHECKED, LATENESS_S, MAX_RATE, NAMED, SHAPED_TASKS, STREAMS, Task, manifest_of
 from audit.load.calls import SEND_AGAIN, call
 from audit.load.subscriber import Subscriber
-from audit.load.watcher import Watcher
-from audit.record import Applied, Deleted, Order, Owed, Recorder, Split
+from audit.load.watcher import Watcher, newest_view
+from audit.record import Applied, Deleted, Limited, Order, Owed, Recorder, Split
 from audit.waiting import wait_until
 
 LIMIT_S = 180
 DRAIN_S = 60
 MOST_PARTITIONS_ADDED = 8
+# The fleet's usual second fits under 80% of each, and its bursts under none.
+RATES = [2400, MAX_RATE, 4200]
 # A ceiling just past the close is nearly always missed, so each label shows which contract was in force.
 CEILINGS_S = [LATENESS_S + 0.001, LATENESS_S + 0.04, LATENESS_S + 1, 60]
 
@@ -25,14 +27,17 @@ class Operator:
     def __init__(self, urls: list[str], watchers: list[Watcher], recorder: Recorder, seed: int) -> None:
         self.draining = threading.Lock()
         self.contracts_changed = 0
+        self.rates_changed = 0
         self._urls = urls
         self._watchers = watchers
         self._recorder = recorder
         self._random = random.Random(seed)
         self._stopped = threading.Event()
         self._partitions_wanted: dict[str, int] = {}
+        self._streams = dict(STREAMS)
+        self._may_change_rate = True
         self._guests = 0
-        jobs = [self._host_a_task, self._split, self._drain_and_take_back]
+        jobs = [self._host_a_task, self._change_streams, self._drain_and_take_back]
         self._threads = [threading.Thread(target=self._repeat, args=[job], daemon=True) for job in jobs]
         for thread in self._threads:
             thread.start()
@@ -61,8 +66,7 @@ class Operator:
         return next((each["state"] for each in self.view().get("nodes", []) if each["id"] == node), "")
 
     def view(self) -> dict[str, Any]:
-        """The newest status of a node that serves."""
-        return max(self._watchers, key=lambda each: (each.latest.status == 200, each.latest.sent)).view
+        return newest_view(self._watchers)
 
     def _repeat(self, job: Callable[[], None]) -> None:
         while not self._stopped.is_set():
@@ -113,16 +117,36 @@ class Operator:
         self._recorder.add(applied)
         return applied
 
-    def _split(self) -> None:
-        if self._stopped.wait(self._random.uniform(10, 40)):
+    def _change_streams(self) -> None:
+        for change in (self._change_rate, self._split):
+            if not self._stopped.wait(self._random.uniform(5, 20)):
+                change()
+
+    def _apply_stream(self, stream: str, **changes: int) -> list[Order]:
+        """An unanswered apply may still take effect later, with its `max_rate`. So that rate is the last."""
+        self._streams[stream] = self._streams[stream] | changes
+        attempts = self.order("POST", "/v1/apply", manifest_of({stream: self._streams[stream]}, []), [200])
+        self._may_change_rate &= stream != CHECKED or len(attempts) == 1
+        return attempts
+
+    def _change_rate(self) -> None:
+        if not self._may_change_rate:
             return
+        rate = self._random.choice([each for each in RATES if each != self._streams[CHECKED]["max_rate"]])
+        attempts = self._apply_stream(CHECKED, max_rate=rate)
+        last = attempts[-1]
+        from_slide = json.loads(last.body)["streams"][0]["from_slide"] if last.status == 200 else None
+        self._recorder.add(Limited(attempts[0].sent, last.received, rate, from_slide))
+        self.rates_changed += 1
+
+    def _split(self) -> None:
         standing = self._random.choice(list(SHAPED_TASKS.values()))
         self.order("POST", "/v1/apply", manifest_of({}, [replace(standing, window_s=standing.window_s * 2)]), [409])
         self.order("DELETE", f"/v1/streams/{standing.stream}", None, [409])
         stream = self._random.choice([CHECKED, CHECKED, NAMED, BULK])
         wanted = max(self._partitions(stream), self._partitions_wanted.get(stream, 0)) + self._random.randint(1, 3)
         if wanted <= 2 * len(self._urls) + MOST_PARTITIONS_ADDED:
-            self.order("POST", "/v1/apply", manifest_of({stream: STREAMS[stream] | {"partitions": wanted}}, []), [200])
+            self._apply_stream(stream, partitions=wanted)
             self._partitions_wanted[stream] = wanted
 
     def _await_split(self, stream: str, wanted: int, limit_s: float) -> None:

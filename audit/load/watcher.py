@@ -7,7 +7,7 @@ from typing import Any
 
 from audit.load.calls import call
 from audit.load.decisions import Decisions
-from audit.record import Call, NewLeader, Recorder, Status
+from audit.record import Call, NewLeader, Placement, Recorder, Status
 
 
 class Watcher:
@@ -18,6 +18,7 @@ class Watcher:
         self._notes_leaders = notes_leaders
         self._leaders: set[tuple[str, int, str | None]] = set()
         self._leaders_seen_at = time.time()
+        self._placed: dict[str, list[str]] = {}
         self.latest = Status(urls[slot], 0, 0, 0, "not asked yet")
         self.view: dict[str, Any] = {}
         self._urls = urls
@@ -48,6 +49,18 @@ class Watcher:
             self._recorder.add(NewLeader(self._leaders_seen_at, reply.received, stream))
         self._leaders, self._leaders_seen_at = leaders, reply.sent
 
+    def _note_placement(self, reply: Call) -> None:
+        zones = {node["id"]: node["zone"] for node in self.view.get("nodes", []) if node["zone"]}
+        parts = {
+            f"{stream['name']} {kind}[{number}]": [zones.get(node, "") for node in part["replicas"]]
+            for stream in (self.view.get("streams", []) if zones else [])
+            for kind in ("partitions", "value_ranges")
+            for number, part in enumerate(stream[kind])
+        }
+        if parts and parts != self._placed:
+            self._placed = parts
+            self._recorder.add(Placement(reply.url, reply.received, len(set(zones.values())), parts))
+
     def _watch(self) -> None:
         while not self._stopped:
             reply = call(self._urls[self._slot], "/v1/status", 5)
@@ -55,8 +68,14 @@ class Watcher:
                 self.view = json.loads(reply.body)
                 reply.body = json.dumps(self.view.get("reasons", reply.body))
                 self._decisions.note(self.view)
+                self._note_placement(reply)
                 if self._notes_leaders:
                     self._note_leaders(reply)
             self.latest = Status(**vars(reply))
             self._recorder.add(self.latest)
             time.sleep(0.3)
+
+
+def newest_view(watchers: list[Watcher]) -> dict[str, Any]:
+    """The newest status of a node that serves."""
+    return max(watchers, key=lambda each: (each.latest.status == 200, each.latest.sent)).view

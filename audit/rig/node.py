@@ -16,13 +16,14 @@ PORT = 7400
 
 
 class Node:
-    def __init__(self, number: int, out: Path, java_options: str, launcher: str = SURETY) -> None:
+    def __init__(self, number: int, out: Path, java_options: str, launcher: str = SURETY, zone: str = "") -> None:
         self.id = f"node{number}"
         self.host = Host(number)
         self.disk = Disk(self.id)
         self.url = f"http://{self.host.address}:{PORT}"
         self.log = out / f"{self.id}.log"
         self.launcher = launcher
+        self.zone = zone
         self._java_options = java_options
         self._clock = PRIVATE / f"{self.id}.clock"
         self._process: subprocess.Popen[bytes] | None = None
@@ -30,7 +31,7 @@ class Node:
     def start(self, cluster: list["Node"], movable_clock: bool = False) -> None:
         seeds = ",".join(f"{node.host.address}:{PORT + 2}" for node in cluster if node is not self)
         command = [self.launcher, "node", f"--id={self.id}", f"--dir={self.disk.data}", f"--listen={self.host.address}"]
-        command.append("--insecure")
+        command += ["--insecure", *([f"--zone={self.zone}"] if self.zone else [])]
         options = f"{self._java_options} {os.environ.get('SURETY_JAVA_OPTS', '')}"
         environment = {**os.environ, "SURETY_JAVA_OPTS": options}
         if movable_clock:

@@ -1,18 +1,22 @@
-"""Takes a wide run on five nodes through each skew, a change of nodes, and every way of missing input."""
+"""Takes a wide run on five nodes through skews, stragglers, a change of nodes, and every way of missing input."""
 
+import signal
 import time
 
-from audit.faults import cuts, moves, processes
+from audit.checks.stragglers import went_unnoticed
+from audit.faults import cuts, moves
 from audit.faults.stage import Stage
 from audit.job import CHECKED, LATENESS_S
 from audit.plan import Plan
-from audit.record import Promised
+from audit.record import Promised, Straggler
+from audit.rig.node import Node
 from audit.scripts import faults
 from audit.waiting import wait_until
 
 PATHS = [
     "early",
     "exact by tie",
+    "pauses unnoticed",
     "degraded",
     "withheld",
     "delayed",
@@ -27,11 +31,14 @@ PATHS = [
     "tasks added",
     "contracts changed",
     "tasks deleted",
+    "rates changed",
 ]
 # A boundary that moves sooner than this after a change of skew may still be following the one before.
 SETTLE_S = 3
 SPELL_S = 30
 MOST_CUTS = 12
+PAUSE_S = 2
+MOST_PAUSES_A_NODE = 8
 
 
 def play(stage: Stage, plan: Plan) -> None:
@@ -44,15 +51,37 @@ def play(stage: Stage, plan: Plan) -> None:
         _await_boundary_move(stage, single_value)
     stage.expect("a tie", lambda: "exact" in _levels_before_the_close(stage, start))
     fleet.single_value = None
-    stage.inject(processes.pause_briefly)
+    # Both come before any fault, since an apply that goes unanswered is the last of its kind.
+    stage.expect("a new contract", lambda: operator.contracts_changed > 0)
+    stage.expect("a new max_rate", lambda: operator.rates_changed > 0)
+    for node in stage.others():
+        _pause_until_unnoticed(stage, node)
     for _ in range(MOST_CUTS):
         stage.inject(cuts.cut_two)
         if _rows_were_withheld_and_awaited(stage):
             break
     stage.inject(moves.node_added_and_one_drained)
     stage.expect("a split", lambda: clients.decisions.made(0, "began to split"))
-    stage.expect("a new contract", lambda: operator.contracts_changed > 0)
     faults.until(stage, plan, start + plan.seconds)
+
+
+def _pause_until_unnoticed(stage: Stage, node: Node) -> None:
+    """Whatever a node leads it keeps until it is paused, so pausing each in turn reaches every leader."""
+    pauses: list[Straggler] = []
+
+    def straggler(_: Stage) -> str:
+        node.signal(signal.SIGSTOP)
+        start = time.time()
+        time.sleep(PAUSE_S)
+        pauses.append(Straggler(start, time.time(), node.id))
+        node.signal(signal.SIGCONT)
+        stage.recorder.add(pauses[-1])
+        return node.id
+
+    for _ in range(MOST_PAUSES_A_NODE):
+        stage.inject(straggler)
+        if went_unnoticed(pauses[-1], stage.clients.labels):
+            return
 
 
 def _await_boundary_move(stage: Stage, single_value: bool) -> None:

@@ -29,6 +29,7 @@ def send(batch: int, at: float, saved: int = 0, duplicate: int = 0, refused: str
 
 def subscription(task: str, label: dict[str, object] | None = None, **changes: Any) -> Subscription:
     result = {
+        "task": task,
         "window_end": SLIDE,
         "quality": EXACT | (label or {}),
         "decided_at": SLIDE + KNOWN_TASKS[task].ceiling_s - 0.5,

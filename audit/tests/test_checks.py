@@ -13,12 +13,14 @@ from audit.record import (
     Exit,
     Generated,
     OldDisk,
+    Placement,
     Promised,
     Reading,
     Recovery,
     Send,
     Span,
     Status,
+    Straggler,
     Survivable,
 )
 from audit.tests.sample import READINGS, SLIDE, URL, T, record, send, subscription
@@ -27,6 +29,7 @@ NEW = Reading(T * 1000, 3, 1, 7000)
 ALTERED = READINGS[0]._replace(milliwatts=1)
 APPROXIMATE: dict[str, object] = {"level": "approximate", "rank_error": 0.01}
 DEGRADED = APPROXIMATE | {"degraded": True, "cause": "waited"}
+PAUSE = Straggler(SLIDE + 1.5, SLIDE + 2.5, "node1")
 WITHHELD = DEGRADED | {"complete": False, "coverage": 0.5}
 
 
@@ -116,6 +119,12 @@ DOCTORED: dict[str, dict[str, list[Event]]] = {
     },
     "majority_carries_on": {"no results": [Survivable(T + 1, T + 9)], "no sends": [Survivable(T, T + 4)]},
     "recovers_after_healing": {"stuck": [Recovery(T, T + 90, "ledger is behind")]},
+    "no_straggler_is_waited_for": {
+        "delayed": [PAUSE, subscription("outliers", {"delayed": True})],
+        "degraded": [PAUSE, subscription("outliers_lenient", DEGRADED)],
+        "another node": [PAUSE, Straggler(T + 9, T + 11, "node2")],
+    },
+    "replicas_span_the_zones": {"two in one": [Placement(URL, T, 3, {"partition": ["east", "west", "east"]})]},
     "decisions_give_their_cause": {"none": [Decision(T * 1000, "moved", "")]},
     "promised_paths_occur": {"no result was withheld": [Promised(["withheld"])]},
     "no_node_halts": {"halted": [Exit("node1", T, excused=False, log="")]},
@@ -140,6 +149,12 @@ class ChecksTest(unittest.TestCase):
 
     def test_a_clean_record_passes(self) -> None:
         self.assertEqual(breaches([*record(), Survivable(T - 1, T + 9)]), set())
+
+    def test_one_unnoticed_pause_clears_a_node(self) -> None:
+        self.assertEqual(breaches([*record(), Straggler(T + 9, T + 11, "node1"), PAUSE]), set())
+
+    def test_two_zones_may_share_three_replicas(self) -> None:
+        self.assertEqual(breaches([*record(), Placement(URL, T, 2, {"partition": ["east", "west", "east"]})]), set())
 
     def test_an_empty_record_fails(self) -> None:
         self.assertEqual(breaches([]), {"every_reading_gets_a_certain_verdict", "in_order_without_gaps"})

@@ -13,6 +13,8 @@ from audit.record import (
     CutOff,
     Deleted,
     Event,
+    Excerpt,
+    Limited,
     Move,
     NewLeader,
     Order,
@@ -68,6 +70,12 @@ def sample(median: float, rows: list[list[int]]) -> Sample:
     return Sample(SLIDE, given, "0.100", [[1, 1, 2], [2, 1, 2]])
 
 
+def excerpt(key: list[int | str], given: list[list[int]] | None, skips_empty: bool = False, **changes: Any) -> Excerpt:
+    line = json.loads(subscription("outliers", rows=given, **changes).lines[0][1])
+    body = "" if given is None else json.dumps(line)
+    return Excerpt(URL, T, T, 200, body, "outliers", SLIDE, SLIDE, "all", 1, 9, key, skips_empty)
+
+
 def wide_record(shares: tuple[list[list[int]], ...] = ([[1, 1, 2]], [[2, 1, 2]])) -> list[Event]:
     return [
         Span(SLIDE, SLIDE, [URL], wide=True),
@@ -87,6 +95,9 @@ def wide_record(shares: tuple[list[list[int]], ...] = ([[1, 1, 2]], [[2, 1, 2]])
         Order(URL, T, T, 200, "", "DELETE", [200]),
         Split(NAMED, 7, 8),
         gone(SLIDE - 120),
+        excerpt([2], [[2, 1, 2]]),
+        excerpt([3], []),
+        excerpt([3], None, skips_empty=True),
     ]
 
 
@@ -117,6 +128,13 @@ DOCTORED: dict[str, dict[str, list[Event]]] = {
         "a missing row": [following("outliers", "0/2", rows=[])],
         "another label": [following("outliers", "0/2", rows=[[1, 1, 2]], slide_readings=2)],
     },
+    "excerpts_match_the_whole": {
+        "another key's row": [excerpt([2], [[1, 1, 2]])],
+        "a missing result": [excerpt([3], None)],
+        "an empty result": [excerpt([3], [], skips_empty=True)],
+        "another label": [excerpt([2], [[2, 1, 2]], slide_readings=2)],
+        "an error": [replace(excerpt([], None), body=NOT_FOUND)],
+    },
     "every_owed_result_comes": {
         "a task": [Owed("guest", "", SLIDE + 1, since=0)],
         "a share": [Owed("outliers", "2/3", SLIDE, since=0)],
@@ -139,6 +157,7 @@ DOCTORED: dict[str, dict[str, list[Event]]] = {
     },
     # The usual checks, on what a wide run adds to the record.
     "acknowledged_readings_count_once": {"acknowledged over MQTT, and lost": [Batch(2, [NEW]), publish(2, T)]},
+    "over_rate_only_near_the_limit": {"past a lowered rate": [Limited(T - 9, T - 8, 3, SLIDE)]},
     "cut_off_node_stops": {"a PUBACK": [CutOff(T + 10, T + 20, URL), publish(1, T + 15)]},
     "delay_is_labelled": {"by the old ceiling": [Applied(T, T, TIGHTENED, SLIDE, at_first_try=True)]},
     "in_order_without_gaps": {
@@ -173,6 +192,15 @@ class WideChecksTest(unittest.TestCase):
 
     def test_a_contract_holds_only_from_its_slide(self) -> None:
         self.assertEqual(breaches([*wide_record(), Applied(T, T, TIGHTENED, SLIDE + 1, at_first_try=True)]), set())
+
+    def test_a_rate_holds_only_from_its_slide(self) -> None:
+        self.assertEqual(breaches([*wide_record(), Limited(T - 9, T - 8, 3, SLIDE + 1)]), set())
+
+    def test_a_rate_whose_slide_was_never_named_holds_soon(self) -> None:
+        self.assertEqual(breaches([*wide_record(), Limited(T - 9, T - 8, 3, None)]), set())
+        self.assertEqual(
+            breaches([*wide_record(), Limited(T - 30, T - 29, 3, None)]), {"over_rate_only_near_the_limit"}
+        )
 
     def test_only_a_new_leader_explains_a_duplicate_at_first_publish(self) -> None:
         events = [*wide_record(), Batch(2, [NEW]), Publish(**vars(send(2, T, duplicate=1)))]
