@@ -4,11 +4,12 @@ import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.control.ControlCalls;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.FeedReader;
+import io.surety.cluster.load.ImportPace;
+import io.surety.cluster.load.PartLoop;
 import io.surety.cluster.net.Answer;
 import io.surety.cluster.net.Async;
 import io.surety.ingest.Extract;
 import io.surety.ingest.Partition;
-import io.surety.platform.Loop;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -21,13 +22,6 @@ import java.util.function.Supplier;
  */
 final class Handover {
     private static final long POLL_MS = 25;
-    /** An import with a backlog rests for this many times as long as it worked, which leaves room for live traffic. */
-    private static final long REST_FACTOR = 2;
-
-    /** But not so long that the backlog would grow. */
-    private static final long MAX_REST_MS_PER_SLIDE = 250;
-
-    private static final long MAX_REST_SLIDES = 8;
 
     private enum Step {
         IMPORT,
@@ -36,20 +30,23 @@ final class Handover {
     }
 
     private final NodeServices services;
-    private final Loop loop;
+    private final PartLoop loop;
     private final long streamId;
     private final Partition partition;
     private final Set<Step> running = new HashSet<>();
+    private final ImportPace pace = new ImportPace();
+    private final long firstImportAtMs;
     private PartitionEntry entry;
     private boolean polling;
     private boolean stopped;
 
-    Handover(NodeServices services, Loop loop, long streamId, PartitionEntry entry, Partition partition) {
+    Handover(NodeServices services, PartLoop loop, long streamId, PartitionEntry entry, Partition partition) {
         this.services = services;
         this.loop = loop;
         this.streamId = streamId;
         this.entry = entry;
         this.partition = partition;
+        this.firstImportAtMs = nowMs() + ImportPace.firstRestMs(entry.number());
     }
 
     void update(PartitionEntry newer) {
@@ -94,7 +91,7 @@ final class Handover {
     private void work() {
         if (!stopped && partition.group().leads()) {
             run(Step.INHERIT, mustInherit(), () -> partition.inherit(entry.after()));
-            run(Step.IMPORT, mustImport(), this::importNext);
+            run(Step.IMPORT, mustImport() && (!entry.pending() || nowMs() >= firstImportAtMs), this::importNext);
             run(
                     Step.REPORT,
                     mustReport(),
@@ -144,14 +141,20 @@ final class Handover {
         return Async.then(loop, asked, answer -> {
             DiskSpace.requireRoom(services.links().platform());
             Extract extract = answer.value();
-            long maxRestMs = extract.more()
-                    ? MAX_REST_MS_PER_SLIDE * Math.min(MAX_REST_SLIDES, extract.through() - extract.after())
-                    : 0;
-            return Async.then(
-                    loop,
-                    partition.takeIn(extract),
-                    _ -> rest(Math.min(maxRestMs, REST_FACTOR * importsHere() * (nowMs() - startedMs))));
+            long askedMs = nowMs() - startedMs;
+            return Async.then(loop, partition.takeIn(extract), _ -> {
+                var step = new ImportPace.Step(extract.through() - extract.after(), nowMs() - startedMs, askedMs);
+                return rest(extract.more() ? restMs(step, parent.part()) : 0);
+            });
         });
+    }
+
+    private long restMs(ImportPace.Step step, int parent) {
+        pace.observe(loop.nodeBusy(), nowMs());
+        int siblings = services.control().map().stream(streamId)
+                .map(stream -> stream.childrenOf(parent).size())
+                .orElse(1);
+        return pace.restMs(step, importsHere(), siblings);
     }
 
     /** The children that are being prepared on this node, which share one allowance of its time. */

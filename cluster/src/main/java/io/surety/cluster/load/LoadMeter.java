@@ -28,6 +28,7 @@ public final class LoadMeter {
     private long readAtMs;
     private long processNanos;
     private @Nullable Usage last;
+    private volatile double lastBusy = 1;
 
     /** What was used between two readings. Cores are by the name of the part, and by the id of the task. */
     public record Usage(double busy, Map<String, Double> partCores, SortedMap<Long, Double> taskCores) {}
@@ -54,7 +55,7 @@ public final class LoadMeter {
                 .mapToObj(turn -> workerOf(platform.workerLoop(loops.size() + turn)))
                 .min(Comparator.comparingInt(candidate -> Collections.frequency(taken, candidate)))
                 .orElseThrow();
-        return loops.computeIfAbsent(part, _ -> new PartLoop(platform, worker, nanosByTask));
+        return loops.computeIfAbsent(part, _ -> new PartLoop(platform, worker, nanosByTask, () -> lastBusy));
     }
 
     /** How long a hosted part's worker is known to have been behind. It is watched only from the first such call. */
@@ -83,6 +84,7 @@ public final class LoadMeter {
             usage.taskCores.put(task, Objects.requireNonNull(nanosByTask.remove(task)) / NANOS_PER_MS / elapsedMs);
         }
         last = usage;
+        lastBusy = usage.busy;
         return usage;
     }
 

@@ -4,17 +4,20 @@ import io.surety.platform.Loop;
 import io.surety.platform.Platform;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleSupplier;
 
 /** One replica's view of its worker loop, which charges it for every task that it runs there. */
 public final class PartLoop implements Loop {
     private final Platform platform;
     private final Worker worker;
     private final Map<Long, Long> nanosByTask;
+    private final DoubleSupplier nodeBusy;
     private final AtomicLong nanos = new AtomicLong();
 
-    PartLoop(Platform platform, Worker worker, Map<Long, Long> nanosByTask) {
+    PartLoop(Platform platform, Worker worker, Map<Long, Long> nanosByTask, DoubleSupplier nodeBusy) {
         this.platform = platform;
         this.worker = worker;
+        this.nodeBusy = nodeBusy;
         this.nanosByTask = nanosByTask;
     }
 
@@ -37,6 +40,11 @@ public final class PartLoop implements Loop {
             long sliceNanos = charge(slice, true);
             nanosByTask.merge(taskId, sliceNanos, Long::sum);
         });
+    }
+
+    /** How busy the whole node was at the last survey, from 0 to 1. */
+    public double nodeBusy() {
+        return nodeBusy.getAsDouble();
     }
 
     Worker worker() {
