@@ -41,6 +41,26 @@ class ScalingTest {
         assertThat(live.refused()).isZero();
     }
 
+    /** Each stalls just after it joins. All admitted at once, they would be a silent majority. */
+    @Test
+    void manyColdNodesJoinWithNoCeilingMissed() {
+        LiveCluster live = new LiveCluster(1, 3);
+        live.start(STRICT);
+        Map<String, Integer> cold = new HashMap<>();
+        IntStream.range(0, 12).map(_ -> live.cluster.addNode()).forEach(node -> cold.put(live.cluster.id(node), node));
+        for (int look = 0; look < 200 && !cold.isEmpty(); look++) {
+            live.status().nodes().stream()
+                    .flatMap(node -> Stream.ofNullable(cold.remove(node.id())))
+                    .forEach(node -> live.cluster.machine(node).pause(4_000));
+            live.simulation.runFor(100);
+        }
+        live.run(15);
+
+        assertThat(live.status().nodes()).hasSize(15);
+        assertThat(live.checkedLabels("strict")).containsOnly("exact");
+        assertThat(live.refused()).isZero();
+    }
+
     @Test
     void everyFounderIsDrainedAndRemovedWithNoCeilingMissed() {
         LiveCluster live = new LiveCluster(2, 3);

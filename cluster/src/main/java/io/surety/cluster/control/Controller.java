@@ -45,6 +45,7 @@ final class Controller {
     private final Edits edits;
     private final Map<String, Long> unreachableSinceMs = new TreeMap<>();
     private final Steward steward = new Steward();
+    private final Admissions admissions = new Admissions();
     private final SharedCommits joins;
     private final SharedCommits barriers;
     private @Nullable Survey survey;
@@ -111,9 +112,16 @@ final class Controller {
     }
 
     CompletableFuture<Long> join(NodeAddress node) {
-        return joins.add(
-                draft -> NodeEdits.admit(draft, node),
-                replica.state().map().nodes().size());
+        List<String> members =
+                replica.state().map().nodes().stream().map(NodeAddress::id).toList();
+        if (!admissions.admit(
+                node.id(),
+                members,
+                links.peers()::reachable,
+                links.platform().clock().monotonicMs())) {
+            return Async.unavailable("other nodes have only just joined, and this one is in a later wave");
+        }
+        return joins.add(draft -> NodeEdits.admit(draft, node), members.size());
     }
 
     /** Completes with a version that was committed after this call. */
