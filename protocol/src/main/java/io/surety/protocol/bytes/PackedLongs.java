@@ -80,6 +80,10 @@ public final class PackedLongs {
     }
 
     private static void writePage(ByteWriter out, long[] values, int from, int size, long previous) {
+        if (isConstant(values, from, size)) {
+            writeFrame(out, values[from], 0, values, from, size, previous);
+            return;
+        }
         Spread spread = Spread.of(values, from, size);
         int denseBits = size * spread.bestWidth();
         if (denseBits > BITMAP_COST_BITS && hasRepeats(values, from, size)) {
@@ -100,6 +104,11 @@ public final class PackedLongs {
             }
         }
         writeDense(out, spread, values, from, size, previous);
+    }
+
+    private static boolean isConstant(long[] values, int from, int size) {
+        return values[from] == values[from + size - 1]
+                && Arrays.equals(values, from, from + size - 1, values, from + 1, from + size);
     }
 
     /** Whether any of the first few values equals one of the two before it. If none does, a bitmap is unlikely to pay. */
@@ -231,30 +240,51 @@ public final class PackedLongs {
         }
     }
 
+    /** The least and the greatest difference between neighbours. */
+    private record Steps(long min, long max) {
+        static Steps of(long[] values, int from, int size) {
+            long min = Long.MAX_VALUE;
+            long max = Long.MIN_VALUE;
+            for (int i = from + 1; i < from + size; i++) {
+                min = Math.min(min, values[i] - values[i - 1]);
+                max = Math.max(max, values[i] - values[i - 1]);
+            }
+            return new Steps(min, max);
+        }
+
+        /** A page of such steps can wrap only once, and then ends below its start. */
+        boolean ascend() {
+            return min >= 0 && max <= Long.MAX_VALUE / PAGE;
+        }
+
+        int width() {
+            return BitPacking.widthOf(max - min);
+        }
+    }
+
     /** How many bits a page's values need, as they are and as steps. */
     private record Spread(long min, int frameWidth, long minDelta, int deltaWidth) {
         static Spread of(long[] values, int from, int size) {
+            int sampled = Math.min(size, SAMPLES);
+            Steps steps = Steps.of(values, from, sampled);
+            if (steps.ascend()) {
+                sampled = size;
+                steps = Steps.of(values, from, size);
+            }
             long min = values[from];
-            long max = min;
-            for (int i = from + 1; i < from + size; i++) {
-                min = Math.min(min, values[i]);
-                max = Math.max(max, values[i]);
+            long max = values[from + size - 1];
+            if (sampled < size || !steps.ascend() || max < min) {
+                for (int i = from; i < from + size; i++) {
+                    min = Math.min(min, values[i]);
+                    max = Math.max(max, values[i]);
+                }
             }
             int frameWidth = BitPacking.widthOf(max - min);
             // A few steps are usually enough to show that steps are no narrower.
-            long minDelta = Long.MAX_VALUE;
-            long maxDelta = Long.MIN_VALUE;
-            int sampled = from + Math.min(size, SAMPLES);
-            for (int i = from + 1; i < sampled; i++) {
-                minDelta = Math.min(minDelta, values[i] - values[i - 1]);
-                maxDelta = Math.max(maxDelta, values[i] - values[i - 1]);
+            if (sampled < size && steps.width() < frameWidth) {
+                steps = Steps.of(values, from, size);
             }
-            int end = BitPacking.widthOf(maxDelta - minDelta) >= frameWidth ? sampled : from + size;
-            for (int i = sampled; i < end; i++) {
-                minDelta = Math.min(minDelta, values[i] - values[i - 1]);
-                maxDelta = Math.max(maxDelta, values[i] - values[i - 1]);
-            }
-            return new Spread(min, frameWidth, minDelta, BitPacking.widthOf(maxDelta - minDelta));
+            return new Spread(min, frameWidth, steps.min, steps.width());
         }
 
         int bestWidth() {
