@@ -2,6 +2,7 @@ package io.surety.storage;
 
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.Scratch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -15,6 +16,7 @@ import org.slf4j.LoggerFactory;
 final class Segment {
     private static final Logger LOG = LoggerFactory.getLogger(Segment.class);
     private static final int READ_BATCH_BYTES = 256 << 10;
+    private static final Scratch STORED_BYTES = new Scratch();
 
     private final long sequence;
     private final String path;
@@ -53,7 +55,7 @@ final class Segment {
 
     /** Writes a span that starts where this segment ends, or as much as the limits allow, but at least one record. */
     void append(Span span, SegmentLimits limits) {
-        ByteWriter out = new ByteWriter();
+        ByteWriter out = STORED_BYTES.writer(0);
         if (sizeBytes == 0) {
             SegmentFormat.writeHeader(out);
         }
@@ -144,8 +146,10 @@ final class Segment {
     /** A bad sector is damage like any other. Failing to open the file is not, and throws. */
     private @Nullable ByteReader read(int position, int length) {
         var file = files.get(path);
+        byte[] bytes = STORED_BYTES.writer(length).reserve(0);
         try {
-            return SegmentFormat.read(file, position, length);
+            file.read(position, bytes, 0, length);
+            return new ByteReader(bytes, 0, length);
         } catch (UncheckedIOException e) {
             LOG.warn("Cannot read {}: {}", path, e.getMessage());
             return null;

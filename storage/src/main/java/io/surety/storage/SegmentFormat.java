@@ -43,7 +43,7 @@ final class SegmentFormat {
         return index != null ? new Contents(index, size, true) : scan(read(file, 0, size), after);
     }
 
-    static ByteReader read(DiskFile file, int position, int length) {
+    private static ByteReader read(DiskFile file, int position, int length) {
         byte[] bytes = new byte[length];
         file.read(position, bytes, 0, length);
         return new ByteReader(bytes);

@@ -21,7 +21,10 @@ public interface Block {
         valuesAndCount.accept(column(column), size());
     }
 
-    /** The same values by row. For the column that the block is sorted by, this decodes only around the rows asked for. */
+    /**
+     * The same values by row. For the column that the block is sorted by, this decodes only around the rows asked for, and
+     * nothing for rows that are multiples of a large power of two.
+     */
     default IntToLongFunction byRow(int column) {
         long[] values = column(column);
         return row -> values[row];

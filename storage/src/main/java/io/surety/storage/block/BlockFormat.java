@@ -4,6 +4,8 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.MalformedBytesException;
 import io.surety.protocol.bytes.PackedLongs;
+import io.surety.protocol.bytes.Scratch;
+import java.util.Arrays;
 
 /**
  * A block's bytes: a version, the row count, a directory and the pages. The directory has each page's first value, the
@@ -18,6 +20,8 @@ final class BlockFormat {
     /** Covers the directory of about 100,000 rows. */
     private static final int FIRST_READ_BYTES = 2048;
 
+    private static final Scratch PAGES = new Scratch();
+
     /** Up to {@code length} bytes of a block. */
     interface Parts {
         byte[] get(int offset, int length);
@@ -31,7 +35,7 @@ final class BlockFormat {
         long[] lengths = new long[pages];
         long[] chunk = new long[Math.min(size, PAGE_ROWS)];
         long[] milliseconds = new long[chunk.length];
-        ByteWriter body = new ByteWriter(64 + size * 3);
+        ByteWriter body = PAGES.writer(64 + size * 3);
         for (int page = 0; page < pages; page++) {
             int from = page * PAGE_ROWS;
             int rows = Math.min(PAGE_ROWS, size - from);
@@ -65,7 +69,7 @@ final class BlockFormat {
         if (header.rows > PackedLongs.mostValuesIn(bytes.length)) {
             throw new MalformedBytesException(header.rows + " rows cannot fit in " + bytes.length + " bytes");
         }
-        return new PagedBlock(layout, slide, bytes, header.pagesStart, header.rows);
+        return new PagedBlock(layout, slide, bytes, Directory.read(header, bytes), header.rows);
     }
 
     /** The pages that may hold first values in [low, high]. */
@@ -75,33 +79,23 @@ final class BlockFormat {
         if (head.length < header.pagesStart) {
             head = parts.get(0, header.pagesStart);
         }
-        int pages = Math.ceilDiv(header.rows, PAGE_ROWS);
-        if (pages > PackedLongs.mostValuesIn(head.length)) {
-            throw new MalformedBytesException(pages + " pages cannot be listed in " + head.length + " bytes");
-        }
-        long[] bounds = new long[pages + 1];
-        long[] lengths = new long[pages];
-        ByteReader directory = new ByteReader(head, header.directoryStart, header.pagesStart - header.directoryStart);
-        PackedLongs.read(directory, bounds, 0, pages + 1);
-        PackedLongs.read(directory, lengths, 0, pages);
-
+        Directory all = Directory.read(header, head);
         int first = 0;
-        int offset = header.pagesStart;
-        while (first < pages && bounds[first + 1] < low) {
-            offset += (int) lengths[first++];
+        while (first < all.pages() && all.bounds[first + 1] < low) {
+            first++;
         }
         int end = first;
-        int length = 0;
-        while (end < pages && bounds[end] <= high) {
-            length += (int) lengths[end++];
+        while (end < all.pages() && all.bounds[end] <= high) {
+            end++;
         }
         if (end == first) {
             return PagedBlock.empty(layout, slide);
         }
         int rows = Math.min(header.rows, end * PAGE_ROWS) - first * PAGE_ROWS;
-        return offset + length <= head.length
-                ? new PagedBlock(layout, slide, head, offset, rows)
-                : new PagedBlock(layout, slide, parts.get(offset, length), 0, rows);
+        boolean inHead = all.starts[end] <= head.length;
+        int offset = inHead ? 0 : all.starts[first];
+        byte[] bytes = inHead ? head : parts.get(offset, all.starts[end] - offset);
+        return new PagedBlock(layout, slide, bytes, all.part(first, end, offset), rows);
     }
 
     static int readChunkLength(ByteReader in) {
@@ -122,6 +116,45 @@ final class BlockFormat {
         for (int i = 0; i < rows; i++) {
             milliseconds[i] = stamps[i] & SlideReadings.MILLISECOND_MASK;
             stamps[i] >>>= SlideReadings.MILLISECOND_BITS;
+        }
+    }
+
+    /** Each page's first value and the place of its bytes. Both have one more entry, for the last page's end. */
+    record Directory(long[] bounds, int[] starts) {
+        static final Directory EMPTY = new Directory(new long[1], new int[1]);
+
+        private static Directory read(Header header, byte[] head) {
+            int pages = Math.ceilDiv(header.rows, PAGE_ROWS);
+            if (header.pagesStart < 0
+                    || header.pagesStart > head.length
+                    || pages > PackedLongs.mostValuesIn(head.length)) {
+                throw new MalformedBytesException(pages + " pages cannot be listed in " + head.length + " bytes");
+            }
+            long[] bounds = new long[pages + 1];
+            long[] lengths = new long[pages];
+            ByteReader in = new ByteReader(head, header.directoryStart, header.pagesStart - header.directoryStart);
+            PackedLongs.read(in, bounds, 0, pages + 1);
+            PackedLongs.read(in, lengths, 0, pages);
+            int[] starts = new int[pages + 1];
+            starts[0] = header.pagesStart;
+            for (int page = 0; page < pages; page++) {
+                if (lengths[page] < 0 || lengths[page] > Integer.MAX_VALUE - starts[page]) {
+                    throw new MalformedBytesException("a page cannot be " + lengths[page] + " bytes long");
+                }
+                starts[page + 1] = starts[page] + (int) lengths[page];
+            }
+            return new Directory(bounds, starts);
+        }
+
+        int pages() {
+            return starts.length - 1;
+        }
+
+        /** Of the pages [first, end), in bytes that begin at an offset of the block's. */
+        private Directory part(int first, int end, int offset) {
+            int[] moved = new int[end - first + 1];
+            Arrays.setAll(moved, page -> starts[first + page] - offset);
+            return new Directory(Arrays.copyOfRange(bounds, first, end + 1), moved);
         }
     }
 

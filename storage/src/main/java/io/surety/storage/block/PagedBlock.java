@@ -14,25 +14,24 @@ final class PagedBlock implements Block {
     private final BlockColumns layout;
     private final long slide;
     private final byte[] bytes;
-    private final int pagesStart;
+    private final BlockFormat.Directory directory;
     private final int size;
     private final long[] @Nullable [] columns;
     private @Nullable SpareIds spareIds;
     private int @Nullable [] keyIds;
-    private int @Nullable [] pageStarts;
     private long[] @Nullable [] firstColumnPages = {};
 
-    PagedBlock(BlockColumns layout, long slide, byte[] bytes, int pagesStart, int size) {
+    PagedBlock(BlockColumns layout, long slide, byte[] bytes, BlockFormat.Directory directory, int size) {
         this.layout = layout;
         this.slide = slide;
         this.bytes = bytes;
-        this.pagesStart = pagesStart;
+        this.directory = directory;
         this.size = size;
         columns = new long[layout.stored().length + 1][];
     }
 
     static PagedBlock empty(BlockColumns layout, long slide) {
-        return new PagedBlock(layout, slide, new byte[0], 0, 0);
+        return new PagedBlock(layout, slide, new byte[0], BlockFormat.Directory.EMPTY, 0);
     }
 
     byte[] bytes() {
@@ -117,12 +116,15 @@ final class PagedBlock implements Block {
             return Block.super.byRow(column);
         }
         if (firstColumnPages.length == 0) {
-            firstColumnPages = new long[pageStarts().length][];
+            firstColumnPages = new long[directory.pages()][];
         }
         return this::firstColumnAt;
     }
 
     private long firstColumnAt(int row) {
+        if (row % BlockFormat.PAGE_ROWS == 0) {
+            return directory.bounds()[row / BlockFormat.PAGE_ROWS];
+        }
         long[] page = firstColumnPages[row / BlockFormat.PAGE_ROWS];
         if (page == null) {
             page = new long[Math.min(size, BlockFormat.PAGE_ROWS)];
@@ -135,26 +137,13 @@ final class PagedBlock implements Block {
     /** Decodes one chunk of the page that has a row into values[at...], and returns the page's number of rows. */
     int readChunk(int row, int chunk, long[] values, int at) {
         int page = row / BlockFormat.PAGE_ROWS;
-        int start = pageStarts()[page];
-        ByteReader in = new ByteReader(bytes, start, bytes.length - start);
+        ByteReader in = new ByteReader(bytes);
+        in.skip(directory.starts()[page]);
         skipChunks(in, chunk);
         int length = BlockFormat.readChunkLength(in);
         int rows = Math.min(BlockFormat.PAGE_ROWS, size - page * BlockFormat.PAGE_ROWS);
         PackedLongs.read(new ByteReader(bytes, in.skip(length), length), values, at, rows);
         return rows;
-    }
-
-    private int[] pageStarts() {
-        if (pageStarts == null) {
-            int[] starts = new int[Math.ceilDiv(size, BlockFormat.PAGE_ROWS)];
-            ByteReader in = new ByteReader(bytes, pagesStart, bytes.length - pagesStart);
-            for (int page = 0; page < starts.length; page++) {
-                starts[page] = in.skip(0);
-                skipChunks(in, 1 + columns.length);
-            }
-            pageStarts = starts;
-        }
-        return pageStarts;
     }
 
     private static void skipChunks(ByteReader in, int count) {

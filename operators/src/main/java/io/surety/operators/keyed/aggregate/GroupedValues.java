@@ -55,16 +55,16 @@ public final class GroupedValues {
 
     /** The position of the first value above {@code bound}, among sorted readings. */
     public int firstAbove(long bound) {
-        int from = 0;
-        int to = size;
-        while (from < to) {
-            int middle = (from + to) >>> 1;
-            if (valueAt(middle) <= bound) {
-                from = middle + 1;
-            } else {
-                to = middle;
+        if (size == 0 || valueAt(0) > bound) {
+            return 0;
+        }
+        // Steps are powers of two, since a block knows the values at round rows without decoding.
+        int last = 0;
+        for (int step = Integer.highestOneBit(size); step > 0; step >>= 1) {
+            if (last + step < size && valueAt(last + step) <= bound) {
+                last += step;
             }
         }
-        return from;
+        return last + 1;
     }
 }

@@ -139,14 +139,23 @@ final class PostingCell extends Cell {
         size++;
     }
 
+    /** A cell of steady size keeps its array, since each new one would end as garbage in the old generation. */
     private void reserve(int count) {
         if ((long) count * postingBytes > postings.length - Long.BYTES - tail) {
-            resize(size + count);
+            long wantedBytes = ((long) size + count) * postingBytes;
+            if (wantedBytes + wantedBytes / 8 <= postings.length - Long.BYTES) {
+                moveTo(postings);
+            } else {
+                resize(size + count);
+            }
         }
     }
 
     private void resize(int count) {
-        byte[] moved = new byte[Math.toIntExact((count + count / 4L) * postingBytes + Long.BYTES)];
+        moveTo(new byte[Math.toIntExact((count + count / 4L) * postingBytes + Long.BYTES)]);
+    }
+
+    private void moveTo(byte[] moved) {
         System.arraycopy(postings, head, moved, 0, tail - head);
         postings = moved;
         tail -= head;
