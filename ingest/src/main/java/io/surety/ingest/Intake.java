@@ -22,14 +22,7 @@ final class Intake {
 
     Intake(Loop loop, PartitionMachine machine, Proposer proposer, Borrower borrower) {
         spec = machine.spec();
-        desk = new Submission.Desk(
-                loop,
-                machine,
-                proposer,
-                borrower,
-                new RowChecks(spec.schema()),
-                new Details(spec),
-                new SentBatch(spec.schema()));
+        desk = new Submission.Desk(loop, machine, proposer, borrower, new RowChecks(spec.schema()), new Details(spec));
     }
 
     /** The reply is completed only on the partition's loop. */

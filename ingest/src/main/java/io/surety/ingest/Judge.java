@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Judge {
 
     private static final int CURSORS = 64;
+    private static final SharedBuffers<NumberedBatch> BATCHES = new SharedBuffers<>(NumberedBatch::new);
 
     /** What the current batch knows of one open slide, to spare each row two tree lookups. */
     private static final class Cursor {
@@ -34,9 +35,9 @@ final class Judge {
     private final Allowances allowances;
     private final Tenure tenure;
     private final RowChecks checks;
-    private final ReadingBatch batch;
-    private final NumberedBatch numbered;
     private final Cursor[] cursors = new Cursor[CURSORS];
+    private NumberedBatch numbered;
+    private ReadingBatch batch;
     private long batchNumber;
     private long openReadings;
     private Room room = Room.MOST;
@@ -57,11 +58,13 @@ final class Judge {
 
     /** At the leader, turns a client's batch into the bytes for {@link #judge}. See {@link NumberedBatch#encode}. */
     byte[] number(SentBatch sent, long activeAfter) {
-        return numbered.encode(sent, store.keys(), activeAfter);
+        return BATCHES.of(schema).encode(sent, store.keys(), activeAfter);
     }
 
     Ruling judge(byte[] encoded, long enteredMs, long clockMs) {
         HashKeyTable keys = store.keys();
+        numbered = BATCHES.of(schema);
+        batch = numbered.readings();
         if (!numbered.load(encoded, keys, store.floor())) {
             return new Ruling.Outdated();
         }

@@ -29,8 +29,9 @@ final class Submission {
             Proposer proposer,
             Borrower borrower,
             RowChecks checks,
-            Details details,
-            SentBatch scratch) {}
+            Details details) {}
+
+    private static final SharedBuffers<SentBatch> SENT = new SharedBuffers<>(SentBatch::new);
 
     private final Desk desk;
     private final PartitionMachine machine;
@@ -52,7 +53,7 @@ final class Submission {
     }
 
     void start(byte[] batch, long enteredMs) {
-        SentBatch sent = desk.scratch.load(batch);
+        SentBatch sent = load(batch);
         ReadingBatch readings = sent.readings();
         long[] timesMs = readings.longs(readings.schema().timeColumn());
         long openFromMs = machine.closedOrDueThrough(arrivalMs) * 1000;
@@ -78,6 +79,10 @@ final class Submission {
                 sent.readings().size(),
                 this::ruled,
                 reply::completeExceptionally);
+    }
+
+    private SentBatch load(byte[] batch) {
+        return SENT.of(machine.spec().schema()).load(batch);
     }
 
     private static long earliest(long[] timesMs, int rows) {
@@ -160,7 +165,7 @@ final class Submission {
                 rowsBySlide,
                 rounds++,
                 () -> desk.proposer.hurry(
-                        machine.ingestOf(desk.scratch.load(readings.encode()), Long.MAX_VALUE, Long.MIN_VALUE),
+                        machine.ingestOf(load(readings.encode()), Long.MAX_VALUE, Long.MIN_VALUE),
                         this::ruled,
                         reply::completeExceptionally));
     }

@@ -39,12 +39,15 @@ public final class HashKeyTable implements KeyTable {
     private final boolean sequenced;
     private final long seed;
     private final int parts;
-    private final int stride;
     private final KeySlots slots = new KeySlots(this::hashOfId);
     private final long[] hashes = new long[LOOKUP_ROWS];
 
-    /** For each id: its parts (for text, a hash), then its newest time and, if the stream has one, that sequence. */
+    /** Each id's parts; for text, a hash. */
     private long[] records = new long[0];
+
+    // Of each id's newest reading. Apart from the keys, which a follower seldom needs.
+    private long[] newestMs = new long[0];
+    private long[] newestSequences = new long[0];
 
     private final String[][] texts;
     private int idLimit;
@@ -65,7 +68,6 @@ public final class HashKeyTable implements KeyTable {
         }
         anyText = any;
         sequenced = schema.sequenceColumn() >= 0;
-        stride = parts + (sequenced ? 2 : 1);
         texts = new String[parts][0];
     }
 
@@ -76,7 +78,7 @@ public final class HashKeyTable implements KeyTable {
 
     @Override
     public long longPart(int id, int keyPosition) {
-        return records[Objects.checkIndex(id, idLimit) * stride + keyPosition];
+        return records[Objects.checkIndex(id, idLimit) * parts + keyPosition];
     }
 
     @Override
@@ -147,7 +149,7 @@ public final class HashKeyTable implements KeyTable {
         for (int part = parts - 1; part >= 0; part--) {
             long[] column = batch.longs(keyColumns[part]);
             int equal = 0;
-            for (int at = expectedId * stride + part; equal < run && records[at] == column[row + equal]; at += stride) {
+            for (int at = expectedId * parts + part; equal < run && records[at] == column[row + equal]; at += parts) {
                 equal++;
             }
             run = equal;
@@ -177,7 +179,7 @@ public final class HashKeyTable implements KeyTable {
                 int id = ids[from + i];
                 if (id != ABSENT
                         && (numeric
-                                ? records[id * stride + part] != column[from + i]
+                                ? records[id * parts + part] != column[from + i]
                                 : !texts[part][id].equals(text[from + i]))) {
                     ids[from + i] = find(batch, from + i);
                 }
@@ -189,7 +191,7 @@ public final class HashKeyTable implements KeyTable {
     public void keepActive(int[] ids, int from, int count, long slide) {
         long firstMs = BlockColumns.startMs(slide + 1);
         for (int row = from; row < from + count; row++) {
-            if (ids[row] != ABSENT && records[ids[row] * stride + parts] < firstMs) {
+            if (ids[row] != ABSENT && newestMs[ids[row]] < firstMs) {
                 ids[row] = ABSENT;
             }
         }
@@ -221,18 +223,18 @@ public final class HashKeyTable implements KeyTable {
             if (full) {
                 return ABSENT;
             }
-            if (idLimit * stride == records.length) {
+            if (idLimit * parts == records.length) {
                 resize(Math.min(MAX_KEYS, Math.max(64, idLimit + idLimit / 2)));
             }
             id = idLimit++;
         }
         for (int part = 0; part < parts; part++) {
-            records[id * stride + part] = partOf(batch, row, part);
+            records[id * parts + part] = partOf(batch, row, part);
             if (isText[part]) {
                 setText(part, id, batch.strings(keyColumns[part])[row]);
             }
         }
-        records[id * stride + parts] = Long.MIN_VALUE;
+        newestMs[id] = Long.MIN_VALUE;
         slots.add(id);
         return id;
     }
@@ -244,8 +246,7 @@ public final class HashKeyTable implements KeyTable {
 
     /** Whether this time and sequence come after all the key's readings, which proves that the identity is new. */
     public boolean isAfterNewest(int id, long timeMs, long sequence) {
-        int at = id * stride + parts;
-        return timeMs > records[at] || (sequenced && timeMs == records[at] && sequence > records[at + 1]);
+        return timeMs > newestMs[id] || (sequenced && timeMs == newestMs[id] && sequence > newestSequences[id]);
     }
 
     /** Must be told of every reading that is saved. */
@@ -275,26 +276,28 @@ public final class HashKeyTable implements KeyTable {
     }
 
     private void setNewest(int id, long timeMs, long sequence) {
-        records[id * stride + parts] = timeMs;
+        newestMs[id] = timeMs;
         if (sequenced) {
-            records[id * stride + parts + 1] = sequence;
+            newestSequences[id] = sequence;
         }
     }
 
     void write(ByteWriter out) {
         out.putVarint(idLimit).putVarint(sweepHand);
         long[] column = new long[idLimit];
-        for (int field = 0; field < stride; field++) {
-            boolean text = field < parts && isText[field];
+        for (int part = 0; part < parts; part++) {
+            boolean text = isText[part];
             for (int id = 0; id < idLimit; id++) {
                 if (text) {
-                    out.putString(texts[field][id]);
+                    out.putString(texts[part][id]);
                 } else {
-                    column[id] = records[id * stride + field];
+                    column[id] = records[id * parts + part];
                 }
             }
             PackedLongs.write(out, column, 0, text ? 0 : idLimit);
         }
+        PackedLongs.write(out, newestMs, 0, idLimit);
+        PackedLongs.write(out, newestSequences, 0, sequenced ? idLimit : 0);
     }
 
     static HashKeyTable read(StreamSchema schema, long seed, ByteReader in) {
@@ -302,27 +305,29 @@ public final class HashKeyTable implements KeyTable {
         keys.idLimit = in.getCount(MAX_KEYS);
         keys.sweepHand = in.getCount(keys.idLimit);
         keys.resize(keys.idLimit);
-        for (int field = 0; field < keys.stride; field++) {
-            keys.readField(in, field);
+        for (int part = 0; part < keys.parts; part++) {
+            keys.readPart(in, part);
         }
+        PackedLongs.read(in, keys.newestMs, 0, keys.idLimit);
+        PackedLongs.read(in, keys.newestSequences, 0, keys.sequenced ? keys.idLimit : 0);
         for (int id = 0; id < keys.idLimit; id++) {
             keys.slots.add(id);
         }
         return keys;
     }
 
-    private void readField(ByteReader in, int field) {
+    private void readPart(ByteReader in, int part) {
         long[] column = new long[idLimit];
-        if (field < parts && isText[field]) {
+        if (isText[part]) {
             for (int id = 0; id < idLimit; id++) {
-                setText(field, id, in.getString());
-                column[id] = hashOfText(texts[field][id]);
+                setText(part, id, in.getString());
+                column[id] = hashOfText(texts[part][id]);
             }
         } else {
             PackedLongs.read(in, column, 0, idLimit);
         }
         for (int id = 0; id < idLimit; id++) {
-            records[id * stride + field] = column[id];
+            records[id * parts + part] = column[id];
         }
     }
 
@@ -339,7 +344,7 @@ public final class HashKeyTable implements KeyTable {
         for (int left = Math.min(idLimit, sweepIds); left > 0; left--) {
             int id = sweepHand;
             sweepHand = (id + 1) % idLimit;
-            if (StreamSchema.slideOf(records[id * stride + parts]) <= floor) {
+            if (StreamSchema.slideOf(newestMs[id]) <= floor) {
                 slots.remove(id);
                 reuses++;
                 return id;
@@ -349,7 +354,9 @@ public final class HashKeyTable implements KeyTable {
     }
 
     private void resize(int ids) {
-        records = Arrays.copyOf(records, Math.multiplyExact(ids, stride));
+        records = Arrays.copyOf(records, Math.multiplyExact(ids, parts));
+        newestMs = Arrays.copyOf(newestMs, ids);
+        newestSequences = Arrays.copyOf(newestSequences, sequenced ? ids : 0);
         for (int part = 0; anyText && part < parts; part++) {
             texts[part] = Arrays.copyOf(texts[part], isText[part] ? ids : 0);
         }
@@ -359,7 +366,7 @@ public final class HashKeyTable implements KeyTable {
         for (int part = 0; part < parts; part++) {
             if (isText[part]
                     ? !texts[part][id].equals(batch.strings(keyColumns[part])[row])
-                    : records[id * stride + part] != batch.longs(keyColumns[part])[row]) {
+                    : records[id * parts + part] != batch.longs(keyColumns[part])[row]) {
                 return false;
             }
         }
@@ -392,7 +399,7 @@ public final class HashKeyTable implements KeyTable {
     private long hashOfId(int id) {
         long hash = seed;
         for (int part = 0; part < parts; part++) {
-            hash = mix(hash, records[id * stride + part]);
+            hash = mix(hash, records[id * parts + part]);
         }
         return hash;
     }

@@ -28,6 +28,11 @@ public final class SlideReadings {
     private int[] stamps = new int[0];
     private int size;
 
+    /** A bit for each key id, less its high bits, of the first {@link #markedRows} rows. */
+    private long[] keyMarks = {};
+
+    private int markedRows;
+
     private int scans;
     /** Linear probing over row + 1, for the first {@link #indexedRows} rows. */
     private int[] index = new int[0];
@@ -114,6 +119,9 @@ public final class SlideReadings {
 
     /** DUPLICATE or CONFLICT if the slide holds the identity of a row, otherwise null. */
     public @Nullable Verdict compare(int keyId, ReadingBatch batch, int row) {
+        if (!mayHoldKey(keyId)) {
+            return null;
+        }
         int stamp = stampOf(keyId, batch.longs(layout.timeColumn())[row]);
         long sequence = batch.sequenceOf(row);
         int saved = scans < SCANS_BEFORE_INDEXING ? scan(stamp, sequence) : lookUp(stamp, sequence);
@@ -174,6 +182,20 @@ public final class SlideReadings {
 
     private long sequenceAt(int row) {
         return layout.sequenced() ? columns[layout.valueCount()][row] : 0;
+    }
+
+    /** When seconds overtake each other, the earlier one's keys are new to it. Marks show that for less than an index. */
+    private boolean mayHoldKey(int keyId) {
+        int words = Integer.highestOneBit(stamps.length / Byte.SIZE | 1);
+        if (keyMarks.length != words) {
+            keyMarks = new long[words];
+            markedRows = 0;
+        }
+        for (; markedRows < size; markedRows++) {
+            int id = stamps[markedRows] >>> MILLISECOND_BITS;
+            keyMarks[(id / Long.SIZE) & (words - 1)] |= 1L << id;
+        }
+        return (keyMarks[(keyId / Long.SIZE) & (words - 1)] & (1L << keyId)) != 0;
     }
 
     private int scan(int stamp, long sequence) {
