@@ -8,13 +8,14 @@ import io.surety.cluster.control.ControlCalls;
 import io.surety.cluster.control.ControlReplica;
 import io.surety.cluster.control.ControlView;
 import io.surety.cluster.control.NodeReport;
-import io.surety.cluster.dataflow.Dataflow;
 import io.surety.cluster.dataflow.FanIn;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.dataflow.StateBudget;
 import io.surety.cluster.feed.FeedStore;
 import io.surety.cluster.gateway.ClientRequests;
 import io.surety.cluster.gateway.StatusReport;
+import io.surety.cluster.hosting.ReplicaHealth;
+import io.surety.cluster.hosting.Replicas;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Formation;
 import io.surety.cluster.net.Links;
@@ -40,7 +41,7 @@ final class Member {
     private final Formation formation;
     private final NodeAddress address;
     private final NodeServices services;
-    private final Dataflow dataflow;
+    private final Replicas replicas;
     private final ClientRequests requests;
     private @Nullable ControlReplica controlReplica;
     private long standbyVersion = -1;
@@ -54,12 +55,13 @@ final class Member {
         FeedStore feeds = new FeedStore(links, control, settings.fileSizes().feeds());
         FanIn fanIn = new FanIn(links, control, feeds.reader(), new CombiningTree(settings.fanIn()));
         this.services = new NodeServices(links, control, feeds, fanIn, new StateBudget(platform.heapBytes()));
-        this.dataflow = new Dataflow(services);
+        this.replicas = new Replicas(services);
         this.requests = new ClientRequests(services);
         links.rpc()
                 .serve(
                         NodeReport.ASK,
-                        _ -> NodeReport.make(platform.mainLoop(), dataflow.load(controlReplica), services.feeds()));
+                        _ -> NodeReport.make(
+                                platform.mainLoop(), replicas.health().load(controlReplica), services.feeds()));
         control.onChange(this::followController);
         links.consensus().onWanted(this::answerFor);
         placeControlReplica();
@@ -105,9 +107,9 @@ final class Member {
                 Stream.ofNullable(services.control().waitingFor()).toList()));
         ControlReplica replica = controlReplica;
         if (replica != null && !services.control().map().control().inTransitAt(address.id())) {
-            parts.add(Dataflow.askHealth(loop, "the control group", replica.loop(), replica::waitingFor));
+            parts.add(ReplicaHealth.ask(loop, "the control group", replica.loop(), replica::waitingFor));
         }
-        parts.addAll(dataflow.waitingFor());
+        parts.addAll(replicas.health().waitingFor());
         return Async.all(loop, parts)
                 .thenApply(all -> all.stream().flatMap(List::stream).toList());
     }
@@ -115,7 +117,7 @@ final class Member {
     private void followController() {
         ControlState state = services.control().state();
         placeControlReplica();
-        dataflow.update(state);
+        replicas.update(state);
         if (state.map().version() != standbyVersion) {
             standbyVersion = state.map().version();
             services.links().peers().setStandby(state.map().partnersOf(address.id()));

@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Saves an operator's state now and then, so that a restart replays minutes of its input, not a whole window. */
-final class CheckpointFile {
+public final class CheckpointFile {
     private static final int FORMAT_VERSION = 1;
     private static final long MIN_MS_BETWEEN = 15_000;
 
@@ -21,7 +21,7 @@ final class CheckpointFile {
     private boolean saving;
     private boolean deleted;
 
-    CheckpointFile(Platform platform, Loop loop, String path, long minSlidesBetween) {
+    public CheckpointFile(Platform platform, Loop loop, String path, long minSlidesBetween) {
         this.platform = platform;
         this.loop = loop;
         this.path = path;
@@ -29,21 +29,21 @@ final class CheckpointFile {
         this.dueAtMs = platform.clock().monotonicMs() + MIN_MS_BETWEEN;
     }
 
-    byte @Nullable [] read() {
+    public byte @Nullable [] read() {
         return CheckedFile.read(platform.disk(), path, FORMAT_VERSION);
     }
 
     /** Notes the slide of what was read. */
-    void restoredAt(long slide) {
+    public void restoredAt(long slide) {
         savedSlide = slide;
     }
 
     /** The slide that a restart would begin from, or Long.MAX_VALUE. */
-    long slide() {
+    public long slide() {
         return savedSlide;
     }
 
-    void maybeSave(long slide, Supplier<byte[]> content) {
+    public void maybeSave(long slide, Supplier<byte[]> content) {
         long nowMs = platform.clock().monotonicMs();
         if (saving || slide < dueAtSlide || nowMs < dueAtMs) {
             return;
@@ -65,7 +65,7 @@ final class CheckpointFile {
                 });
     }
 
-    void delete() {
+    public void delete() {
         deleted = true;
         platform.disk().delete(path);
     }

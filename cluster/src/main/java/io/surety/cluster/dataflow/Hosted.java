@@ -5,7 +5,7 @@ import io.surety.platform.Loop;
 import java.util.List;
 
 /** A replica of one part of the dataflow on this node. Its methods run on its loop. */
-interface Hosted {
+public interface Hosted {
     Loop loop();
 
     /** Brings it in line with a new control state. */

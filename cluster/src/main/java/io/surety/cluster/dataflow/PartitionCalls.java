@@ -14,18 +14,18 @@ import java.util.List;
 /** What is asked of a partition. */
 public final class PartitionCalls {
     /** Asks for the counts of one measure and value range in the closed slides past {@code after}. */
-    record CountsRequest(FeedId blocks, long countsId, ValueRange range, long after) {}
+    public record CountsRequest(FeedId blocks, long countsId, ValueRange range, long after) {}
 
     /** Asks what has changed in the slides that follow, open or not, given the version known of each. */
-    record OpenRequest(CountsRequest counts, List<Long> knownVersions) {}
+    public record OpenRequest(CountsRequest counts, List<Long> knownVersions) {}
 
     /**
      * The counts of some of a slide's saved readings, sliced to a range.
      *
      * @param version how many readings were counted, or {@link #CLOSED}
      */
-    record Piece(long slide, long version, byte[] counts) {
-        static final long CLOSED = Long.MAX_VALUE;
+    public record Piece(long slide, long version, byte[] counts) {
+        public static final long CLOSED = Long.MAX_VALUE;
     }
 
     /** Asks how far past {@code after} a task's rows are, up to a limit. */
@@ -35,7 +35,7 @@ public final class PartitionCalls {
     public record RowsReached(long through, long rowCount) {}
 
     /** Asks a parent for the readings of a child's keys in the closed slides past {@code after}, but for the first {@code skipped}. */
-    record ExtractRequest(FeedId blocks, HashRange keys, long after, int skipped) {}
+    public record ExtractRequest(FeedId blocks, HashRange keys, long after, int skipped) {}
 
     /** A client's batch, and the stream's clock when a node took it in. */
     public record Send(long enteredMs, byte[] batch) {}
@@ -48,7 +48,7 @@ public final class PartitionCalls {
                     in -> new Send(in.getLong(), in.getBytes())),
             new Codec<>((out, receipt) -> receipt.write(out), Receipt::read));
 
-    static final Method<ExtractRequest, Extract> EXTRACT = new Method<>(
+    public static final Method<ExtractRequest, Extract> EXTRACT = new Method<>(
             "partition.extract",
             Network.Lane.BULK,
             new Codec<>(
@@ -65,9 +65,10 @@ public final class PartitionCalls {
                             in.getCount(Integer.MAX_VALUE))),
             new Codec<>((out, extract) -> extract.write(out), Extract::read));
 
-    static final Method<byte[], byte[]> LEND = new Method<>("lend", Network.Lane.URGENT, Codec.BYTES, Codec.BYTES);
+    public static final Method<byte[], byte[]> LEND =
+            new Method<>("lend", Network.Lane.URGENT, Codec.BYTES, Codec.BYTES);
 
-    static final Method<CountsRequest, Span> COUNTS = new Method<>(
+    public static final Method<CountsRequest, Span> COUNTS = new Method<>(
             "partition.counts",
             Network.Lane.URGENT,
             new Codec<>(
@@ -84,7 +85,7 @@ public final class PartitionCalls {
                             in.getSigned())),
             Codec.SPAN);
 
-    static final Method<OpenRequest, List<Piece>> OPEN_COUNTS = new Method<>(
+    public static final Method<OpenRequest, List<Piece>> OPEN_COUNTS = new Method<>(
             "partition.open-counts",
             Network.Lane.URGENT,
             new Codec<>(
@@ -116,7 +117,7 @@ public final class PartitionCalls {
                     in -> new RowsReached(in.getSigned(), in.getVarint())));
 
     /** For a reader who has all earlier rows. Unlike a read of the feed, it may give a base slide's changes alone. */
-    static final Method<RowsRequest, Span> NEXT_ROWS =
+    public static final Method<RowsRequest, Span> NEXT_ROWS =
             new Method<>("partition.next-rows", Network.Lane.URGENT, ROWS_REACHED.request(), Codec.SPAN);
 
     private PartitionCalls() {}

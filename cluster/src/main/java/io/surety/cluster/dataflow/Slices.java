@@ -5,11 +5,11 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 
 /** Runs a long job in short slices, so that it shares its loop. At most one slice is queued. */
-final class Slices {
+public final class Slices {
     private final Nudge nudge;
 
     /** {@code slice} says whether it has more to do. */
-    Slices(Executor loop, BooleanSupplier slice) {
+    public Slices(Executor loop, BooleanSupplier slice) {
         this.nudge = new Nudge(loop, () -> {
             if (slice.getAsBoolean()) {
                 wake();
@@ -17,7 +17,7 @@ final class Slices {
         });
     }
 
-    void wake() {
+    public void wake() {
         nudge.run();
     }
 }

@@ -17,18 +17,18 @@ public final class StateBudget {
     }
 
     /** One operator's part, used on its loop. */
-    final class Claim {
+    public final class Claim {
         private long heldBytes;
 
         /** Says whether it may keep so much. When the budget is spent, those above the mean give way. */
-        boolean hold(long bytes) {
+        public boolean hold(long bytes) {
             long total = totalBytes.addAndGet(bytes - heldBytes);
             int count = holders.addAndGet(Long.signum(bytes) - Long.signum(heldBytes));
             heldBytes = bytes;
             return total <= limitBytes || bytes * count < total;
         }
 
-        void release() {
+        public void release() {
             hold(0);
         }
     }

@@ -1,2 +1,2 @@
-/** The operators that run at partitions and value ranges. */
+/** What partitions and value ranges are asked, and what their operators share. */
 package io.surety.cluster.dataflow;

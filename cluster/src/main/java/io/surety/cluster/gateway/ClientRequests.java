@@ -15,6 +15,7 @@ import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Links;
 import io.surety.cluster.net.Method;
+import io.surety.cluster.results.Subscriptions;
 import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.StreamRoute;

@@ -1,2 +1,2 @@
-/** Serves clients' requests and subscriptions. */
+/** Serves clients' requests. */
 package io.surety.cluster.gateway;

@@ -21,6 +21,9 @@ public final class LoadMeter {
     /** A survey that is repeated round a silent node gets the same figures, as a moment's would be noise. */
     private static final long LEAST_PERIOD_MS = 750;
 
+    /** The root gives up on an estimate after this long. */
+    private static final long MAX_LAG_FOR_ESTIMATES_MS = 250;
+
     private final Platform platform;
     private final List<Worker> workers = new ArrayList<>();
     private final Map<String, PartLoop> loops = new TreeMap<>();
@@ -58,11 +61,13 @@ public final class LoadMeter {
         return loops.computeIfAbsent(part, _ -> new PartLoop(platform, worker, nanosByTask, () -> lastBusy));
     }
 
-    /** How long a hosted part's worker is known to have been behind. It is watched only from the first such call. */
-    public long lagMs(String part) {
-        return Objects.requireNonNull(loops.get(part))
-                .worker()
-                .lagMs(platform.clock().monotonicMs());
+    /**
+     * Estimates are asked for again and again while results are late, so queueing them at a worker that is behind would
+     * feed an overload. A part's worker is watched only from the first such call.
+     */
+    public boolean isTooBusyForEstimates(String part) {
+        Worker worker = Objects.requireNonNull(loops.get(part)).worker();
+        return worker.lagMs(platform.clock().monotonicMs()) > MAX_LAG_FOR_ESTIMATES_MS;
     }
 
     public Usage read() {

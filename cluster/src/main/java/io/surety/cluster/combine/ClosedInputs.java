@@ -1,0 +1,155 @@
+package io.surety.cluster.combine;
+
+import io.surety.cluster.catalog.PartitionEntry;
+import io.surety.cluster.dataflow.NodeServices;
+import io.surety.cluster.dataflow.PartitionCalls;
+import io.surety.cluster.feed.FeedReader;
+import io.surety.cluster.net.Answer;
+import io.surety.cluster.net.Async;
+import io.surety.cluster.net.ClusterClock;
+import io.surety.cluster.net.Rpc;
+import io.surety.cluster.tree.Branch;
+import io.surety.operators.counts.ValueRange;
+import io.surety.platform.Loop;
+import io.surety.storage.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Pulls closed slides' counts from the branches of a scope, for a range owner or a combiner. The branches hold each key
+ * once, and each is asked only for what follows its last answer, so no contribution can count twice.
+ */
+public final class ClosedInputs {
+    private static final Span NOTHING = Span.empty(Long.MIN_VALUE, Long.MIN_VALUE);
+    /** How long after a slide's close its counts normally take to come up one level of the tree. */
+    private static final long DUE_MS_PER_LEVEL = 35;
+
+    private final NodeServices services;
+    private final Loop loop;
+    private final CountsScope scope;
+    private final Runnable onAnswer;
+    private List<PartitionEntry> owners = List.of();
+    private List<Input> inputs = List.of();
+    private long after;
+
+    private static final class Input {
+        final Branch branch;
+        Span pending = NOTHING;
+        ValueRange pendingRange = ValueRange.ALL;
+        boolean pulling;
+        long askedAfter;
+
+        Input(Branch branch) {
+            this.branch = branch;
+        }
+    }
+
+    public ClosedInputs(NodeServices services, Loop loop, CountsScope scope, Runnable onAnswer) {
+        this.services = services;
+        this.loop = loop;
+        this.scope = scope;
+        this.onAnswer = onAnswer;
+    }
+
+    /**
+     * Turns to the partitions that hold the slide past this one, and says whether there are any. One that was split
+     * supplies none past its fence.
+     */
+    public boolean follow(long slide) {
+        List<PartitionEntry> current = scope.ownersOf(services.control().map(), slide + 1);
+        if (slide != after || !current.equals(owners)) {
+            after = slide;
+            owners = current;
+            inputs = services.fanIn().tree().branchesOf(owners).stream()
+                    .map(this::inputOf)
+                    .toList();
+        }
+        return !owners.isEmpty();
+    }
+
+    /** The slide up to which every branch has answered for this range. */
+    public long through(ValueRange range) {
+        long through = Long.MAX_VALUE;
+        for (Input input : inputs) {
+            if (!input.pendingRange.equals(range)) {
+                input.pending = NOTHING;
+            }
+            through = Math.min(through, input.pending.through());
+        }
+        return through;
+    }
+
+    /** The branches' counts, by slide, of the next slides up to one that all have answered for. */
+    public SortedMap<Long, List<byte[]>> contributions(long through) {
+        SortedMap<Long, List<byte[]>> contributions = new TreeMap<>();
+        for (Input input : inputs) {
+            for (Span.Item item : input.pending.slice(after, through).items()) {
+                contributions
+                        .computeIfAbsent(item.slide(), _ -> new ArrayList<>())
+                        .add(item.value());
+            }
+        }
+        return contributions;
+    }
+
+    /** Asks every branch that has not answered for the next slide. */
+    public void pull(ValueRange range) {
+        inputs.stream()
+                .filter(input -> !input.pulling && input.pending.through() <= after)
+                .forEach(input -> pull(input, range));
+    }
+
+    public void stop() {
+        inputs = List.of();
+    }
+
+    /** A request for slides that have since been skipped is abandoned, since their blocks may be gone. */
+    private Input inputOf(Branch branch) {
+        return inputs.stream()
+                .filter(input -> input.branch.equals(branch) && (!input.pulling || input.askedAfter == after))
+                .findFirst()
+                .orElseGet(() -> new Input(branch));
+    }
+
+    private void pull(Input input, ValueRange range) {
+        input.pulling = true;
+        input.askedAfter = after;
+        Async.insist(loop, () -> inputs.contains(input), () -> ask(input.branch, range), answer -> {
+            input.pulling = false;
+            input.pending = answer.value();
+            input.pendingRange = range;
+            onAnswer.run();
+        });
+    }
+
+    private CompletableFuture<Answer<Span>> ask(Branch branch, ValueRange range) {
+        Rpc rpc = services.links().rpc();
+        List<String> hosts = services.control().replicas(scope.hostOf(branch));
+        PartitionCalls.CountsRequest request = scope.request(branch, range, after);
+        long patienceMs = patienceMs(branch);
+        if (!branch.isLeaf()) {
+            return rpc.askAny(
+                    hosts, patienceMs, CombinerCalls.COUNTS, new CombinerCalls.About<>(branch.keys(), request));
+        }
+        // The first replica leads, and so closes a slide before the others.
+        return hosts.contains(services.links().self())
+                ? rpc.askAny(hosts, patienceMs, PartitionCalls.COUNTS, request)
+                : rpc.askInTurn(hosts, patienceMs, PartitionCalls.COUNTS, request);
+    }
+
+    /** Among hundreds of nodes one is always slow, so a second replica is asked as soon as a slide is overdue. */
+    private long patienceMs(Branch branch) {
+        long nowMs = services.links().clock().nowMs();
+        return services.control().map().stream(scope.streamId())
+                .filter(stream -> stream.definition().wallClock() && nowMs != ClusterClock.UNKNOWN)
+                .map(stream -> (after + 1) * 1000
+                        + stream.schema().latenessMs()
+                        + (branch.height() + 1) * DUE_MS_PER_LEVEL
+                        - nowMs)
+                .filter(untilDueMs -> untilDueMs > 0 && untilDueMs < FeedReader.PATIENCE_FOR_NEW_MS)
+                .orElse(FeedReader.PATIENCE_FOR_NEW_MS);
+    }
+}

@@ -1,0 +1,32 @@
+package io.surety.cluster.combine;
+
+import io.surety.cluster.dataflow.PartitionCalls;
+import io.surety.cluster.net.Codec;
+import io.surety.cluster.net.Method;
+import io.surety.platform.Network;
+import io.surety.protocol.HashRange;
+import io.surety.storage.Span;
+import java.util.List;
+
+/** What is asked of a combiner of counts: the same as of a partition, about all the partitions of some keys. */
+final class CombinerCalls {
+    /** A request as it would go to the branch's first partition, with the keys that it is about instead. */
+    record About<Q>(HashRange keys, Q request) {}
+
+    static final Method<About<PartitionCalls.CountsRequest>, Span> COUNTS = about("tree.counts", PartitionCalls.COUNTS);
+
+    static final Method<About<PartitionCalls.OpenRequest>, List<PartitionCalls.Piece>> OPEN_COUNTS =
+            about("tree.open-counts", PartitionCalls.OPEN_COUNTS);
+
+    private CombinerCalls() {}
+
+    private static <Q, A> Method<About<Q>, A> about(String name, Method<Q, A> direct) {
+        Codec<About<Q>> request = new Codec<>(
+                (out, about) -> direct.request()
+                        .write(out.putVarint(about.keys.from()).putVarint(about.keys.to()), about.request),
+                in -> new About<>(
+                        new HashRange(in.getVarint(), in.getVarint()),
+                        direct.request().read(in)));
+        return new Method<>(name, Network.Lane.URGENT, request, direct.reply());
+    }
+}

@@ -1,0 +1,107 @@
+package io.surety.cluster.hosting;
+
+import io.surety.cluster.catalog.ClusterMap;
+import io.surety.cluster.catalog.ControlState;
+import io.surety.cluster.catalog.CountsEntry;
+import io.surety.cluster.catalog.PartitionEntry;
+import io.surety.cluster.catalog.Placement;
+import io.surety.cluster.catalog.StreamEntry;
+import io.surety.cluster.combine.Combiners;
+import io.surety.cluster.dataflow.Hosted;
+import io.surety.cluster.dataflow.NodeServices;
+import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.load.LoadMeter;
+import io.surety.cluster.load.PartLoop;
+import io.surety.cluster.partition.PartitionHost;
+import io.surety.cluster.range.RangeHost;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+
+/** Starts and deletes this node's replicas as the controller places them. Used on the main loop. */
+public final class Replicas {
+    private final NodeServices services;
+    private final Map<String, Hosted> hosted = new TreeMap<>();
+    private final Set<String> inTransit = new HashSet<>();
+    private final LoadMeter meter;
+    private final Combiners combiners;
+    private final ReplicaHealth health;
+    private long placedVersion = -1;
+
+    public Replicas(NodeServices services) {
+        this.services = services;
+        this.meter = new LoadMeter(services.links().platform());
+        this.combiners = new Combiners(services, meter);
+        this.health = new ReplicaHealth(services, meter, hosted, inTransit);
+        new ReplicaCalls(meter, hosted).serve(services.links().rpc());
+    }
+
+    public void update(ControlState state) {
+        if (state.map().version() != placedVersion) {
+            placedVersion = state.map().version();
+            place(state.map());
+            combiners.mapChanged();
+        }
+        hosted.values().forEach(host -> host.loop().execute(() -> host.update(state)));
+    }
+
+    public ReplicaHealth health() {
+        return health;
+    }
+
+    private void place(ClusterMap map) {
+        Set<String> unwanted = new TreeSet<>(hosted.keySet());
+        inTransit.clear();
+        for (StreamEntry stream : map.startedStreams()) {
+            for (PartitionEntry partition : stream.partitions()) {
+                FeedId blocks = FeedId.blocks(stream.id(), partition.number());
+                // A replica that this run has deleted has forgotten its votes, like one that restarted.
+                boolean brandNew = services.control()
+                                .newToThisRun(Math.max(
+                                        partition.version(),
+                                        Objects.requireNonNull(stream.start()).version()))
+                        && !meter.hasHosted(blocks.toString());
+                host(
+                        blocks,
+                        partition.placement(),
+                        unwanted,
+                        loop -> new PartitionHost(services, loop, stream, partition, brandNew));
+            }
+            for (CountsEntry counts : stream.counts()) {
+                for (int index = 0; index < counts.ranges().size(); index++) {
+                    int range = index;
+                    host(
+                            FeedId.counts(counts.id(), range),
+                            counts.ranges().get(range).placement(),
+                            unwanted,
+                            loop -> new RangeHost(services, loop, stream, counts, range));
+                }
+            }
+        }
+        for (String name : unwanted) {
+            Hosted host = Objects.requireNonNull(hosted.remove(name));
+            if (host instanceof PartitionHost partition) {
+                partition.leaveGroup();
+            }
+            host.loop().execute(host::delete);
+        }
+    }
+
+    private void host(FeedId id, Placement placement, Set<String> unwanted, Function<PartLoop, Hosted> start) {
+        String name = id.toString();
+        if (placement.inTransitAt(services.links().self())) {
+            inTransit.add(name);
+        }
+        if (placement.hosts().contains(services.links().self()) && !unwanted.remove(name)) {
+            List<String> alike = hosted.keySet().stream()
+                    .filter(other -> other.startsWith(id.family() + "-"))
+                    .toList();
+            hosted.put(name, start.apply(meter.loopOf(name, alike)));
+        }
+    }
+}

@@ -1,0 +1,259 @@
+package io.surety.cluster.partition;
+
+import io.surety.cluster.catalog.ControlState;
+import io.surety.cluster.catalog.CountsEntry;
+import io.surety.cluster.catalog.PartitionEntry;
+import io.surety.cluster.catalog.StreamEntry;
+import io.surety.cluster.catalog.TaskEntry;
+import io.surety.cluster.control.PartitionOrders;
+import io.surety.cluster.dataflow.Hosted;
+import io.surety.cluster.dataflow.Milestone;
+import io.surety.cluster.dataflow.NodeServices;
+import io.surety.cluster.dataflow.PartitionCalls;
+import io.surety.cluster.feed.Feed;
+import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.load.PartLoop;
+import io.surety.cluster.net.Async;
+import io.surety.cluster.net.Leaders;
+import io.surety.cluster.net.Links;
+import io.surety.consensus.GroupSpec;
+import io.surety.ingest.Extract;
+import io.surety.ingest.Partition;
+import io.surety.ingest.PartitionSpec;
+import io.surety.ingest.Traffic;
+import io.surety.platform.Loop;
+import io.surety.protocol.SuretyException;
+import io.surety.storage.Span;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** A partition's replica with the operators that read its blocks: its counter, and each task's keyed operators. */
+public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
+    private final NodeServices services;
+    private final PartLoop loop;
+    private final int index;
+    private final String groupName;
+    private final ClusterContext context;
+    private final Feed blocks;
+    private final Partition partition;
+    private final BlockCounter counter;
+    private final HeadStart headStart;
+    private final Handover handover;
+    private final Map<Long, RowProducer> producers = new TreeMap<>();
+    private boolean hasCaughtUp;
+    private boolean deleted;
+
+    /** Called on the main loop. */
+    public PartitionHost(
+            NodeServices services, PartLoop loop, StreamEntry stream, PartitionEntry entry, boolean brandNew) {
+        this.services = services;
+        this.loop = loop;
+        this.index = entry.number();
+        this.groupName = stream.groupOf(index);
+        Links links = services.links();
+        this.context = new ClusterContext(links, services.control().state(), stream);
+        this.blocks = services.feeds().open(FeedId.blocks(stream.id(), index), loop, this);
+        GroupSpec group = new GroupSpec(
+                groupName,
+                entry.placement().founders(),
+                brandNew,
+                entry.placement().replicas());
+        PartitionSpec spec =
+                new PartitionSpec(stream.schema(), index, entry.keys(), stream.originOf(entry), entry.parent() != null);
+        this.partition = new Partition(
+                links.platform(),
+                loop,
+                spec,
+                context,
+                blocks::log,
+                this,
+                machine -> links.consensus().open(group, machine, loop));
+        this.counter = new BlockCounter(partition, blocks);
+        this.headStart = new HeadStart(loop, context, partition, counter);
+        this.handover = new Handover(services, loop, stream.id(), entry, partition);
+        Leaders.Office office = links.leaders().open(groupName, partition.group(), loop);
+        office.serve(PartitionCalls.INGEST, send -> {
+            DiskSpace.requireRoom(links.platform());
+            return partition.ingest(send.batch(), send.enteredMs());
+        });
+        office.serve(PartitionOrders.FENCE, handover::fence);
+        office.serve(PartitionCalls.LEND, partition::lend);
+        office.serve(
+                PartitionOrders.SYNC,
+                version -> Async.then(loop, services.control().reached(version), state -> {
+                    context.update(state);
+                    return deleted
+                            ? Async.unavailable(groupName + " has left this node")
+                            : partition.sync().thenApply(_ -> true);
+                }));
+    }
+
+    @Override
+    public Loop loop() {
+        return loop;
+    }
+
+    @Override
+    public void update(ControlState state) {
+        long clockBeforeMs = context.clockMs();
+        context.update(state);
+        StreamEntry stream = context.stream();
+        if (!context.wallClock()
+                && context.clockMs() != clockBeforeMs
+                && partition.group().leads()) {
+            // Whoever moved the clock may have died before telling this partition.
+            loop.when(partition.sync(), _ -> {}, Async::expected);
+        }
+        PartitionEntry entry = stream.partition(index).orElse(null);
+        if (entry == null) {
+            return;
+        }
+        partition
+                .group()
+                .steer(entry.placement().members(), entry.placement().replicas().getFirst());
+        blocks.setGrowing(entry.placement().replicas().contains(services.links().self()));
+        handover.update(entry);
+        Set<Long> unwanted = new TreeSet<>(producers.keySet());
+        for (TaskEntry task : state.map().tasksOf(stream.id())) {
+            if (task.plan().keyed() != null && !unwanted.remove(task.id())) {
+                producers.put(task.id(), new RowProducer(services, loop, partition, stream, entry, task));
+            }
+        }
+        unwanted.forEach(task -> Objects.requireNonNull(producers.remove(task)).delete());
+        producers.values().forEach(producer -> producer.update(entry, state.map()));
+    }
+
+    public CompletableFuture<Span> counts(PartitionCalls.CountsRequest request) {
+        return counter.counts(countsEntry(request.countsId()), request.range(), request.after());
+    }
+
+    public CompletableFuture<List<PartitionCalls.Piece>> openCounts(PartitionCalls.OpenRequest request) {
+        // A replica that is still catching up would answer with next to nothing, and be believed.
+        // One that has only lost its leader has all there is.
+        String obstacle = partition.group().status().waitingFor();
+        hasCaughtUp |= obstacle == null;
+        if (!hasCaughtUp) {
+            throw SuretyException.unavailable(groupName + ": " + obstacle);
+        }
+        PartitionCalls.CountsRequest wanted = request.counts();
+        return CompletableFuture.completedFuture(counter.changedPieces(
+                countsEntry(wanted.countsId()), wanted.range(), wanted.after(), request.knownVersions()));
+    }
+
+    public CompletableFuture<PartitionCalls.RowsReached> rowsReached(PartitionCalls.RowsRequest request) {
+        return producerOf(request.taskId()).reached(request.after(), request.limit());
+    }
+
+    public CompletableFuture<Span> nextRows(PartitionCalls.RowsRequest request) {
+        return producerOf(request.taskId()).follow(request.after(), request.limit());
+    }
+
+    public CompletableFuture<Extract> extract(PartitionCalls.ExtractRequest request) {
+        return counter.whenClosedPast(
+                request.after(),
+                through -> Extract.of(partition.blocks(), request.keys(), request.after(), request.skipped(), through));
+    }
+
+    public CompletableFuture<Traffic> traffic() {
+        if (deleted || partition.group().status().waitingFor() != null) {
+            throw SuretyException.unavailable(groupName + " is not current here");
+        }
+        return CompletableFuture.completedFuture(Traffic.of(partition.blocks(), partition.closedThrough()));
+    }
+
+    private RowProducer producerOf(long taskId) {
+        RowProducer producer = producers.get(taskId);
+        if (producer == null) {
+            throw SuretyException.unavailable("task " + taskId + " is not known here");
+        }
+        return producer;
+    }
+
+    private CountsEntry countsEntry(long id) {
+        return context.stream().counts().stream()
+                .filter(entry -> entry.id() == id)
+                .findFirst()
+                .orElseThrow(() -> SuretyException.unavailable("counts " + id + " are not known here"));
+    }
+
+    @Override
+    public void slidesClosed() {
+        hasCaughtUp = hasCaughtUp || partition.group().status().waitingFor() == null;
+        Milestone.CLOSED.passed(services, blocks.id(), partition.closedThrough());
+        blocks.grown();
+        headStart.plan();
+        handover.wake();
+        producers.values().forEach(RowProducer::wake);
+    }
+
+    @Override
+    public void restored() {
+        blocks.repair();
+        producers.values().forEach(RowProducer::restart);
+        slidesClosed();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> maySkipTo(long slide, String sender) {
+        return blocks.maySkipTo(slide, sender, services.control().replicas(blocks.id()));
+    }
+
+    @Override
+    public long writtenThrough() {
+        return partition.closedThrough();
+    }
+
+    @Override
+    public long keepAfter() {
+        return producers.values().stream()
+                .mapToLong(RowProducer::blocksKeptAfter)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    @Override
+    public void repaired() {
+        producers.values().forEach(RowProducer::wake);
+    }
+
+    @Override
+    public List<String> waitingFor() {
+        String group = context.stream()
+                .partition(index)
+                .map(entry -> entry.placement().waitingFor(partition.group().status()))
+                .orElse(null);
+        return Stream.concat(
+                        Stream.of(group == null ? null : groupName + ": " + group, blocks.waitingFor()),
+                        producers.values().stream().map(RowProducer::waitingFor))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    @Override
+    public List<String> voters() {
+        return partition.group().status().members();
+    }
+
+    /** Called on the main loop, before {@link #delete}. */
+    public void leaveGroup() {
+        services.links().leaders().close(groupName);
+        partition.group().delete();
+    }
+
+    @Override
+    public void delete() {
+        deleted = true;
+        headStart.stop();
+        handover.stop();
+        partition.stop();
+        producers.values().forEach(RowProducer::delete);
+        producers.clear();
+        blocks.delete();
+    }
+}

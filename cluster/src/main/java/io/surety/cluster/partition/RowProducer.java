@@ -1,0 +1,401 @@
+package io.surety.cluster.partition;
+
+import io.surety.cluster.catalog.ClusterMap;
+import io.surety.cluster.catalog.PartitionEntry;
+import io.surety.cluster.catalog.StreamEntry;
+import io.surety.cluster.catalog.TaskEntry;
+import io.surety.cluster.dataflow.CheckpointFile;
+import io.surety.cluster.dataflow.Milestone;
+import io.surety.cluster.dataflow.NodeServices;
+import io.surety.cluster.dataflow.PartitionCalls;
+import io.surety.cluster.dataflow.Slices;
+import io.surety.cluster.dataflow.StateBudget;
+import io.surety.cluster.feed.Feed;
+import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.feed.Mark;
+import io.surety.cluster.load.PartLoop;
+import io.surety.cluster.load.Urgency;
+import io.surety.cluster.net.Async;
+import io.surety.ingest.Partition;
+import io.surety.operators.Globals;
+import io.surety.operators.keyed.KeyedOperators;
+import io.surety.operators.rows.RowChanges;
+import io.surety.protocol.SuretyException;
+import io.surety.storage.MissingSlidesException;
+import io.surety.storage.Span;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one task's keyed operators at one replica of a partition: blocks and decided globals in, row changes out. Its
+ * state is all derived, so when it cannot go on it starts afresh from the slide that peers are known to hold.
+ */
+final class RowProducer implements Feed.Owner, RowCopier.Producer {
+    private static final Logger LOG = LoggerFactory.getLogger(RowProducer.class);
+    private static final long HEAP_RETRY_MS = 60_000;
+
+    /** A restart then replays about a twentieth of what a load would read. */
+    private static final int CHECKPOINTS_PER_WINDOW = 24;
+
+    private final NodeServices services;
+    private final PartLoop loop;
+    private final Partition partition;
+    private final long origin;
+    private final TaskEntry task;
+    private final long windowSeconds;
+    private final Feed rows;
+    private final BasePreview preview;
+    private final Slices slices;
+    private final CheckpointFile checkpoints;
+    private final long start;
+    private final StateBudget.Claim heap;
+    private PartitionEntry entry;
+    private final RowCopier copier;
+    private int priority;
+    private boolean restoring;
+    private Run run;
+    private boolean shortOfHeap;
+    private boolean deleted;
+
+    /** The operators between two restarts. Replies to an earlier run are ignored. */
+    private static final class Run {
+        long position;
+
+        @Nullable
+        KeyedOperators operators;
+
+        Span globals;
+        boolean pulling;
+        boolean caughtUp;
+        boolean ignoresCheckpoint;
+
+        Run(long position) {
+            this.position = position;
+            this.globals = Span.empty(position, position);
+        }
+    }
+
+    RowProducer(
+            NodeServices services,
+            PartLoop loop,
+            Partition partition,
+            StreamEntry stream,
+            PartitionEntry entry,
+            TaskEntry task) {
+        this.services = services;
+        this.loop = loop;
+        this.partition = partition;
+        this.origin = stream.originOf(entry);
+        this.entry = entry;
+        this.start = entry.rowsStart(task);
+        this.task = task;
+        this.heap = services.stateBudget().new Claim();
+        this.windowSeconds = Objects.requireNonNull(task.plan().keyed()).longestWindowSeconds();
+        this.rows = services.feeds().open(FeedId.rows(task.id(), entry.number()), loop, this);
+        this.run = new Run(resumePoint());
+        this.preview = new BasePreview(loop);
+        this.slices = new Slices(this::queue, this::work);
+        this.copier = new RowCopier(services, loop, rows.id(), this);
+        this.checkpoints = new CheckpointFile(
+                services.links().platform(), loop, rows.sideFile("operators"), windowSeconds / CHECKPOINTS_PER_WINDOW);
+        byte[] checkpoint = checkpoints.read();
+        if (checkpoint != null) {
+            checkpoints.restoredAt(KeyedOperators.slideOf(checkpoint));
+        }
+    }
+
+    void update(PartitionEntry newer, ClusterMap map) {
+        entry = newer;
+        priority = map.task(task.id()).orElse(task).definition().contract().priority();
+        restoring = !map.overload().lightens(task.id()) && (copier.copying() || (restoring && !run.caughtUp));
+        copier.update(map.overload().lightens(task.id()) && !finished(), entry.placement());
+        if (copier.copying()) {
+            startRun(Math.max(run.position, resumePoint()));
+        }
+        wake();
+    }
+
+    @Override
+    public void wake() {
+        if (!copier.copying()) {
+            slices.wake();
+        }
+    }
+
+    @Override
+    public long position() {
+        return run.position;
+    }
+
+    @Override
+    public boolean caughtUp() {
+        return run.caughtUp;
+    }
+
+    @Override
+    public void copied(Span copy) {
+        startRun(copy.through());
+        rows.append(copy);
+    }
+
+    void restart() {
+        startRun(resumePoint());
+        wake();
+    }
+
+    CompletableFuture<PartitionCalls.RowsReached> reached(long after, long limit) {
+        return next(
+                after,
+                limit,
+                changes -> new PartitionCalls.RowsReached(
+                        changes.through(),
+                        changes.items().isEmpty()
+                                ? rowCountAt(task.resultThrough(after))
+                                : RowChanges.rowCountOf(
+                                        changes.items().getFirst().value())),
+                () -> rows.whenPast(after, held -> {
+                    long through = Math.min(held, limit);
+                    return new PartitionCalls.RowsReached(through, rowCountAt(task.resultThrough(through)));
+                }));
+    }
+
+    /** The next rows, for a reader who has all up to a slide. */
+    CompletableFuture<Span> follow(long after, long limit) {
+        return next(after, limit, changes -> changes, () -> rows.read(after, limit));
+    }
+
+    private <T> CompletableFuture<T> next(
+            long after, long limit, Function<Span, T> fromChanges, Supplier<CompletableFuture<T>> fromFeed) {
+        long result = task.resultAfter(after);
+        return result <= limit && KeyedOperators.baseOf(task.plan(), start + 1, result) == result
+                ? preview.answer(after, fromChanges, fromFeed)
+                : fromFeed.get();
+    }
+
+    private long rowCountAt(long windowEnd) {
+        if (windowEnd <= start) {
+            return 0;
+        }
+        long base = KeyedOperators.baseOf(task.plan(), start + 1, windowEnd);
+        long item = rows.log().previousItem(windowEnd);
+        if (rows.log().heldThrough(Math.max(item, base) - 1) < windowEnd) {
+            throw SuretyException.unavailable(rows.id() + " has a hole");
+        }
+        return item < base ? 0 : RowChanges.rowCountOf(rows.log().getPart(item, 0, RowChanges.ROW_COUNT_BYTES));
+    }
+
+    /** A restart from the checkpoint must expire the blocks that it counts, until it is too old to be of use. */
+    long blocksKeptAfter() {
+        long age = run.position - Math.min(run.position, checkpoints.slide());
+        return finished() || age > windowSeconds / 2
+                ? blocksNeededAfter()
+                : task.resultThrough(run.position - age) - windowSeconds;
+    }
+
+    private long blocksNeededAfter() {
+        return finished() ? Long.MAX_VALUE : task.resultThrough(run.position) - windowSeconds;
+    }
+
+    @Override
+    public long writtenThrough() {
+        // A task can start after the last slide of a partition that is being split.
+        return Math.min(run.position, entry.through());
+    }
+
+    @Nullable
+    String waitingFor() {
+        if (entry.pending()) {
+            return null;
+        }
+        if (copier.copying()) {
+            return rows.waitingFor();
+        }
+        if (shortOfHeap) {
+            return heapShortage();
+        }
+        Mark decided = services.control().mark(FeedId.globals(task.id()));
+        boolean behind = decided != null && run.position < decided.safe();
+        run.caughtUp |= finished() || (!behind && run.operators != null && run.position == run.globals.through());
+        return run.caughtUp ? rows.waitingFor() : "loading the window of " + task.name() + " at " + rows.id();
+    }
+
+    void delete() {
+        deleted = true;
+        heap.release();
+        copier.stop();
+        checkpoints.delete();
+        rows.delete();
+    }
+
+    /** No result waits for a child that is being prepared, or for a replica that an overload had left idle. */
+    private void queue(Runnable slice) {
+        boolean spare = entry.pending() || (restoring && !run.caughtUp);
+        Urgency urgency = spare || !run.caughtUp ? Urgency.LOADING : standsBy() ? Urgency.STANDBY : Urgency.AWAITED;
+        loop.executeSlice(task.id(), spare ? Integer.MIN_VALUE : priority, urgency, slice);
+    }
+
+    /** Readers wait at a partition's first replica, and not for a base. The rest gives way, but not so far as to fall behind. */
+    private boolean standsBy() {
+        boolean first =
+                entry.placement().replicas().getFirst().equals(services.links().self());
+        return (!first || preview.slide() > run.position) && partition.closedThrough() <= run.position + 1;
+    }
+
+    /** Whether the partition was split, and has made all the rows that are its to make. */
+    private boolean finished() {
+        return run.position >= entry.through();
+    }
+
+    private long resumePoint() {
+        Mark mark = services.control().mark(rows.id());
+        return rows.log().heldThrough(mark == null ? start : mark.safe());
+    }
+
+    /** Drops the state if it is too large, which delays one task. Keeping it would end every replica's node. */
+    private boolean staysWithinHeap() {
+        if (!heap.hold(run.operators == null ? 0 : run.operators.growingBytes())) {
+            LOG.warn("Stopped {}: {}", rows.id(), heapShortage());
+            startRun(run.position);
+            shortOfHeap = true;
+            loop.schedule(HEAP_RETRY_MS, () -> {
+                shortOfHeap = false;
+                wake();
+            });
+        }
+        return !shortOfHeap;
+    }
+
+    private String heapShortage() {
+        return "the keys of " + task.name() + " need more heap than is left for tasks;"
+                + " give the nodes more memory, add nodes, or delete a task";
+    }
+
+    private void startRun(long position) {
+        run = new Run(position);
+        heap.release();
+    }
+
+    private boolean work() {
+        if (deleted || shortOfHeap || copier.copying()) {
+            return false;
+        }
+        if (finished()) {
+            run.operators = null;
+            heap.release();
+            return false;
+        }
+        if (inputsAreGone(false)) {
+            startRun(resumePoint());
+        }
+        if (keysMayBeRecycled()) {
+            // This node's marks are older than its partition. Newer ones will wake this, and move it on.
+            return false;
+        }
+        try {
+            boolean more = advance(run);
+            return staysWithinHeap() && more;
+        } catch (MissingSlidesException hole) {
+            // A hole above the floor is being repaired, and the repair wakes this again.
+            if (inputsAreGone(true)) {
+                restart();
+            } else if (run.operators != null && run.operators.needsOlderBlocks()) {
+                restart();
+                run.ignoresCheckpoint = true;
+            }
+            return false;
+        }
+    }
+
+    private boolean inputsAreGone(boolean blockIsMissing) {
+        Mark globals = services.control().mark(FeedId.globals(task.id()));
+        Mark rowsMark = services.control().mark(rows.id());
+        if (globals == null || rowsMark == null || run.position >= rowsMark.safe()) {
+            return false;
+        }
+        return blockIsMissing || globalsNeededAfter(run) < globals.floor() || keysMayBeRecycled();
+    }
+
+    private boolean keysMayBeRecycled() {
+        return Math.max(origin, blocksNeededAfter()) < partition.floor();
+    }
+
+    private boolean advance(Run current) {
+        KeyedOperators operators = current.operators;
+        if (operators == null || current.position == current.globals.through()) {
+            pullGlobals(current);
+        }
+        if (operators == null || partition.closedThrough() < current.position) {
+            return false;
+        }
+        long limit = Math.min(current.globals.through(), partition.closedThrough());
+        if (limit == current.position) {
+
+            return operators.prepare();
+        }
+        Span changes = operators.advance(current.globals.slice(current.position, limit));
+        preview.offer(operators.changesAtBase());
+        if (changes.through() > current.position) {
+            current.position = changes.through();
+            current.caughtUp |=
+                    current.position == current.globals.through() && current.position == partition.closedThrough();
+            rows.append(changes);
+            Milestone.ROWS_MADE.passed(services, rows.id(), current.position);
+            if (operators.canCheckpoint()) {
+                checkpoints.maybeSave(current.position, operators::checkpoint);
+            }
+        }
+        return true;
+    }
+
+    /** Operators that start part-way need the globals of the result that they start from. */
+    private long globalsNeededAfter(Run current) {
+        return current.operators != null ? current.position : Math.max(start, task.resultThrough(current.position) - 1);
+    }
+
+    private void pullGlobals(Run current) {
+        if (current.operators == null && task.resultThrough(current.position) <= start) {
+            start(current, List.of());
+        }
+        if (current.pulling) {
+            return;
+        }
+        current.pulling = true;
+        long after = globalsNeededAfter(current);
+        long through = current.operators == null ? after + 1 : Long.MAX_VALUE;
+        Async.insist(
+                loop,
+                () -> !deleted && run == current && !finished(),
+                () -> services.fanIn()
+                        .decisions()
+                        .readForPartition(
+                                task.id(), after, through, entry.keys().from()),
+                span -> {
+                    current.pulling = false;
+                    if (current.operators == null) {
+                        start(current, span.items());
+                    } else {
+                        current.globals = span;
+                        Milestone.GLOBALS_RECEIVED.passed(services, rows.id(), span.through());
+                    }
+                    wake();
+                });
+    }
+
+    private void start(Run current, List<Span.Item> lastGlobals) {
+        Globals globals = lastGlobals.isEmpty()
+                ? Globals.ofEmptyWindows(task.plan())
+                : Globals.decode(lastGlobals.getFirst().value());
+        current.operators =
+                new KeyedOperators(task.plan(), partition.blocks(), origin, start + 1, current.position, globals);
+        byte[] checkpoint = current.ignoresCheckpoint ? null : checkpoints.read();
+        if (checkpoint != null) {
+            current.operators.restore(checkpoint);
+        }
+    }
+}

@@ -1,0 +1,179 @@
+package io.surety.cluster.range;
+
+import io.surety.cluster.catalog.ControlState;
+import io.surety.cluster.catalog.CountsEntry;
+import io.surety.cluster.catalog.GlobalWindow;
+import io.surety.cluster.catalog.StreamEntry;
+import io.surety.cluster.catalog.TaskEntry;
+import io.surety.cluster.dataflow.Hosted;
+import io.surety.cluster.dataflow.NodeServices;
+import io.surety.cluster.dataflow.RangeCalls;
+import io.surety.cluster.feed.Feed;
+import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.feed.Mark;
+import io.surety.cluster.net.Async;
+import io.surety.platform.Loop;
+import io.surety.protocol.SuretyException;
+import io.surety.storage.Span;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** One owner of a value range: its ring of per-slide counts, and a prefix-count tree for each window over it. */
+public final class RangeHost implements Hosted, Feed.Owner {
+    private final NodeServices services;
+    private final MeteredLoop loop;
+    private final long streamId;
+    private final long countsId;
+    private final Feed ring;
+    private final CountsCollector collector;
+    private final OpenCounts open;
+    private final Map<Long, WindowOperator> windows = new TreeMap<>();
+
+    /** Called on the main loop. */
+    public RangeHost(NodeServices services, Loop shared, StreamEntry stream, CountsEntry counts, int range) {
+        this.services = services;
+        this.loop = new MeteredLoop(shared, services.links().platform().clock());
+        this.streamId = stream.id();
+        this.countsId = counts.id();
+        this.ring = services.feeds().open(FeedId.counts(counts.id(), range), loop, this);
+        this.collector = new CountsCollector(services, loop, stream, counts, ring, this::ringGrew);
+        this.open = new OpenCounts(services, loop, stream, counts, range);
+    }
+
+    @Override
+    public Loop loop() {
+        return loop;
+    }
+
+    @Override
+    public void update(ControlState state) {
+        Mark mark = state.markOfPart(ring.id());
+        if (mark == null) {
+            return;
+        }
+        CountsEntry counts = state.map().counts(countsId).orElseThrow();
+        long addedAfter = counts.addedAfter().get(ring.id().part());
+        if (ring.log().heldThrough(mark.floor()) < addedAfter) {
+            ring.append(Span.empty(mark.floor(), addedAfter));
+        }
+        collector.follow(counts, state.settledThrough(streamId));
+        collector.skipTo(Math.max(mark.safe(), addedAfter));
+        open.follow(counts);
+        List<TaskEntry> tasks = state.map().tasksOf(streamId);
+        Set<Long> unwanted = new TreeSet<>(windows.keySet());
+        for (GlobalWindow window : state.map().windowsOf(streamId, counts.measure())) {
+            boolean ranks = !window.quantilesFor(tasks).isEmpty();
+            unwanted.remove(window.seconds());
+            WindowOperator operator = windows.get(window.seconds());
+            if (operator == null || (ranks && !operator.keepsRanks())) {
+                if (operator != null) {
+                    operator.stop();
+                }
+                operator = new WindowOperator(
+                        services.links().platform(),
+                        loop,
+                        ring,
+                        collector::position,
+                        mark.floor(),
+                        window.seconds(),
+                        ranks);
+                windows.put(window.seconds(), operator);
+            }
+            operator.keepUpWith(tasks.stream()
+                    .filter(task -> GlobalWindow.allOf(task.plan()).contains(window))
+                    .flatMap(task -> state.startedTask(task.id()).stream())
+                    .mapToLong(task -> task.globals().safe())
+                    .min()
+                    .orElseThrow());
+        }
+        unwanted.forEach(
+                seconds -> Objects.requireNonNull(windows.remove(seconds)).stop());
+    }
+
+    public CompletableFuture<RangeCalls.Totals> totals(RangeCalls.Window window, long after) {
+        // The future completes on this loop.
+        return window(window)
+                .totals(after)
+                .thenApply(totals -> new RangeCalls.Totals(totals, collector.lastCollected()));
+    }
+
+    public RangeCalls.Load load() {
+        return new RangeCalls.Load(
+                collector.position(),
+                collector.recentCosts(RangeCalls.Load.SLIDES),
+                collector.recentCosts(1),
+                loop.cpuNs());
+    }
+
+    public CompletableFuture<RangeCalls.Overlay> overlay(RangeCalls.Window window, long slide) {
+        if (!window(window).isLoaded() || slide - collector.position() > OpenCounts.MAX_SLIDES) {
+            throw SuretyException.unavailable(ring.id() + " is too far behind");
+        }
+        return Async.then(
+                loop,
+                open.refresh(collector.position(), slide),
+                _ -> window(window).overlay(slide, open));
+    }
+
+    public CompletableFuture<List<List<RangeCalls.Ranked>>> ranks(RangeCalls.RanksRequest request) {
+        return window(request.window()).values(request.questions());
+    }
+
+    public CompletableFuture<List<List<RangeCalls.Ranked>>> overlayRanks(RangeCalls.OverlayRank request) {
+        return CompletableFuture.completedFuture(
+                window(request.window()).overlays().ranked(request.token(), request.questions()));
+    }
+
+    private WindowOperator window(RangeCalls.Window window) {
+        WindowOperator operator = windows.get(window.seconds());
+        if (operator == null) {
+            throw SuretyException.unavailable(window + " is not known here");
+        }
+        return operator;
+    }
+
+    @Override
+    public long writtenThrough() {
+        return collector.position();
+    }
+
+    @Override
+    public long keepAfter() {
+        return windows.values().stream()
+                .mapToLong(WindowOperator::ringNeededAfter)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    @Override
+    public void repaired() {
+        ringGrew();
+    }
+
+    @Override
+    public List<String> waitingFor() {
+        return Stream.concat(
+                        Stream.of(ring.waitingFor()), windows.values().stream().map(WindowOperator::waitingFor))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    @Override
+    public void delete() {
+        collector.stop();
+        windows.values().forEach(WindowOperator::stop);
+        windows.clear();
+        ring.delete();
+    }
+
+    private void ringGrew() {
+        open.dropThrough(collector.position());
+        windows.values().forEach(WindowOperator::wake);
+    }
+}

@@ -1,0 +1,190 @@
+package io.surety.cluster.range;
+
+import io.surety.cluster.dataflow.RangeCalls;
+import io.surety.cluster.dataflow.Slices;
+import io.surety.cluster.feed.Feed;
+import io.surety.cluster.net.Waiters;
+import io.surety.operators.counts.RangeWindow;
+import io.surety.platform.Loop;
+import io.surety.platform.Platform;
+import io.surety.protocol.SuretyException;
+import io.surety.storage.MissingSlidesException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves one window's tree to whichever slides the root asks about. Every owner is asked for totals, so all of them stay
+ * one slide behind at most, and any can answer the ranks.
+ */
+final class WindowOperator {
+    private static final long SLICE_MS = 2;
+    private static final int MAX_WAITING_QUERIES = 8;
+
+    private final Platform platform;
+    private final Feed ring;
+    private final LongSupplier ringEnd;
+    private final long seconds;
+    private final boolean ranks;
+    private final WindowCheckpoints checkpoints;
+    private final RangeWindow window;
+    private final Overlays overlays;
+    private final Slices slices;
+    private final Waiters waiters;
+    private final Deque<Query> queries = new ArrayDeque<>();
+    private long target = Long.MIN_VALUE;
+    private long lastArrival = Long.MIN_VALUE;
+    private boolean arrived;
+    private boolean loaded;
+    private boolean stopped;
+
+    private record Query(
+            List<RangeCalls.Question> questions,
+            List<List<RangeCalls.Ranked>> values,
+            CompletableFuture<List<List<RangeCalls.Ranked>>> reply) {}
+
+    WindowOperator(
+            Platform platform, Loop loop, Feed ring, LongSupplier ringEnd, long floor, long seconds, boolean ranks) {
+        this.platform = platform;
+        this.ring = ring;
+        this.ringEnd = ringEnd;
+        this.seconds = seconds;
+        this.ranks = ranks;
+        this.checkpoints = new WindowCheckpoints(platform, loop, ring.sideFile((ranks ? "tree-" : "total-") + seconds));
+        this.window = checkpoints.open(floor, origin -> new RangeWindow(ring.log(), origin, seconds, ranks));
+        this.overlays = new Overlays(ring, window, platform.random());
+        this.slices = new Slices(loop, this::work);
+        this.waiters = new Waiters(loop);
+    }
+
+    boolean keepsRanks() {
+        return ranks;
+    }
+
+    /** Follows what has been decided, in case the root's requests do not reach this owner. */
+    void keepUpWith(long decided) {
+        target = Math.max(target, decided);
+        wake();
+    }
+
+    void wake() {
+        slices.wake();
+    }
+
+    CompletableFuture<RangeWindow.Totals> totals(long after) {
+        target = after;
+        wake();
+        return waiters.await(Feed.WAIT_MS, "the counts of " + ring.id(), () -> {
+            if (stopped || target != after) {
+                throw SuretyException.unavailable("the window has moved on");
+            }
+            return arrived && lastArrival == after && ringEnd.getAsLong() > after
+                    ? window.totals(ringEnd.getAsLong())
+                    : null;
+        });
+    }
+
+    /** Waits for the window to come to rest. */
+    CompletableFuture<RangeCalls.Overlay> overlay(long slide, OpenCounts open) {
+        return waiters.await(Feed.WAIT_MS, "the window of " + ring.id(), () -> {
+            if (stopped) {
+                throw SuretyException.unavailable("the window is no longer on this node");
+            }
+            return arrived && queries.isEmpty() ? overlays.build(slide, seconds, ringEnd.getAsLong(), open) : null;
+        });
+    }
+
+    Overlays overlays() {
+        return overlays;
+    }
+
+    boolean isLoaded() {
+        return loaded;
+    }
+
+    CompletableFuture<List<List<RangeCalls.Ranked>>> values(List<RangeCalls.Question> wanted) {
+        if (!ranks || queries.size() >= MAX_WAITING_QUERIES) {
+            throw SuretyException.unavailable("this owner cannot answer ranks just now");
+        }
+        Query query = new Query(wanted, new ArrayList<>(), new CompletableFuture<>());
+        queries.add(query);
+        target = Math.max(target, wanted.getLast().slide());
+        wake();
+        return query.reply;
+    }
+
+    long ringNeededAfter() {
+        long oldest = Math.min(checkpoints.slide(), lastArrival == Long.MIN_VALUE ? Long.MAX_VALUE : lastArrival);
+        return oldest == Long.MAX_VALUE ? oldest : oldest - seconds;
+    }
+
+    @Nullable
+    String waitingFor() {
+        return loaded ? null : "loading the " + seconds + " s window of " + ring.id();
+    }
+
+    void stop() {
+        stopped = true;
+        checkpoints.delete();
+        overlays.discard();
+        failQueries("the window is no longer on this node");
+        waiters.wake();
+    }
+
+    private boolean work() {
+        if (stopped) {
+            return false;
+        }
+        try {
+            Query query = queries.peek();
+            if (query != null) {
+                answer(query);
+                return true;
+            }
+            if (!seek(Math.min(target, ringEnd.getAsLong()))) {
+                return true;
+            }
+        } catch (MissingSlidesException hole) {
+            // Another owner answers meanwhile, and the ring's repair wakes this again.
+            failQueries(String.valueOf(hole.getMessage()));
+            return false;
+        }
+        loaded = true;
+        waiters.wake();
+        checkpoints.maybeSave(window, lastArrival);
+        return false;
+    }
+
+    private void answer(Query query) {
+        long deadlineMs = platform.clock().monotonicMs() + SLICE_MS;
+        while (query.values.size() < query.questions.size()) {
+            RangeCalls.Question next = query.questions.get(query.values.size());
+            if (platform.clock().monotonicMs() > deadlineMs || !seek(next.slide())) {
+                return;
+            }
+            query.values.add(next.answer(window::valueAtRank, window::countAtMost));
+        }
+        queries.remove().reply.complete(query.values);
+    }
+
+    private boolean seek(long slide) {
+        if (!arrived || lastArrival != slide) {
+            overlays.discard();
+            // Stays false if the seek throws.
+            arrived = false;
+            arrived = window.seek(slide);
+            lastArrival = arrived ? slide : lastArrival;
+        }
+        return arrived;
+    }
+
+    private void failQueries(String detail) {
+        while (!queries.isEmpty()) {
+            queries.remove().reply.completeExceptionally(SuretyException.unavailable(detail));
+        }
+    }
+}
