@@ -1,11 +1,11 @@
 package io.surety.operators.keyed;
 
+import io.surety.operators.Slice;
 import io.surety.operators.expression.Scalars;
 import io.surety.operators.keyed.aggregate.Accumulator;
 import io.surety.operators.keyed.aggregate.Counts;
 import io.surety.operators.keyed.aggregate.Extremes;
 import io.surety.operators.keyed.aggregate.GroupSet;
-import io.surety.operators.keyed.aggregate.Slice;
 import io.surety.operators.keyed.aggregate.Sums;
 import io.surety.operators.keyed.ordered.OrderedCounts;
 import io.surety.operators.keyed.threshold.BandLimits;

@@ -1,5 +1,6 @@
 package io.surety.operators.keyed;
 
+import io.surety.operators.Slice;
 import io.surety.operators.expression.Failure;
 import io.surety.operators.expression.Readings;
 import io.surety.operators.expression.Vector;
@@ -7,7 +8,6 @@ import io.surety.operators.keyed.aggregate.Accumulator;
 import io.surety.operators.keyed.aggregate.GroupSet;
 import io.surety.operators.keyed.aggregate.GroupedValues;
 import io.surety.operators.keyed.aggregate.Restorable;
-import io.surety.operators.keyed.aggregate.Slice;
 import io.surety.operators.keyed.aggregate.WindowReadings;
 import io.surety.operators.keyed.group.Grouping;
 import io.surety.protocol.bytes.ByteReader;

@@ -1,10 +1,10 @@
 package io.surety.operators.keyed;
 
 import io.surety.operators.Globals;
+import io.surety.operators.Slice;
 import io.surety.operators.expression.Failure;
 import io.surety.operators.expression.Scalars;
 import io.surety.operators.keyed.aggregate.Accumulator;
-import io.surety.operators.keyed.aggregate.Slice;
 import io.surety.operators.keyed.threshold.BandLimits;
 import io.surety.operators.rows.PartitionRows;
 import io.surety.protocol.bytes.ByteReader;
@@ -225,6 +225,9 @@ public final class KeyedOperators {
     private void finish(Target result, Slice slice, List<Span.Item> items) {
         String failure = result.globals.failure();
         Scalars scalars = new Scalars(result.windowEnd, (failure == null ? result.globals : ofEmptyWindows).values());
+        if (!rows.rebind(scalars, slice)) {
+            return;
+        }
         for (; windowsPublished < windows.size(); windowsPublished++) {
             int index = windowsPublished;
             if (!windows.get(index).publish(scalars, slice, changes -> rows.apply(index, changes, scalars))) {

@@ -1,11 +1,11 @@
 package io.surety.operators.keyed;
 
+import io.surety.operators.Slice;
 import io.surety.operators.expression.Failure;
 import io.surety.operators.expression.Scalars;
 import io.surety.operators.keyed.AggregateColumns.Column;
 import io.surety.operators.keyed.aggregate.Accumulator;
 import io.surety.operators.keyed.aggregate.GroupSet;
-import io.surety.operators.keyed.aggregate.Slice;
 import io.surety.operators.keyed.group.Grouping;
 import io.surety.operators.keyed.threshold.BandLimits;
 import io.surety.operators.stage.Changes;

@@ -1,5 +1,6 @@
 package io.surety.operators.rows;
 
+import io.surety.operators.Slice;
 import io.surety.operators.expression.Failure;
 import io.surety.operators.expression.Scalars;
 import io.surety.operators.stage.Changes;
@@ -41,6 +42,17 @@ public final class PartitionRows {
 
     private static boolean readsWindowEnd(@Nullable Expression expression) {
         return expression != null && expression.contains(Expression.WindowEnd.class::isInstance);
+    }
+
+    /** Works towards a slide's scalars, ahead of its changes, and says whether that is done. */
+    public boolean rebind(Scalars scalars, Slice slice) {
+        for (int feed = 0; feed < pipelines.size(); feed++) {
+            RowTable table = tables.get(feed);
+            if (!pipelines.get(feed).rebind(scalars, slice, changes -> table.apply(changes, _ -> true))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /**

@@ -6,9 +6,12 @@ import io.surety.operators.expression.Scalars;
 import io.surety.operators.expression.Vector;
 import io.surety.query.plan.Expression;
 import io.surety.query.plan.Stage;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +25,9 @@ final class SelectStep implements Step {
     private final Failures failures;
     private final @Nullable Object2IntOpenHashMap<Row> copiesOfInput;
     private List<Expression> bound = expressions;
+    // The kept rows that are still to go from the expressions before to the bound ones.
+    private Iterator<Object2IntMap.Entry<Row>> outdated = Collections.emptyIterator();
+    private List<Expression> boundBefore = expressions;
 
     SelectStep(Stage.Select select, Failures failures) {
         this.failures = failures;
@@ -34,14 +40,14 @@ final class SelectStep implements Step {
     public Changes apply(Changes input, Scalars scalars) {
         Changes output = new Changes();
         if (copiesOfInput != null) {
-            rebind(copiesOfInput, expressions.stream().map(scalars::bind).toList(), output);
+            rebind(scalars, Integer.MAX_VALUE, output);
             for (int index = 0; index < input.size(); index++) {
                 if (copiesOfInput.addTo(input.row(index), input.sign(index)) == -input.sign(index)) {
                     copiesOfInput.removeInt(input.row(index));
                 }
             }
         }
-        @Nullable Row[] rows = evaluate(input, 1);
+        @Nullable Row[] rows = evaluate(bound, input, 1);
         for (int index = 0; index < rows.length; index++) {
             Row row = rows[index];
             if (row == null) {
@@ -58,26 +64,40 @@ final class SelectStep implements Step {
         return output;
     }
 
-    private void rebind(Object2IntOpenHashMap<Row> kept, List<Expression> next, Changes output) {
-        if (next.equals(bound)) {
-            return;
+    @Override
+    public int rebind(Scalars scalars, int maxRows, Changes output) {
+        if (copiesOfInput == null) {
+            return 0;
         }
-        Changes all = new Changes();
-        for (var entry : kept.object2IntEntrySet()) {
+        if (!outdated.hasNext()) {
+            List<Expression> next = expressions.stream().map(scalars::bind).toList();
+            if (next.equals(bound)) {
+                return 0;
+            }
+            boundBefore = bound;
+            bound = next;
+            outdated = copiesOfInput.object2IntEntrySet().fastIterator();
+        }
+        Changes some = new Changes();
+        while (some.size() < maxRows && outdated.hasNext()) {
+            Object2IntMap.Entry<Row> entry = outdated.next();
             for (int copy = 0; copy < entry.getIntValue(); copy++) {
-                all.add(entry.getKey(), 1);
+                some.add(entry.getKey(), 1);
             }
         }
-        @Nullable Row[] before = evaluate(all, -1);
-        bound = next;
-        @Nullable Row[] after = evaluate(all, 1);
+        if (!outdated.hasNext()) {
+            outdated = Collections.emptyIterator();
+        }
+        @Nullable Row[] before = evaluate(boundBefore, some, -1);
+        @Nullable Row[] after = evaluate(bound, some, 1);
         for (int index = 0; index < before.length; index++) {
             output.replace(before[index], after[index]);
         }
+        return some.size();
     }
 
     /** Each input row's output, or null if it is filtered out or fails. Failures are counted, times {@code sign}. */
-    private @Nullable Row[] evaluate(Changes input, int sign) {
+    private @Nullable Row[] evaluate(List<Expression> by, Changes input, int sign) {
         @Nullable Row[] rows = new Row[input.size()];
         if (rows.length == 0) {
             return rows;
@@ -85,7 +105,7 @@ final class SelectStep implements Step {
         Map<Expression.Input, Vector> read = new HashMap<>();
         Evaluator evaluator =
                 new Evaluator(rows.length, wanted -> read.computeIfAbsent(wanted, column -> column(input, column)));
-        Vector[] values = bound.stream().map(evaluator::evaluate).toArray(Vector[]::new);
+        Vector[] values = by.stream().map(evaluator::evaluate).toArray(Vector[]::new);
         for (int index = 0; index < rows.length; index++) {
             boolean passes = values[0].isTrue(index);
             Failure failure = values[0].failure(index);

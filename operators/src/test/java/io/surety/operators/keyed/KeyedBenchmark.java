@@ -38,7 +38,6 @@ import java.util.function.IntToLongFunction;
  * directory, a free port, a profile, plugs, then cases (see {@link #run}).
  */
 public final class KeyedBenchmark {
-    private static final Path MANIFEST = Path.of("examples", "voltline.yaml");
     private static final int WINDOW = Integer.getInteger("window", 3600);
     private static final int TIMED_SLIDES = 600;
     private static final int CHECKPOINT_AGE = 90;
@@ -70,7 +69,7 @@ public final class KeyedBenchmark {
     }
 
     private String run(String name) throws IOException {
-        String manifest = Files.readString(MANIFEST).replace("'1' HOUR", "'" + WINDOW + "' SECOND(9)");
+        String manifest = read("voltline");
         QueryPlan outliers = outliersOf(manifest);
         // Written so, the comparison cannot be planned as a threshold, and every plug's median is kept.
         QueryPlan kept = outliersOf(manifest.replace("plug_median > fleet_median", "plug_median - fleet_median > 0"));
@@ -85,14 +84,25 @@ public final class KeyedBenchmark {
             case "creep" -> time(outliers, slide -> valueAt(0.6 + 0.1 * (slide - WINDOW) / WINDOW));
             case "jump" -> time(outliers, slide -> valueAt(slide / 60 % 2 == 0 ? 0.6 : 0.7));
             case "flap" -> time(outliers, slide -> medians[LAST] - slide % 2);
+            case "plug-rows" ->
+                time(taskOf(manifest + read("plug-medians").replace("tasks:", ""), "plug_medians"), _ -> 0);
             case "earliest" -> time(plan(Kind.MIN, PlugStream.TIME), _ -> 0);
             default -> time(plan(Kind.valueOf(name), PlugStream.LOAD), _ -> 0);
         };
     }
 
+    private static String read(String example) throws IOException {
+        return Files.readString(Path.of("examples", example + ".yaml"))
+                .replace("'1' HOUR", "'" + WINDOW + "' SECOND(9)");
+    }
+
     private static QueryPlan outliersOf(String manifest) {
+        return taskOf(manifest, "outliers_1h");
+    }
+
+    private static QueryPlan taskOf(String manifest, String name) {
         return ManifestCompiler.compile(manifest, new Manifest(List.of(), List.of())).tasks().stream()
-                .filter(task -> task.name().equals("outliers_1h"))
+                .filter(task -> task.name().equals(name))
                 .findFirst()
                 .orElseThrow()
                 .plan();

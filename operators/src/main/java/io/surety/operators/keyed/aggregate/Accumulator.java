@@ -1,5 +1,7 @@
 package io.surety.operators.keyed.aggregate;
 
+import io.surety.operators.Slice;
+
 /** Every group's state for one aggregate. Slides are removed in the order of adding, with the same readings. */
 public interface Accumulator {
     /** Makes room for the groups below {@code groupLimit}. */

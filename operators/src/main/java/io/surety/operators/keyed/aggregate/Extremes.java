@@ -1,5 +1,7 @@
 package io.surety.operators.keyed.aggregate;
 
+import io.surety.operators.Slice;
+
 /**
  * MIN or MAX. One queue of candidates would hold every reading of a rising column, such as the time. So the window keeps
  * one candidate for each period of about sqrt(window / slide) results, and the oldest period's worth of blocks is read

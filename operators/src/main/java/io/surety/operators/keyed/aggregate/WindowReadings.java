@@ -1,5 +1,6 @@
 package io.surety.operators.keyed.aggregate;
 
+import io.surety.operators.Slice;
 import io.surety.storage.MissingSlidesException;
 
 /** Reads again what an aggregate has been given and still holds. Reads may throw {@link MissingSlidesException}. */

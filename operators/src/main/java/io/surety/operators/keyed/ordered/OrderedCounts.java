@@ -1,9 +1,9 @@
 package io.surety.operators.keyed.ordered;
 
+import io.surety.operators.Slice;
 import io.surety.operators.keyed.aggregate.Accumulator;
 import io.surety.operators.keyed.aggregate.GroupSet;
 import io.surety.operators.keyed.aggregate.GroupedValues;
-import io.surety.operators.keyed.aggregate.Slice;
 import io.surety.query.plan.Quantile;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -12,7 +12,8 @@ import java.util.function.IntToLongFunction;
 
 /** How often each value occurs in each group, and the selected quantiles of that. Memory follows the distinct values. */
 public final class OrderedCounts implements Accumulator {
-    private static final int WORK_PER_CHANGE = 10;
+    private static final int WORK_PER_READING = 2;
+    private static final int WORK_PER_CHANGE = 25;
     private static final int LOG_BYTES = 1000;
     private static final int BAND_BYTES = 300;
 
@@ -73,6 +74,7 @@ public final class OrderedCounts implements Accumulator {
         for (; pendingFrom < pendingSize && !slice.isOver(); pendingFrom++) {
             int group = pendingGroups[pendingFrom];
             int at = group * STRIDE + pendingDirection;
+            slice.spend(WORK_PER_READING);
             if (waiting[at + 1] != 0 && waiting[at] != pendingValues[pendingFrom]) {
                 flush(group, slice);
             }
@@ -89,6 +91,7 @@ public final class OrderedCounts implements Accumulator {
                 return false;
             }
             int group = deferred.get(nextToUpdate);
+            slice.spend(WORK_PER_READING);
             flush(group, slice);
             if (stale[group]) {
                 update(group, slice);

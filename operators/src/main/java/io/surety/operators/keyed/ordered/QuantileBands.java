@@ -1,6 +1,6 @@
 package io.surety.operators.keyed.ordered;
 
-import io.surety.operators.keyed.aggregate.Slice;
+import io.surety.operators.Slice;
 import io.surety.query.plan.Quantile;
 import java.util.Arrays;
 

@@ -1,9 +1,9 @@
 package io.surety.operators.keyed.threshold;
 
+import io.surety.operators.Slice;
 import io.surety.operators.keyed.aggregate.GroupSet;
 import io.surety.operators.keyed.aggregate.GroupedValues;
 import io.surety.operators.keyed.aggregate.Restorable;
-import io.surety.operators.keyed.aggregate.Slice;
 import io.surety.operators.keyed.aggregate.WindowReadings;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;

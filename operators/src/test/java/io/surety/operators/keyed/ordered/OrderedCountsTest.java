@@ -2,8 +2,8 @@ package io.surety.operators.keyed.ordered;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.operators.Slice;
 import io.surety.operators.keyed.aggregate.GroupedValues;
-import io.surety.operators.keyed.aggregate.Slice;
 import io.surety.query.plan.Quantile;
 import java.util.ArrayDeque;
 import java.util.Arrays;

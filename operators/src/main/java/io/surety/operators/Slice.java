@@ -1,4 +1,4 @@
-package io.surety.operators.keyed.aggregate;
+package io.surety.operators;
 
 /** What is left of one turn on the loop. Work is counted in readings and not timed, so a simulation repeats it. */
 public final class Slice {
