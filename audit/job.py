@@ -10,6 +10,7 @@ from audit.shapes import SHAPES
 NAMED = "named"  # Keyed by text, with a sequence column.
 BULK = "readings"  # The stream that `surety generate` sends to.
 FLOOD = "flood"
+REPLAY = "replay"  # Under a manual clock.
 SWARM = "swarm"  # Its plugs multiply until its tasks no longer fit.
 
 LATENESS_S = 2
@@ -132,6 +133,9 @@ SWARM_TASKS = {
     task.name: task
     for task in [Task("swarm_ledger", SWARM, "ledger", 1), Task("strict", SWARM, "outliers", 20), TOLERANT, BACKGROUND]
 }
+REPLAY_TASKS = {
+    f"replayed_{shape}": Task(f"replayed_{shape}", REPLAY, shape, 4) for shape in ("home_stats", "spread_while_on")
+}
 KNOWN_TASKS = STANDING_TASKS | SWARM_TASKS
 SHARES = {"outliers": 2, "outliers_lenient": 5, "site_quantiles": 3}
 
@@ -153,6 +157,7 @@ _SITES: dict[str, object] = {
 # With no `max_rate`, only a held median can be approximate.
 _SWARM = _PLUGS | {"remember": "1h", "partitions": SWARM_PARTITIONS}
 STREAMS = {CHECKED: _CHECKED, BULK: _PLUGS, FLOOD: _PLUGS, NAMED: _CHECKED | _SITES, SWARM: _SWARM}
+REPLAY_STREAMS = {REPLAY: _PLUGS | {"clock": "manual", "partitions": 3}}
 
 
 def manifest(wide: bool, swarm: bool) -> bytes:

@@ -85,6 +85,14 @@ class Excerpt(Call):
 
 
 @dataclass
+class Replayed(Call):
+    """A task of the manual clock's stream, read from its start with empty results skipped."""
+
+    task: str
+    until: int
+
+
+@dataclass
 class Subscription:
     url: str
     task: str
@@ -149,6 +157,14 @@ class Split:
     stream: str
     wanted: int
     current: int
+
+
+@dataclass
+class Advanced:
+    """When the manual clock was confirmed to have reached `now`."""
+
+    at: float
+    now: int
 
 
 @dataclass
@@ -279,11 +295,12 @@ class Exit:
 
 
 WideEvent = Publish | Order | Excerpt | Owed | Sample | Decision | Split | Applied | Limited | Deleted | Move
+ReplayEvent = Advanced | Replayed
 ScriptEvent = Promised | Eased | Straggler | Placement | NewLeader
 UsualEvent = (
     Batch | Send | Status | Subscription | Span | Generated | Fault | CutOff | Survivable | OldDisk | Recovery | Exit
 )
-Event = UsualEvent | WideEvent | ScriptEvent
+Event = UsualEvent | WideEvent | ReplayEvent | ScriptEvent
 
 
 class Recorder:

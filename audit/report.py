@@ -10,7 +10,7 @@ from audit.checks import checks_for, paths
 from audit.checks.evidence import Evidence
 from audit.injected import as_events, read_faults
 from audit.job import LATENESS_S
-from audit.record import Exit, Fault, Publish, Recovery, Sample, read_record
+from audit.record import Advanced, Exit, Fault, Publish, Recovery, Sample, read_record
 
 BREACHES_SHOWN = 3
 
@@ -55,6 +55,7 @@ def _seen_wide(evidence: Evidence) -> Counter[str]:
     seen = Counter(f"PUBACKs in version {each.version}" for each in evidence.all(Publish) if each.status == 200)
     seen["rows with text keys"] = len(evidence.named.answers)
     seen["shares of results"] = sum(len(results) for each, results in evidence.deliveries if each.share)
+    seen["steps of a manual clock"] = len(evidence.all(Advanced))
     seen["bulk windows recomputed"] = len(evidence.all(Sample))
     return seen
 

@@ -2,7 +2,19 @@
 
 from collections.abc import Callable, Iterator
 
-from audit.checks import availability, changes, labels, mqtt, overload, paths, queries, results, stragglers, verdicts
+from audit.checks import (
+    availability,
+    changes,
+    labels,
+    mqtt,
+    overload,
+    paths,
+    queries,
+    replay,
+    results,
+    stragglers,
+    verdicts,
+)
 from audit.checks.evidence import Evidence
 
 Check = Callable[[Evidence], Iterator[str]]
@@ -57,6 +69,8 @@ WIDE_CHECKS: list[Check] = [
     queries.excerpts_match_the_whole,
     queries.every_owed_result_comes,
     queries.results_stay_for_their_retain,
+    replay.manual_clock_decides_every_verdict,
+    replay.replayed_results_are_exact,
     changes.operator_gets_true_answers,
     changes.added_tasks_start_soon,
     changes.tasks_exist_until_deleted,

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple, TypeVar
 
 from audit.checks.truth import Truth
 from audit.job import CHECKED, KNOWN_TASKS, MAX_RATE, NAMED, STANDING_TASKS, SWARM, SWARM_TASKS, TASKS, Task
-from audit.record import Applied, Batch, Event, Limited, Reading, Send, Span, Subscription
+from audit.record import Applied, Batch, Call, Event, Limited, Reading, Send, Span, Subscription
 from audit.shapes import SHAPES, Row
 
 ACKNOWLEDGED = ("saved", "duplicate", "saved or duplicate")
@@ -181,7 +181,7 @@ class Evidence:
             yield Answer(reading, reasons.get(row, accepted), send)
 
     def _results(self, subscription: Subscription) -> Iterator[Result]:
-        for result in parse(subscription, self.task(subscription.task)):
+        for result in _parse(subscription, self.task(subscription.task)):
             for change in self.guests.get(subscription.task, [])[1:]:
                 if result.slide >= (change.from_slide or change.end + UNNAMED_CHANGE_S):
                     result.task = Task(**change.task)
@@ -190,7 +190,15 @@ class Evidence:
             yield result
 
 
-def parse(subscription: Subscription, task: Task) -> Iterator[Result]:
+def results_in(reply: Call, task: Task, rows: str) -> list[Result] | None:
+    """None if the reply is an error, or ends with one."""
+    lines = [(reply.received, line) for line in reply.body.split("\n") if line]
+    if reply.status != 200 or not all(line.startswith('{"task"') for _, line in lines):
+        return None
+    return list(_parse(Subscription(reply.url, task.name, 0, rows, slow=False, opened=reply.sent, lines=lines), task))
+
+
+def _parse(subscription: Subscription, task: Task) -> Iterator[Result]:
     rows: set[Row] = set()
     for received, line in subscription.lines:
         header = json.loads(line, parse_float=Decimal)

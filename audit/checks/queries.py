@@ -7,7 +7,8 @@ from collections.abc import Iterator
 from dataclasses import replace
 from decimal import Decimal
 
-from audit.checks.evidence import Evidence, Result, parse
+from audit.checks.evidence import Evidence, Result, results_in
+from audit.checks.truth import Truth
 from audit.job import BULK_SAMPLED, LATENESS_S, NAMED, NAMED_MEMORY_S
 from audit.record import Excerpt, Owed, Sample, Subscription
 from audit.shapes import SHAPES, Row
@@ -15,18 +16,20 @@ from audit.shapes import SHAPES, Row
 
 def every_shape_is_true(evidence: Evidence) -> Iterator[str]:
     for result in evidence.results:
-        task = result.task
-        if task.shape not in SHAPES:
-            continue
-        truth = (evidence.named if task.stream == NAMED else evidence).truth
-        if (saw := result.header["slide_readings"]) != (count := len(truth.window(result.slide, task.slide_s))):
-            yield f"{result} saw {saw} readings in a slide of {count}"
-        rows = SHAPES[task.shape].rows(truth.window(result.slide, task.window_s), result.slide)
-        true = {row[: task.key_length]: row for row in rows}
-        given = [(row, true.pop(row[: task.key_length], ())) for row in result.rows or ()]
-        wrong = [pair for pair in given if not _same(*pair)] + [((), row) for row in true.values()]
-        if wrong:
-            yield f"{result} ({task.shape}) differs in {len(wrong)} rows, such as (given, true) {wrong[:3]}"
+        if result.task.shape in SHAPES:
+            yield from untruths(result, (evidence.named if result.task.stream == NAMED else evidence).truth)
+
+
+def untruths(result: Result, truth: Truth) -> Iterator[str]:
+    task = result.task
+    if (saw := result.header["slide_readings"]) != (count := len(truth.window(result.slide, task.slide_s))):
+        yield f"{result} saw {saw} readings in a slide of {count}"
+    rows = SHAPES[task.shape].rows(truth.window(result.slide, task.window_s), result.slide)
+    true = {row[: task.key_length]: row for row in rows}
+    given = [(row, true.pop(row[: task.key_length], ())) for row in result.rows or ()]
+    wrong = [pair for pair in given if not _same(*pair)] + [((), row) for row in true.values()]
+    if wrong:
+        yield f"{result} ({task.shape}) differs in {len(wrong)} rows, such as (given, true) {wrong[:3]}"
 
 
 def sampled_bulk_results_are_true(evidence: Evidence) -> Iterator[str]:
@@ -78,12 +81,10 @@ def excerpts_match_the_whole(evidence: Evidence) -> Iterator[str]:
     """`until`, `step`, `key`, `empty` and `limit` leave out just what they say, and change no label."""
     wholes = {(result.task.name, result.slide): result for result in evidence.results}
     for each in evidence.all(Excerpt):
-        lines = [(each.received, line) for line in each.body.splitlines() if line]
-        if each.status != 200 or not all(line.startswith('{"task"') for _, line in lines):
+        if (results := results_in(each, evidence.task(each.task), each.rows)) is None:
             yield f"no answer: {each}"
             continue
-        asked = Subscription(each.url, each.task, each.first, each.rows, False, each.sent, lines=lines)
-        given = [(result.header, result.rows) for result in parse(asked, evidence.task(each.task))]
+        given = [(result.header, result.rows) for result in results]
         slides = range(each.first, each.until + 1, each.step)
         true = [
             (whole.header, frozenset(row for row in whole.rows or () if list(row[: len(each.key)]) == each.key))

@@ -5,6 +5,7 @@ from http.client import HTTPConnection, HTTPException
 from urllib.parse import urlsplit
 
 from audit.record import Call
+from audit.waiting import PATIENCE_S, wait_until
 
 NO_REPLY = (OSError, HTTPException)
 SEND_AGAIN = (0, 429, 503)
@@ -31,3 +32,15 @@ def call(
     finally:
         connection.close()
     return Call(url, sent, time.time(), status, text)
+
+
+def read_results(url: str, task: str, query: str) -> Call:
+    """Asks until the node gives a whole answer."""
+    replies: list[Call] = []
+
+    def answered() -> bool:
+        replies.append(call(url, f"/v1/tasks/{task}/results?{query}", PATIENCE_S))
+        return replies[-1].status not in SEND_AGAIN and '"unavailable"' not in replies[-1].body
+
+    wait_until(answered)
+    return replies[-1]

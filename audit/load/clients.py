@@ -25,6 +25,7 @@ from audit.load.excerpts import excerpts
 from audit.load.fleet import TICKS_A_SECOND, Fleet, HotFleet, SiteFleet, Swarm
 from audit.load.mqtt import Publisher
 from audit.load.operator import Operator
+from audit.load.replay import Replayer
 from audit.load.sender import Sender
 from audit.load.subscriber import Subscriber
 from audit.load.trace import Trace, samples
@@ -76,6 +77,7 @@ class Clients:
         self._ticker = threading.Thread(target=self._tick, daemon=True)
         self._ticker.start()
         self.operator = Operator(urls, self.watchers, self.recorder, seed) if wide else None
+        self._replayer = Replayer(urls, self.operator, self.recorder, seed) if self.operator else None
 
     def tasks_before(self, slide: float) -> list[str]:
         """The tasks that no node has delivered up to this slide, but for those that are meant to fall behind."""
@@ -103,6 +105,8 @@ class Clients:
         self.recorder.add(Recovery(start, time.time(), self.complaints(start)))
         if self.operator:
             self.operator.finish(limit_s)
+        if self._replayer:
+            self._replayer.finish()
         self._sending = False
         self._ticker.join()
         if self._generator:

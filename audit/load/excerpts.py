@@ -6,9 +6,8 @@ from collections.abc import Iterator
 from urllib.parse import quote
 
 from audit.job import STANDING_TASKS, Task
-from audit.load.calls import SEND_AGAIN, call
-from audit.record import Call, Excerpt
-from audit.waiting import PATIENCE_S, wait_until
+from audit.load.calls import read_results
+from audit.record import Excerpt
 
 # Keyed by a number, by text and by two columns. The last two have keys that come and go.
 KEYED = ["outliers", "site_quantiles", "quiet_plugs"]
@@ -26,7 +25,7 @@ def excerpts(urls: list[str], first: int, last: int, seed: int) -> Iterator[Exce
         skips_empty = rows == "all" and chance.random() < 0.5
         query = f"from={start}&until={until}&rows={rows}&step={step}&limit={limit}"
         query += f"&key={','.join(quote(str(part), safe='') for part in key)}" if key else ""
-        reply = _ask(chance.choice(urls), task, query + ("&empty=skip" if skips_empty else ""))
+        reply = read_results(chance.choice(urls), task.name, query + ("&empty=skip" if skips_empty else ""))
         yield Excerpt(
             **vars(reply),
             task=task.name,
@@ -41,17 +40,6 @@ def excerpts(urls: list[str], first: int, last: int, seed: int) -> Iterator[Exce
 
 
 def _some_key(url: str, task: Task, slide: int, chance: random.Random) -> list[int | str]:
-    body = _ask(url, task, f"from={slide}&until={slide}").body.strip()
+    body = read_results(url, task.name, f"from={slide}&until={slide}").body.strip()
     rows = json.loads(body.partition("\n")[0])["rows"] if body.startswith('{"task"') else []
     return list(chance.choice(rows)[: task.key_length]) if rows else []
-
-
-def _ask(url: str, task: Task, query: str) -> Call:
-    replies: list[Call] = []
-
-    def answered() -> bool:
-        replies.append(call(url, f"/v1/tasks/{task.name}/results?{query}", PATIENCE_S))
-        return replies[-1].status not in SEND_AGAIN and '"unavailable"' not in replies[-1].body
-
-    wait_until(answered)
-    return replies[-1]

@@ -6,8 +6,9 @@ from typing import Any
 
 from audit.checks import CHECKS, WIDE_CHECKS
 from audit.checks.evidence import Evidence
-from audit.job import CHECKED, NAMED, SHAPED_TASKS, TASKS
+from audit.job import CHECKED, NAMED, REPLAY, SHAPED_TASKS, TASKS
 from audit.record import (
+    Advanced,
     Applied,
     Batch,
     CutOff,
@@ -21,6 +22,7 @@ from audit.record import (
     Owed,
     Publish,
     Reading,
+    Replayed,
     Sample,
     Span,
     Split,
@@ -76,6 +78,16 @@ def excerpt(key: list[int | str], given: list[list[int]] | None, skips_empty: bo
     return Excerpt(URL, T, T, 200, body, "outliers", SLIDE, SLIDE, "all", 1, 9, key, skips_empty)
 
 
+def replayed(until: int = SLIDE, **changes: Any) -> Replayed:
+    body = following("spread_while_on", **{"rows": [SPREAD]} | changes).lines[0][1]
+    return Replayed(URL, T, T, 200, body, "replayed_spread_while_on", until)
+
+
+def replaying(batch: int, at: float, saved: int = 0, refused: str = "") -> list[Event]:
+    readings = READINGS if batch == 1 else [NEW]
+    return [Batch(batch, readings, REPLAY), replace(send(batch, at, saved, refused=refused), stream=REPLAY)]
+
+
 def wide_record(shares: tuple[list[list[int]], ...] = ([[1, 1, 2]], [[2, 1, 2]])) -> list[Event]:
     return [
         Span(SLIDE, SLIDE, [URL], wide=True),
@@ -95,6 +107,11 @@ def wide_record(shares: tuple[list[list[int]], ...] = ([[1, 1, 2]], [[2, 1, 2]])
         Order(URL, T, T, 200, "", "DELETE", [200]),
         Split(NAMED, 7, 8),
         gone(SLIDE - 120),
+        Advanced(T - 1, SLIDE + 1),
+        *replaying(1, T, saved=4),
+        Advanced(T + 1, SLIDE + 2),
+        *replaying(2, T + 2, refused="late"),
+        replayed(),
         excerpt([2], [[2, 1, 2]]),
         excerpt([3], []),
         excerpt([3], None, skips_empty=True),
@@ -141,6 +158,16 @@ DOCTORED: dict[str, dict[str, list[Event]]] = {
         "not when read again": [Owed("guest", "", SLIDE, since=T + 1)],
     },
     "results_stay_for_their_retain": {"gone too soon": [gone(SLIDE - 60)]},
+    "manual_clock_decides_every_verdict": {
+        "saved after its close": replaying(3, T + 2, saved=1),
+        "late before it": replaying(3, T, refused="late"),
+    },
+    "replayed_results_are_exact": {
+        "a wrong row": [replayed(rows=[[3, *SPREAD[1:]]])],
+        "a missing result": [replayed(until=SLIDE + 1)],
+        "delayed": [replayed(label={"delayed": True})],
+        "gone": [replace(replayed(), status=410)],
+    },
     "operator_gets_true_answers": {
         "a forbidden change": [Order(URL, T, T, 200, "", "POST", [409])],
         "never answered": [Order(URL, T, T, 503, "", "POST", [200])],
