@@ -55,6 +55,9 @@ final class HostDisk implements Disk {
         forceName(root, existing);
         deleteTree(scratch);
         Io.run("create", scratch, () -> Files.createDirectory(scratch));
+        // A mount point also holds lost+found, which only root may read.
+        PageCache.evictNewest(
+                list("").stream().map(root::resolve).filter(Files::isReadable).toList());
     }
 
     @Override

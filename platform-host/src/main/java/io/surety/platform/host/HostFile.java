@@ -110,6 +110,11 @@ final class HostFile implements DiskFile {
             }
         } catch (UncheckedIOException e) {
             forceFailure = e;
+            try {
+                PageCache.evict(path);
+            } catch (IOException alsoFailed) {
+                e.addSuppressed(alsoFailed);
+            }
         }
     }
 

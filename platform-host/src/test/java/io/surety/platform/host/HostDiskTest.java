@@ -1,10 +1,18 @@
 package io.surety.platform.host;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.surety.platform.DiskFile;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -16,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
@@ -51,6 +61,43 @@ class HostDiskTest {
             assertThat(read).isEqualTo(data);
             again.truncate(10);
             assertThatThrownBy(() -> again.read(5, read, 0, 6)).isInstanceOf(UncheckedIOException.class);
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aFileWhoseForceFailedIsReadFromTheDisk(@TempDir Path directory) throws IOException {
+        Path path = cachedFileIn(directory);
+        Runnable failure = () -> {
+            throw new UncheckedIOException(new IOException("Input/output error"));
+        };
+        try (DiskFile file = new HostFile(path, FileChannel.open(path, WRITE), threads, failure)) {
+            assertThatThrownBy(file.force()::join).hasRootCauseMessage("Input/output error");
+        }
+        assertThat(isCached(path)).isFalse();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void whatTheLastRunWroteIsReadFromTheDisk(@TempDir Path directory) throws IOException {
+        Path path = cachedFileIn(Files.createDirectory(directory.resolve("log")));
+        new HostDisk(directory, threads).close();
+        assertThat(isCached(path)).isFalse();
+    }
+
+    /** Its page is clean and cached, which is how a failed force leaves one. */
+    private static Path cachedFileIn(Path directory) throws IOException {
+        assumeThat(Files.getFileStore(directory).type()).isNotEqualTo("tmpfs");
+        Path path = Files.write(directory.resolve("file"), new byte[4096], CREATE, SYNC);
+        assertThat(isCached(path)).isTrue();
+        return path;
+    }
+
+    private static boolean isCached(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path);
+                Arena arena = Arena.ofConfined()) {
+            return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena)
+                    .isLoaded();
         }
     }
 

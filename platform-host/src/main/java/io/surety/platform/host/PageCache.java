@@ -1,0 +1,87 @@
+package io.surety.platform.host;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * When a force fails, Linux keeps the unwritten pages readable and calls them clean, so a restarted node would count on
+ * bytes that its disk lacks. Once they are evicted, it reads what the disk has, and its checksums find the gap.
+ */
+final class PageCache {
+    /** Several times what a node writes between two forces of a file. */
+    private static final long NEWEST_BYTES = 256 << 20;
+
+    private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
+    private static final int O_RDONLY = 0;
+    private static final int POSIX_FADV_DONTNEED = 4;
+
+    private record Stored(Path path, BasicFileAttributes attributes) {}
+
+    /** Linked on first use. */
+    private static final class Libc {
+        static final MethodHandle OPEN =
+                link("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT), Linker.Option.firstVariadicArg(2));
+        static final MethodHandle ADVISE =
+                link("posix_fadvise", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+        static final MethodHandle CLOSE = link("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+
+        @SuppressWarnings("restricted") // The JDK has no call that evicts a file.
+        private static MethodHandle link(String name, FunctionDescriptor descriptor, Linker.Option... options) {
+            Linker linker = Linker.nativeLinker();
+            return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
+        }
+    }
+
+    private PageCache() {}
+
+    /** Evicts the files that were written last: their process may have been killed before it heard of a failure. */
+    static void evictNewest(List<Path> trees) {
+        List<Stored> newestFirst = trees.stream()
+                .flatMap(top -> Io.get("list", top, () -> Files.walk(top)))
+                .map(PageCache::examine)
+                .filter(stored -> stored.attributes.isRegularFile())
+                .sorted(Comparator.comparing((Stored stored) -> stored.attributes.lastModifiedTime())
+                        .reversed())
+                .toList();
+        long bytes = 0;
+        for (int next = 0; next < newestFirst.size() && bytes < NEWEST_BYTES; next++) {
+            Path file = newestFirst.get(next).path;
+            Io.run("evict", file, () -> evict(file));
+            bytes += newestFirst.get(next).attributes.size();
+        }
+    }
+
+    /** Drops a file's clean pages. Dirty ones stay, and the next force writes them or fails. */
+    static void evict(Path file) throws IOException {
+        if (!LINUX) {
+            return;
+        }
+        int error;
+        try (Arena arena = Arena.ofConfined()) {
+            int descriptor = (int) Libc.OPEN.invokeExact(arena.allocateFrom(file.toString()), O_RDONLY);
+            error = (int) Libc.ADVISE.invokeExact(descriptor, 0L, 0L, POSIX_FADV_DONTNEED);
+            var _ = (int) Libc.CLOSE.invokeExact(descriptor);
+        } catch (Throwable e) {
+            throw new IOException("cannot call posix_fadvise", e);
+        }
+        if (error != 0) {
+            throw new IOException("posix_fadvise gave error " + error);
+        }
+    }
+
+    private static Stored examine(Path path) {
+        return new Stored(path, Io.get("examine", path, () -> Files.readAttributes(path, BasicFileAttributes.class)));
+    }
+}
