@@ -2,6 +2,7 @@ package io.surety.ingest;
 
 import io.surety.platform.Loop;
 import io.surety.protocol.StreamSchema;
+import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.block.BlockStore;
@@ -165,7 +166,12 @@ final class Borrower {
             loop.when(
                     context.borrow(lender, request.toBytes()),
                     reply -> onReply.accept(noteGifts(LoanReply.read(new ByteReader(reply)))),
-                    _ -> onReply.accept(null));
+                    failure -> {
+                        if (!(failure instanceof SuretyException)) {
+                            throw new IllegalStateException("a loan request met a defect", failure);
+                        }
+                        onReply.accept(null);
+                    });
         }
     }
 

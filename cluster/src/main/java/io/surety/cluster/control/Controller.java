@@ -195,7 +195,8 @@ final class Controller {
                             LEAST_SURVEY_GAP_MS,
                             dueMs - links.platform().clock().monotonicMs()),
                     this::survey);
-            loop.when(
+            Async.when(
+                    loop,
                     Async.call(loop, () -> edits.add(this::draft, draft -> actOn(taken, draft))),
                     _ -> again.run(),
                     _ -> again.run());

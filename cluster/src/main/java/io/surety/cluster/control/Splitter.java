@@ -112,7 +112,8 @@ final class Splitter {
                                     FeedId.blocks(stream.id(), partition.number()))
                             .thenApply(Answer::value))
                     .toList();
-            loop.when(
+            Async.when(
+                    loop,
                     Async.all(loop, answers),
                     traffic -> {
                         Map<Integer, Traffic> byNumber = new HashMap<>();

@@ -25,11 +25,17 @@ public final class Async {
         return result;
     }
 
+    /** Ends a chain, on a loop. Unlike {@link Loop#when}, it cannot take a defect for a refusal. */
+    public static <T extends @Nullable Object> void when(
+            Loop loop, CompletableFuture<T> future, Consumer<? super T> onValue, Consumer<SuretyException> onRefusal) {
+        loop.when(future, onValue, failure -> onRefusal.accept(expected(failure)));
+    }
+
     /** Runs a step on a loop once {@code first} has succeeded. */
     public static <T extends @Nullable Object, U extends @Nullable Object> CompletableFuture<U> then(
             Loop loop, CompletableFuture<T> first, Function<T, CompletableFuture<U>> step) {
         CompletableFuture<U> result = new CompletableFuture<>();
-        loop.when(first, value -> run(() -> step.apply(value), result), result::completeExceptionally);
+        when(loop, first, value -> run(() -> step.apply(value), result), result::completeExceptionally);
         return result;
     }
 
@@ -43,7 +49,7 @@ public final class Async {
     public static <T> CompletableFuture<T> recover(
             Loop loop, CompletableFuture<T> first, Function<SuretyException, CompletableFuture<T>> step) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        loop.when(first, result::complete, failure -> run(() -> step.apply(expected(failure)), result));
+        when(loop, first, result::complete, refusal -> run(() -> step.apply(refusal), result));
         return result;
     }
 
@@ -52,7 +58,8 @@ public final class Async {
         CompletableFuture<List<T>> result = new CompletableFuture<>();
         int[] left = {parts.size()};
         for (CompletableFuture<T> part : parts) {
-            loop.when(
+            when(
+                    loop,
                     part,
                     _ -> {
                         if (--left[0] == 0) {
@@ -81,39 +88,45 @@ public final class Async {
         return future;
     }
 
-    /** Replaces a failure with a value. */
+    /** Replaces a refusal with a value. A defect is passed on, to halt whichever loop takes the result. */
     public static <T> CompletableFuture<T> orElse(CompletableFuture<T> future, T fallback) {
-        return future.exceptionally(_ -> fallback);
+        return future.exceptionally(failure -> {
+            expected(failure);
+            return fallback;
+        });
     }
 
     /** Repeats an attempt until it succeeds, and hands over its value on the loop, unless that is no longer wanted. */
     public static <T> void insist(
             Loop loop, BooleanSupplier wanted, Supplier<CompletableFuture<T>> attempt, Consumer<T> onValue) {
         if (wanted.getAsBoolean()) {
-            loop.when(
+            when(
+                    loop,
                     attempt.get(),
                     value -> {
                         if (wanted.getAsBoolean()) {
                             onValue.accept(value);
                         }
                     },
-                    failure -> {
-                        expected(failure);
-                        loop.schedule(RETRY_DELAY_MS, () -> insist(loop, wanted, attempt, onValue));
-                    });
+                    _ -> loop.schedule(RETRY_DELAY_MS, () -> insist(loop, wanted, attempt, onValue)));
         }
     }
 
     /** The failure as one that callers are told about. Anything else is a defect, and is thrown. */
     public static SuretyException expected(Throwable failure) {
-        if (failure instanceof SuretyException expected) {
+        Throwable cause = unwrap(failure);
+        if (cause instanceof SuretyException expected) {
             return expected;
         }
-        throw new IllegalStateException("unexpected failure: " + failure, failure);
+        throw new IllegalStateException("unexpected failure: " + cause, cause);
     }
 
     public static <T extends @Nullable Object> CompletableFuture<T> unavailable(String detail) {
         return CompletableFuture.failedFuture(SuretyException.unavailable(detail));
+    }
+
+    private static Throwable unwrap(Throwable failure) {
+        return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The action cannot fail.
@@ -129,10 +142,7 @@ public final class Async {
                 if (failure == null) {
                     result.complete(value);
                 } else {
-                    result.completeExceptionally(
-                            failure instanceof CompletionException && failure.getCause() != null
-                                    ? failure.getCause()
-                                    : failure);
+                    result.completeExceptionally(unwrap(failure));
                 }
             });
         } catch (SuretyException refusal) {

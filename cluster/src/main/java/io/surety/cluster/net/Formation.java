@@ -51,7 +51,7 @@ public final class Formation {
     private int nextSeedPeriod;
     private byte[] encoded = {};
     private boolean invited;
-    private @Nullable Identity identity;
+    private volatile @Nullable Identity identity;
     private CompletableFuture<Boolean> lastWrite = CompletableFuture.completedFuture(true);
 
     public Formation(Platform platform, Messenger messenger, List<String> seeds) {
@@ -87,6 +87,7 @@ public final class Formation {
         askAround();
     }
 
+    /** Safe on any loop. */
     public Identity identity() {
         return Objects.requireNonNull(identity);
     }

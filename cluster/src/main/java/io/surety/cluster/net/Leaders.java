@@ -180,13 +180,14 @@ public final class Leaders {
             String node = failures % 2 == 0 || failures == 1
                     ? guess(envelope.group, replicas)
                     : replicas.get(failures / 2 % replicas.size());
-            loop.when(
+            Async.when(
+                    loop,
                     rpc.call(node, method.lane() == Network.Lane.BULK ? BULK : URGENT, envelope),
                     reply -> {
                         lastAnsweredBy.put(envelope.group, node);
                         result.complete(new Reply<>(method.reply().decode(reply), failures > 0));
                     },
-                    failure -> retry(Async.expected(failure)));
+                    this::retry);
         }
 
         private void retry(SuretyException failure) {

@@ -38,13 +38,14 @@ final class Race<A> {
             return;
         }
         String node = replicas.get(asked++);
-        loop.when(
+        Async.when(
+                loop,
                 ask.apply(node),
                 value -> {
                     cancelTimer();
                     result.complete(new Answer<>(node, value));
                 },
-                this::onFailure);
+                this::onRefusal);
         if (patienceMs == 0) {
             askNext();
         } else {
@@ -52,8 +53,7 @@ final class Race<A> {
         }
     }
 
-    private void onFailure(Throwable failure) {
-        SuretyException refusal = Async.expected(failure);
+    private void onRefusal(SuretyException refusal) {
         if (++failed == replicas.size()) {
             result.completeExceptionally(refusal);
         }

@@ -89,11 +89,11 @@ public final class Relay {
             return CompletableFuture.completedFuture(List.of());
         }
         CompletableFuture<List<Answer<byte[]>>> result = new CompletableFuture<>();
-        loop.when(
+        Async.when(
+                loop,
                 rpc.call(to, RELAY, new Errand(errand.method, errand.request, patienceMs, run)),
                 result::complete,
-                failure -> {
-                    Async.expected(failure);
+                _ -> {
                     List<String> rest =
                             run.stream().filter(node -> !node.equals(to)).toList();
                     rest.reversed().stream()

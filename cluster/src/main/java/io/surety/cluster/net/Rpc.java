@@ -244,10 +244,11 @@ public final class Rpc {
     private <Q, A> void answer(String from, long id, Service<Q, A> service, ByteReader message) {
         Method<Q, A> method = service.method;
         try {
-            loop.when(
+            Async.when(
+                    loop,
                     service.handler.apply(method.request().read(message)),
                     reply -> reply(from, id, method, reply),
-                    failure -> refuse(from, id, Async.expected(failure)));
+                    refusal -> refuse(from, id, refusal));
         } catch (SuretyException refusal) {
             refuse(from, id, refusal);
         } catch (MalformedBytesException e) {

@@ -170,7 +170,7 @@ final class RangeBalancer {
                 && !committing
                 && map.startedStreams().stream().anyMatch(stream -> BoundaryMoves.canMove(map, stream))) {
             committing = true;
-            loop.when(control.edit(change), _ -> committing = false, _ -> committing = false);
+            Async.when(loop, control.edit(change), _ -> committing = false, _ -> committing = false);
         }
     }
 }

@@ -91,9 +91,7 @@ final class WindowEstimator {
                 .toList();
         return Async.then(loop, Async.all(loop, overlays), answers -> {
             CompletableFuture<Estimate> found = Async.call(loop, () -> findRanks(stream, slide, ranges, answers));
-            return attempts == 1
-                    ? found
-                    : found.exceptionallyCompose(_ -> Async.call(loop, () -> look(stream, slide, attempts - 1)));
+            return attempts == 1 ? found : Async.recover(loop, found, _ -> look(stream, slide, attempts - 1));
         });
     }
 

@@ -97,9 +97,10 @@ public final class PartitionPoll<T> {
         Request request = new Request(topic, asks);
         List<String> hosts = control.replicas(FeedId.rows(topic.taskId, branch.middle()));
         int first = topic.patienceMs == 0 ? Math.min(COMBINERS_AT_ONCE, hosts.size()) : hosts.size();
-        var asked = links.rpc()
-                .askAny(hosts.subList(0, first), topic.patienceMs, method, request)
-                .exceptionallyCompose(_ -> links.rpc().askAny(hosts.subList(first, hosts.size()), 0, method, request));
+        var asked = Async.recover(
+                loop,
+                links.rpc().askAny(hosts.subList(0, first), topic.patienceMs, method, request),
+                _ -> links.rpc().askAny(hosts.subList(first, hosts.size()), 0, method, request));
         return links.rpc().orSelf(asked, hosts, method, request);
     }
 

@@ -89,10 +89,11 @@ public final class Poller<T> {
             }
             long request = ++requests;
             List<Ask> asks = new ArrayList<>(unanswered.keySet());
-            loop.when(
+            Async.when(
+                    loop,
                     askCombiner.apply(branch, asks),
                     parts -> take(request, asks, parts),
-                    failure -> giveUp(request, Async.expected(failure)));
+                    refusal -> giveUp(request, refusal));
         }
 
         private void take(long request, List<Ask> asks, List<Part<T>> parts) {
