@@ -3,14 +3,21 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.cluster.api.FileSizes;
+import io.surety.platform.Disk;
+import io.surety.platform.DiskFile;
 import io.surety.platform.Platform;
 import io.surety.platform.sim.SimulatedMachine;
 import io.surety.storage.SegmentLimits;
 import io.surety.storage.SlideLog;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** A snapshot takes the place of a log, so the slides that the log went into must be on two disks first. */
 class SnapshotTest {
@@ -44,6 +51,70 @@ class SnapshotTest {
         cluster.awaitServing();
         live.run(10);
         assertThat(live.checkedLabels("outliers")).allMatch(label -> label.startsWith("exact"));
+    }
+
+    @Test
+    void aHoleInTheSendersResultsIsNotSkippedWhileALogMayHoldThem() {
+        live.start("outliers priority: 0");
+        SimulatedMachine sender = cluster.machine(0);
+        SimulatedMachine laggard = cluster.machine(1);
+        SimulatedMachine keeper = cluster.machine(2);
+        live.simulation.network().isolate(laggard.address());
+        live.run(10);
+        Map<String, Long> sendersSizes;
+        Map<String, Long> keepersSizes;
+        long now;
+        List<JsonNode> published;
+        byte[] keepersSnapshot;
+        // Until the newest results are under the sender's snapshot, and still in the keeper's log.
+        do {
+            sendersSizes = resultFileSizes(sender);
+            keepersSizes = resultFileSizes(keeper);
+            keepersSnapshot = controlSnapshot(keeper);
+            now = live.simulation.nowMs() / 1000;
+            published = live.results("outliers", now - 10, now - 2);
+            runUntilNextSnapshot(sender);
+        } while (!Arrays.equals(controlSnapshot(keeper), keepersSnapshot));
+        restartCutTo(0, sendersSizes);
+        restartCutTo(2, keepersSizes);
+
+        // The keeper has yet to hear from the laggard, so it takes no part.
+        live.simulation.network().heal(sender.address(), laggard.address());
+        live.simulation.network().heal(laggard.address(), sender.address());
+        live.simulation.network().cut(keeper.address(), laggard.address());
+        // Long enough for the sender, if it can commit, to drop the log that the keeper would need.
+        live.simulation.runFor(150_000);
+        live.simulation.network().healAll();
+
+        cluster.awaitServing();
+        assertThat(live.results("outliers", now - 10, now - 2)).isEqualTo(published);
+    }
+
+    private void runUntilNextSnapshot(SimulatedMachine machine) {
+        byte[] before = controlSnapshot(machine);
+        live.runUntil("a snapshot", 200, () -> !Arrays.equals(controlSnapshot(machine), before));
+    }
+
+    private static byte[] controlSnapshot(SimulatedMachine machine) {
+        return machine.disk().content("raft/snapshots/control.snapshot");
+    }
+
+    private static Map<String, Long> resultFileSizes(SimulatedMachine machine) {
+        return machine.disk().paths().stream()
+                .filter(path -> path.startsWith("feeds/results-"))
+                .collect(Collectors.toMap(path -> path, machine.disk()::size));
+    }
+
+    private void restartCutTo(int node, Map<String, Long> sizes) {
+        cluster.machine(node).kill();
+        Disk disk = cluster.machine(node).boot().disk();
+        sizes.forEach((path, size) -> {
+            try (DiskFile file = disk.open(path)) {
+                file.truncate(size);
+            }
+        });
+        cluster.machine(node).kill();
+        cluster.restart(node);
     }
 
     @ParameterizedTest

@@ -123,6 +123,11 @@ public final class ControlView implements FeedDirectory {
     }
 
     @Override
+    public boolean nodeWasRemoved(String node) {
+        return formation.identity().removed().contains(node);
+    }
+
+    @Override
     public @Nullable Mark mark(FeedId feed) {
         return joined() ? state.markOfPart(feed) : null;
     }
@@ -192,14 +197,14 @@ public final class ControlView implements FeedDirectory {
 
     private void join(NodeAddress self) {
         long gapMs = joinGapMs();
-        loop.when(
+        Async.when(
+                loop,
                 ask(ControlCalls.JOIN, self, PATIENCE_MS),
                 version -> {
                     joinVersion = version;
                     changed();
                 },
-                failure -> {
-                    SuretyException refusal = Async.expected(failure);
+                refusal -> {
                     if (!refusal.code().retryable()) {
                         LOG.error("cannot join the cluster: {}", refusal.detail());
                     }

@@ -44,6 +44,9 @@ public final class Feed {
     private final FeedStore store;
     private final Waiters waiters;
     private @Nullable SlideLog log;
+    /** The last slide of the latest snapshot that the owner was offered. */
+    private long offeredThrough = Long.MIN_VALUE;
+
     private boolean repairing;
     private boolean growing = true;
     private boolean deleted;
@@ -118,6 +121,7 @@ public final class Feed {
      * disks without its log. False if no peer supplies them for some seconds.
      */
     public CompletableFuture<Boolean> maySkipTo(long slide, String sender, List<String> replicas) {
+        offeredThrough = slide;
         return store.skip(this, sender, replicas, owner.writtenThrough(), slide).secure();
     }
 
@@ -151,7 +155,7 @@ public final class Feed {
             return Async.unavailable(id + " is not here");
         }
         Holding holding = new Holding(id, log().heldThrough(mark.safe()), waitingFor() == null);
-        return Async.map(loop, log().force(), _ -> holding);
+        return onceForced(holding);
     }
 
     boolean isDeleted() {
@@ -163,10 +167,18 @@ public final class Feed {
             return Async.unavailable(id + " is not here");
         }
         Mark mark = store.mark(id);
+        boolean skipping = offeredThrough > owner.writtenThrough();
         Skip.Stock stock = mark == null
-                ? new Skip.Stock(Long.MIN_VALUE, log().heldThrough(after), log().holeEnd(after))
-                : new Skip.Stock(mark.floor(), log().heldThrough(Math.max(after, mark.floor())), after);
-        return Async.map(loop, log().force(), _ -> stock);
+                ? new Skip.Stock(Long.MIN_VALUE, log().heldThrough(after), log().holeEnd(after), skipping)
+                : new Skip.Stock(mark.floor(), log().heldThrough(Math.max(after, mark.floor())), after, skipping);
+        return onceForced(stock);
+    }
+
+    /** A failed force halts the node, even if nobody is waiting for the answer any more. */
+    private <T> CompletableFuture<T> onceForced(T answer) {
+        CompletableFuture<T> forced = new CompletableFuture<>();
+        loop.when(log().force(), _ -> forced.complete(answer));
+        return forced;
     }
 
     void maintain() {
@@ -188,9 +200,9 @@ public final class Feed {
         long through = Math.min(log().holeEnd(after), dueThrough());
         if (through > after) {
             repairing = true;
-            loop.when(store.reader().copy(id, List.of(), after, through), this::fill, failure -> {
+            Async.when(loop, store.reader().copy(id, List.of(), after, through), this::fill, refusal -> {
                 repairing = false;
-                LOG.debug("no peer could supply {} after slide {}: {}", id, after, failure.getMessage());
+                LOG.debug("no peer could supply {} after slide {}: {}", id, after, refusal.detail());
             });
         }
     }

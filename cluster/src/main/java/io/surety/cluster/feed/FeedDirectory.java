@@ -14,6 +14,9 @@ public interface FeedDirectory {
     /** Whether these are the globals or results of a task that is gone for good. Known even before this node has joined. */
     boolean taskWasDeleted(FeedId feed);
 
+    /** Whether a node was declared lost for good. Known even before this node has joined. */
+    boolean nodeWasRemoved(String node);
+
     /** Null for a feed that does not exist. */
     @Nullable
     Mark mark(FeedId feed);

@@ -105,7 +105,7 @@ public final class FeedStore {
     }
 
     Skip skip(Feed feed, String sender, List<String> replicas, long after, long through) {
-        return new Skip(links, reader, feed, sender, replicas, after, through);
+        return new Skip(links, reader, directory, feed, sender, replicas, after, through);
     }
 
     void discard(Feed feed) {

@@ -9,6 +9,7 @@ import io.surety.platform.Network;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The slides of a feed that a replica is about to skip by taking a snapshot. From then on it will count towards commits
@@ -21,10 +22,15 @@ final class Skip {
      * @param floor nothing needs the slides up to this one
      * @param forcedThrough how far its disk reaches without a gap, from that slide or the floor
      * @param holeEnd where its first hole ends, if it cannot tell whether that is below the floor
+     * @param skipping whether it too has been offered a snapshot in place of its log. Earlier releases leave this out.
      */
-    record Stock(long floor, long forcedThrough, long holeEnd) {
-        static final Stock DELETED = new Stock(Long.MAX_VALUE, Long.MAX_VALUE, Long.MIN_VALUE);
-        static final Stock UNKNOWN = new Stock(Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE);
+    record Stock(
+            long floor,
+            long forcedThrough,
+            long holeEnd,
+            @Nullable Boolean skipping) {
+        static final Stock DELETED = new Stock(Long.MAX_VALUE, Long.MAX_VALUE, Long.MIN_VALUE, false);
+        static final Stock UNKNOWN = new Stock(Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, false);
     }
 
     record Question(FeedId feed, long after) {}
@@ -40,6 +46,7 @@ final class Skip {
 
     private final Links links;
     private final FeedReader reader;
+    private final FeedDirectory directory;
     private final Feed feed;
     private final Loop loop;
     private final List<String> peers;
@@ -54,9 +61,18 @@ final class Skip {
     private boolean copying;
     private boolean over;
 
-    Skip(Links links, FeedReader reader, Feed feed, String sender, List<String> replicas, long after, long through) {
+    Skip(
+            Links links,
+            FeedReader reader,
+            FeedDirectory directory,
+            Feed feed,
+            String sender,
+            List<String> replicas,
+            long after,
+            long through) {
         this.links = links;
         this.reader = reader;
+        this.directory = directory;
         this.feed = feed;
         this.loop = feed.loop();
         this.peers = Stream.concat(Stream.of(sender), replicas.stream())
@@ -93,10 +109,8 @@ final class Skip {
             advanceTo(through);
             return;
         }
-        // The control group may need this replica before anyone can learn the floor. What the sender lacks then was
-        // dropped, or was on two other disks when the sender skipped it.
-        long needless = stocks.stream().mapToLong(Stock::floor).reduce(stocks.getFirst().holeEnd, Math::max);
-        if (!advanceTo(needless)) {
+        long floor = stocks.stream().mapToLong(Stock::floor).max().orElseThrow();
+        if (!advanceTo(mayLearnFloor(stocks) ? floor : Math.max(floor, stocks.getFirst().holeEnd))) {
             return;
         }
         if (failedAtMs - advancedAtMs > GIVE_UP_MS) {
@@ -104,6 +118,17 @@ final class Skip {
         } else {
             loop.schedule(ASK_PERIOD_MS, this::ask);
         }
+    }
+
+    /**
+     * A restarted control group knows no floor until it commits, so the sender's hole may be slides that were dropped, or
+     * damage that only the third replica's log can mend. If the third can follow the sender, the two will commit and tell.
+     * If it is gone for good or needs the snapshot too, nobody has more to add, and waiting would stop the group for ever.
+     */
+    private boolean mayLearnFloor(List<Stock> stocks) {
+        return peers.size() > 1
+                && peers.stream().noneMatch(directory::nodeWasRemoved)
+                && stocks.stream().skip(1).noneMatch(stock -> Boolean.TRUE.equals(stock.skipping));
     }
 
     /** Moves on, and keeps a copy under way. Returns whether there is more to do. */
@@ -129,7 +154,8 @@ final class Skip {
 
     private void copy() {
         copying = true;
-        loop.when(
+        Async.when(
+                loop,
                 reader.copy(feed.id(), peers, position, Math.min(feed.log().holeEnd(position), through)),
                 span -> {
                     copying = false;
@@ -138,8 +164,7 @@ final class Skip {
                     }
                     advanceTo(position);
                 },
-                failure -> {
-                    Async.expected(failure);
+                _ -> {
                     failedAtMs = nowMs();
                     copying = false;
                 });

@@ -49,6 +49,10 @@ public final class SimulatedDisk {
         return existing(path).content().size();
     }
 
+    public byte[] content(String path) {
+        return existing(path).content().toBytes();
+    }
+
     public long usedBytes() {
         return files.values().stream().mapToLong(file -> file.content().size()).sum();
     }
