@@ -29,9 +29,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** What a cluster does for its users, one step at a time, under a manual clock unless a test goes live. */
@@ -127,6 +131,31 @@ class ClusterTest {
                         .await(gateway.ingest(route.id(), partition, batch.encode()))
                         .of(0))
                 .isEqualTo(Verdict.SAVED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {800, 5_000})
+    void aSendThatWaitedAtAPausedNodeDoesNotCountAfterItsResendWasRefusedAsFuture(int pauseMs) {
+        start();
+        replay(T, 1);
+        StreamRoute route = simulation.await(cluster.gateway(0).route("readings"));
+        ReadingBatch batch = new ReadingBatch(route.schema(), 1);
+        batch.longs(0)[batch.addRow()] = (T + 20) * 1000;
+        int partition = route.split(batch).getFirst().partition();
+        Function<Integer, CompletableFuture<Verdicts>> sendTo =
+                node -> cluster.gateway(node).ingest(route.id(), partition, batch.encode());
+
+        long wakesAtMs = simulation.nowMs() + pauseMs;
+        cluster.machine(2).pause(pauseMs);
+        simulation.runFor(400);
+        assertThat(simulation.await(sendTo.apply(0)).of(0)).isEqualTo(Verdict.FUTURE);
+        var _ = cluster.gateway(0).advanceClock("readings", (T + 15) * 1000);
+        // The first send was in the node's socket, and is parsed once the node has caught up with the clock.
+        simulation.runFor(wakesAtMs + 600 - simulation.nowMs());
+        var _ = sendTo.apply(2);
+        simulation.runFor(30_000);
+
+        assertThat(simulation.await(sendTo.apply(2)).of(0)).isEqualTo(Verdict.SAVED);
     }
 
     @Test

@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 
 /**
  * Takes each reading of a batch to the partition that owns its key and slide. Nearly always that is the one addressed,
- * and the batch passes through unread. Around a split it is decoded and shared out. Any loop may call.
+ * and the batch passes through unread. Around a split it is decoded and shared out. Called on the main loop.
  */
 final class IngestRouter {
     private static final long PATIENCE_MS = 2_000;
@@ -37,15 +37,18 @@ final class IngestRouter {
 
     private final Links links;
     private final ControlView control;
+    private final Stalls stalls;
 
     IngestRouter(Links links, ControlView control) {
         this.links = links;
         this.control = control;
+        this.stalls = new Stalls(links, control);
     }
 
     CompletableFuture<Verdicts> ingest(StreamEntry stream, int number, byte[] batch) {
-        long clockMs = clockMs(stream);
-        Delivery delivery = new Delivery(stream, links.platform().workerLoop(number), nowMs() + PATIENCE_MS);
+        Stalls.Moment beforeStall = stalls.beforeRecent();
+        long clockMs = clockMs(stream, beforeStall == null ? stalls.now() : beforeStall);
+        Delivery delivery = new Delivery(stream, links.platform().workerLoop(number), beforeStall != null);
         PartitionEntry addressed = stream.partition(number)
                 .filter(partition -> ownsAllOpenSlides(stream, partition, clockMs))
                 .orElse(null);
@@ -66,10 +69,9 @@ final class IngestRouter {
         return partition.current() && partition.after() <= stream.schema().closedThrough(clockMs);
     }
 
-    private long clockMs(StreamEntry stream) {
-        ControlState state = control.state();
-        long clockMs = state.clockMs(
-                state.map().stream(stream.id()).orElse(stream), links.clock().nowMs());
+    private static long clockMs(StreamEntry stream, Stalls.Moment moment) {
+        ControlState state = moment.state();
+        long clockMs = state.clockMs(state.map().stream(stream.id()).orElse(stream), moment.clusterTimeMs());
         if (clockMs == ClusterClock.UNKNOWN) {
             throw SuretyException.unavailable("this node does not know the time of " + stream.name() + " yet");
         }
@@ -87,12 +89,15 @@ final class IngestRouter {
     private final class Delivery {
         private final StreamEntry stream;
         private final Loop loop;
-        private final long deadlineMs;
+        private final long deadlineMs = nowMs() + PATIENCE_MS;
 
-        Delivery(StreamEntry stream, Loop loop, long deadlineMs) {
+        /** Its sender may have given up, so it gets no second round, which would judge by a later clock. */
+        private final boolean heldUp;
+
+        Delivery(StreamEntry stream, Loop loop, boolean heldUp) {
             this.stream = stream;
             this.loop = loop;
-            this.deadlineMs = deadlineMs;
+            this.heldUp = heldUp;
         }
 
         CompletableFuture<Receipt> send(PartitionEntry partition, byte[] batch, long clockMs) {
@@ -128,17 +133,15 @@ final class IngestRouter {
                             part.readings().encode(),
                             clockMs))
                     .toList();
-            return Async.all(loop, answers).handle((all, failure) -> {
-                if (failure != null) {
-                    // Other parts may still be running, which a reply of overload would deny.
-                    throw SuretyException.unavailable(Async.expected(failure).detail());
-                }
-                Receipt.Builder whole = new Receipt.Builder(batch.size());
-                IntStream.range(0, parts.size())
-                        .forEach(index ->
-                                whole.scatter(all.get(index), parts.get(index).sourceRows()));
-                return whole.build();
-            });
+            // Other parts may still be running, which a reply of overload would deny.
+            return Async.recover(loop, Async.all(loop, answers), refusal -> Async.unavailable(refusal.detail()))
+                    .thenApply(all -> {
+                        Receipt.Builder whole = new Receipt.Builder(batch.size());
+                        IntStream.range(0, parts.size())
+                                .forEach(index -> whole.scatter(
+                                        all.get(index), parts.get(index).sourceRows()));
+                        return whole.build();
+                    });
         }
 
         /** Gets verdicts for the rows that were handed back. */
@@ -163,8 +166,8 @@ final class IngestRouter {
         }
 
         private CompletableFuture<Verdicts> nextRound(ReadingBatch batch) {
-            long clockMs = clockMs(stream);
-            return nowMs() > deadlineMs
+            long clockMs = clockMs(stream, stalls.now());
+            return heldUp || nowMs() > deadlineMs
                     ? Async.unavailable("a partition of " + stream.name() + " is being split, or the batch was held up")
                     : shareOut(batch, clockMs).thenCompose(receipt -> settle(receipt, () -> batch));
         }
