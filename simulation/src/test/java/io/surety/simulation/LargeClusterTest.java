@@ -6,9 +6,14 @@ import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.FileSizes;
 import io.surety.cluster.api.Gateway;
 import io.surety.platform.sim.Simulation;
+import io.surety.cluster.api.ResultQuery;
+import io.surety.cluster.api.Subscription;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Enough nodes, at a fan-out of 2, for hearsay, the state and the survey to take several hops. */
 class LargeClusterTest {
@@ -65,6 +70,39 @@ class LargeClusterTest {
         assertThat(live.simulation.await(gateway.status()).controller())
                 .isEqualTo(live.cluster.status(0).controller());
         assertThat(live.simulation.await(gateway.manifest()).tasks()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatReachesNoCopyOfAResultEndsItsSubscriptions(boolean ofRows) {
+        LiveCluster live = new LiveCluster(5, 10);
+        live.start(TASK + " priority: 0");
+        List<String> holders = ofRows
+                ? live.placements().stream()
+                        .filter(replicas -> !replicas.contains(live.cluster.id(0)))
+                        .findFirst()
+                        .orElseThrow()
+                : IntStream.range(0, 3).mapToObj(live.cluster::id).toList();
+        int distant = 9;
+        assertThat(holders).doesNotContain(live.cluster.id(distant));
+        long from = live.simulation.nowMs() / 1000 - 8;
+        Subscription subscription = live.simulation.await(live.cluster
+                .gateway(distant)
+                .subscribe(
+                        TASK, new ResultQuery(from, null, ResultQuery.Rows.ALL, Long.MAX_VALUE, 1, List.of(), false)));
+        IntStream.range(0, 10)
+                .filter(node -> holders.contains(live.cluster.id(node)))
+                .forEach(node -> live.simulation
+                        .network()
+                        .cut(
+                                live.cluster.machine(distant).address(),
+                                live.cluster.machine(node).address()));
+
+        CompletableFuture<byte[]> lines = subscription.next();
+        live.run(2);
+
+        assertThat(lines).isCompletedExceptionally();
+        assertThat(lines.exceptionNow()).hasMessageContaining("reaches no copy");
     }
 
     @Test

@@ -19,7 +19,7 @@ final class FeedCursor {
     /** Where cursors read, and whom they tell when a read has ended, well or not. */
     record Source(Reader reader, Loop loop, Runnable onRead) {}
 
-    /** Reads at least one slide past {@code after}, or fails. */
+    /** Reads at least one slide past {@code after}, or fails. Throws if there is no use in trying. */
     interface Reader {
         CompletableFuture<Span> read(FeedId feed, long after, long patienceMs);
     }
@@ -73,13 +73,16 @@ final class FeedCursor {
 
     /** Says whether a slide has been read. If not, reads on. */
     boolean reaches(long slide, long patienceMs) {
-        if (through < slide && reading.add(patienceMs)) {
+        if (through < slide && !reading.contains(patienceMs)) {
+            CompletableFuture<Span> read = source.reader.read(feed, through, patienceMs);
+            reading.add(patienceMs);
             Runnable done = () -> {
                 reading.remove(patienceMs);
                 source.onRead.run();
             };
-            source.loop.when(
-                    source.reader.read(feed, through, patienceMs),
+            Async.when(
+                    source.loop,
+                    read,
                     span -> {
                         if (span.through() > through) {
                             items.addAll(span.slice(through, span.through()).items());

@@ -1,5 +1,10 @@
 package io.surety.cluster.results;
 
+import io.surety.protocol.SuretyException;
+import io.surety.cluster.net.Async;
+import io.surety.cluster.net.Peers;
+import java.util.Map;
+import java.util.HashMap;
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.feed.FeedId;
@@ -14,7 +19,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** Where one assembler reads a task's feeds. Rows come through the combining tree. Used on a subscriber loop. */
 final class TaskFeeds {
+    /** Longer than a node that wakes from a pause takes to hear from the others again. */
+    private static final long OUT_OF_REACH_MS = 1_000;
+
     private final NodeServices services;
+    private final Map<FeedId, Long> outOfReachSinceMs = new HashMap<>();
     private final FeedCursor.Source source;
     private final Poller<Span> nextRows;
     private final Poller<Span> storedRows;
@@ -22,7 +31,7 @@ final class TaskFeeds {
     /** {@code onInput} runs after reads have ended, once for all that end together. */
     TaskFeeds(NodeServices services, Loop loop, long taskId, Runnable onInput) {
         this.services = services;
-        this.source = new FeedCursor.Source(this::read, loop, new Nudge(loop, onInput));
+        this.source = new FeedCursor.Source(this::readWhileInReach, loop, new Nudge(loop, onInput));
         this.nextRows = services.fanIn()
                 .nextRows()
                 .poller(loop, new PartitionPoll.Topic(taskId, Long.MAX_VALUE, FeedReader.PATIENCE_FOR_NEW_MS));
@@ -39,6 +48,28 @@ final class TaskFeeds {
     void follow(List<PartitionEntry> partitions) {
         nextRows.follow(partitions);
         storedRows.follow(partitions);
+    }
+
+    /** A node can be in the majority and still have lost its links to all three copies. Its subscribers must move on. */
+    private CompletableFuture<Span> readWhileInReach(FeedId feed, long after, long patienceMs) {
+        Peers peers = services.links().peers();
+        List<String> replicas = services.control().replicas(feed);
+        if (replicas.isEmpty() || replicas.stream().anyMatch(peers::reachable)) {
+            outOfReachSinceMs.remove(feed);
+            return read(feed, after, patienceMs);
+        }
+        long nowMs = services.links().platform().clock().monotonicMs();
+        // Reading ahead holds nobody up, and the partition's rows may yet be withheld.
+        if (patienceMs != FeedReader.PATIENCE_FOR_NEW_MS
+                && nowMs - outOfReachSinceMs.computeIfAbsent(feed, _ -> nowMs) > OUT_OF_REACH_MS) {
+            throw SuretyException.unavailable(
+                    "node " + peers.self() + " reaches no copy of " + feed + ", which is on " + replicas);
+        }
+        // A combiner may still reach one.
+        return Async.map(source.loop(), read(feed, after, patienceMs), span -> {
+            outOfReachSinceMs.remove(feed);
+            return span;
+        });
     }
 
     private CompletableFuture<Span> read(FeedId feed, long after, long patienceMs) {
