@@ -20,8 +20,13 @@ public interface Group<R> {
     /** Runs the listener on the machine's loop whenever {@link #leads} or the known leader changes. */
     void onLeaderChange(Runnable listener);
 
-    /** While it leads, this replica moves the group's membership, and then its leadership, to those given. */
-    void steer(List<String> members, String preferredLeader);
+    /** While it leads, this replica moves the group's membership, and then its leadership, to those given. A learner
+     * gets the log but no vote, and keeps a vote that it has already. */
+    void steer(List<String> voters, List<String> learners, String preferredLeader);
+
+    default void steer(List<String> voters, String preferredLeader) {
+        steer(voters, List.of(), preferredLeader);
+    }
 
     /** Stops this replica and deletes what it stored. */
     void delete();

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * A replica's view of its group.
  *
  * @param members the committed voting members
- * @param waitingFor why this replica does not yet count as a full, current copy; null once it does
+ * @param waitingFor why this replica is not yet a current copy, with or without a vote; null once it is
  */
 public record GroupStatus(
         @Nullable String leader,

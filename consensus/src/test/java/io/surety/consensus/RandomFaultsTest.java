@@ -43,7 +43,7 @@ class RandomFaultsTest {
             cluster.run(random.nextInt(1 << random.nextInt(3, 12)));
             if (forgetful != null
                     && cluster.machine(forgetful).isUp()
-                    && cluster.node(forgetful).group().status().waitingFor() == null) {
+                    && cluster.isCurrentVoter(forgetful)) {
                 forgetful = null;
             }
         }

@@ -251,7 +251,12 @@ final class TestCluster {
     void awaitCurrent(List<String> ids) {
         await(
                 ids + " to be current",
-                () -> ids.stream().allMatch(id -> node(id).group().status().waitingFor() == null));
+                () -> ids.stream().allMatch(this::isCurrentVoter));
+    }
+
+    boolean isCurrentVoter(String id) {
+        GroupStatus status = node(id).group().status();
+        return status.waitingFor() == null && status.members().contains(id);
     }
 
     /** Every command that was ever applied anywhere, acknowledged ones included, must end up on all these nodes. */

@@ -62,7 +62,7 @@ final class FakeGroup implements Group<Object> {
     }
 
     @Override
-    public void steer(List<String> members, String preferredLeader) {}
+    public void steer(List<String> voters, List<String> learners, String preferredLeader) {}
 
     @Override
     public void delete() {}

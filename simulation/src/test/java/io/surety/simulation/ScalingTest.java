@@ -1,5 +1,7 @@
 package io.surety.simulation;
 
+import io.surety.cluster.api.NodeSettings;
+import io.surety.cluster.api.FileSizes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -103,6 +105,29 @@ class ScalingTest {
         assertThat(live.placements())
                 .allSatisfy(replicas -> assertThat(replicas).contains("n7", "n8"));
         assertThat(live.checkedLabels("strict")).containsOnly("exact");
+    }
+
+    /** With three zones, a replica moves within its zone, which must not come to hold half of the votes. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3, 6})
+    void aZoneMayBeLostWhileReplicasMoveWithinIt(int secondsIntoTheMoves) {
+        List<String> zones = List.of("a", "b", "c");
+        LiveCluster live = new LiveCluster(
+                new SimulatedCluster(7, zones, FileSizes.DEFAULT, NodeSettings.FAN_OUT, NodeSettings.FAN_IN));
+        live.contact = 2;
+        live.start(STRICT);
+        zones.forEach(live.cluster::addNode);
+        live.cluster.awaitServing();
+        drain(live, 0);
+        live.runUntil("a move begins", 30, () -> live.actions("began to move").stream()
+                .anyMatch(action -> action.matches(".*(partition|control).* from n1 to n4")));
+        live.run(secondsIntoTheMoves);
+        live.cluster.machine(0).kill();
+        live.cluster.machine(3).kill();
+        live.run(15);
+
+        assertThat(live.checkedLabels("strict")).allMatch(label -> label.startsWith("exact"));
+        assertThat(live.refused()).isZero();
     }
 
     @Test

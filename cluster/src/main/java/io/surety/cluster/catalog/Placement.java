@@ -60,15 +60,18 @@ public record Placement(
         return move != null && move.extra().equals(node);
     }
 
-    /** The nodes that should vote in its consensus group. */
-    public List<String> members() {
-        return move == null || move.retiring ? replicas : hosts();
+    /** The node that follows its consensus group without a vote, if one is filling. The replicas vote. */
+    public List<String> learners() {
+        return move == null || move.retiring ? List.of() : List.of(move.to);
     }
 
     /** Why a replica is not current, or null. Until a node that has left is voted out, the group cannot lose another. */
-    public @Nullable String waitingFor(GroupStatus group) {
+    public @Nullable String waitingFor(String self, GroupStatus group) {
         if (group.waitingFor() != null) {
             return group.waitingFor();
+        }
+        if (replicas.contains(self) && !group.members().contains(self)) {
+            return "the leader to make it a voting member";
         }
         return group.members().stream()
                 .filter(node -> !hosts().contains(node))

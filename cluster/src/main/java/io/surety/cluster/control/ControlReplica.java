@@ -108,7 +108,7 @@ public final class ControlReplica {
 
     public List<String> waitingFor() {
         return Stream.concat(
-                        Stream.of(state().map().control().waitingFor(group.status()))
+                        Stream.of(state().map().control().waitingFor(links.self(), group.status()))
                                 .filter(Objects::nonNull)
                                 .map(reason -> "control group: " + reason),
                         machine.feeds().stream().map(Feed::waitingFor))

@@ -177,7 +177,7 @@ final class Controller {
         Placement control = replica.state().map().control();
         replica.group()
                 .steer(
-                        control.members(),
+                        control.replicas(), control.learners(),
                         control.replicas().contains(links.self())
                                 ? links.self()
                                 : control.replicas().getFirst());

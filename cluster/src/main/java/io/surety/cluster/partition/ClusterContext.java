@@ -86,7 +86,7 @@ final class ClusterContext implements PartitionContext {
             // A follower must hold whatever its leader lets in, so the busiest node sets the share.
             long mostPartitions = map.startedStreams().stream()
                     .flatMap(other -> other.partitions().stream())
-                    .flatMap(partition -> partition.placement().members().stream())
+                    .flatMap(partition -> partition.placement().hosts().stream())
                     .collect(Collectors.groupingBy(node -> node, Collectors.counting()))
                     .values()
                     .stream()

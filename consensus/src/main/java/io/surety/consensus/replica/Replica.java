@@ -113,11 +113,11 @@ public final class Replica<R> implements Group<R> {
     }
 
     @Override
-    public void steer(List<String> members, String preferredLeader) {
-        if (members.isEmpty() || members.stream().distinct().count() != members.size()) {
-            throw new IllegalArgumentException("a group's members must be one or more distinct nodes: " + members);
+    public void steer(List<String> voters, List<String> learners, String preferredLeader) {
+        if (voters.isEmpty() || voters.stream().distinct().count() != voters.size()) {
+            throw new IllegalArgumentException("a group's voters must be one or more distinct nodes: " + voters);
         }
-        Steering wanted = new Steering(seat, List.copyOf(members), preferredLeader);
+        Steering wanted = new Steering(seat, List.copyOf(voters), List.copyOf(learners), preferredLeader);
         onMainLoop(() -> {
             steering = wanted;
             elections.prefer(preferredLeader);
@@ -258,7 +258,7 @@ public final class Replica<R> implements Group<R> {
         if (!following.hasCaughtUp()) {
             return "its log to catch up with the leader's";
         }
-        return core.isVoter() ? null : "the leader to make it a voting member";
+        return core.members().all().contains(seat.self()) ? null : "the leader to make it a member";
     }
 
     private void onMainLoop(Runnable task) {

@@ -7,8 +7,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Moves a group towards the wanted members, one change at a time, and then towards the preferred leader. */
-record Steering(Seat seat, List<String> wanted, String preferredLeader) {
+/**
+ * Moves a group towards the wanted voters, one change at a time, and then towards the preferred leader. A voter and its
+ * replacement often fail together, as in one zone, so both vote for one commit only.
+ */
+record Steering(Seat seat, List<String> wanted, List<String> learners, String preferredLeader) {
     private static final int STEADY_TO_VOTE_MS = 200;
     private static final int STEADY_TO_LEAD_MS = 3000;
 
@@ -20,14 +23,13 @@ record Steering(Seat seat, List<String> wanted, String preferredLeader) {
             return;
         }
         Members members = core.members();
-        Optional<Members> next = removal(members, leadership).or(() -> addition(members, leadership));
+        Optional<Members> next = removal(members, leadership).or(() -> addition(members, leadership)).or(() -> promotion(members, leadership));
         if (next.isPresent()) {
             leadership.changeMembers(next.get());
             return;
         }
         // A leader never removes itself. It hands over, and its successor removes it.
-        boolean leaving = !wanted.contains(seat.self()) && members.voters().size() > wanted.size();
-        Stream.concat(Stream.of(preferredLeader), leaving ? wanted.stream() : Stream.empty())
+        Stream.concat(Stream.of(preferredLeader), isUnwanted(seat.self()) ? wanted.stream() : Stream.empty())
                 .filter(node -> members.voters().contains(node) && isSteady(leadership, node, STEADY_TO_LEAD_MS))
                 .flatMap(node -> Stream.ofNullable(leadership.link(node)))
                 .filter(link -> link.couldLead() && link.isWarm())
@@ -38,7 +40,7 @@ record Steering(Seat seat, List<String> wanted, String preferredLeader) {
     /** A voter goes only once another has taken its place, and only if those left can form a majority now. */
     private Optional<Members> removal(Members members, Leadership leadership) {
         return members.all().stream()
-                .filter(node -> !wanted.contains(node) && !node.equals(seat.self()))
+                .filter(node -> isUnwanted(node) && !node.equals(seat.self()))
                 .filter(node ->
                         !members.voters().contains(node) || members.voters().size() > wanted.size())
                 .sorted(Comparator.comparing(node -> isSteady(leadership, node, 1)))
@@ -49,15 +51,25 @@ record Steering(Seat seat, List<String> wanted, String preferredLeader) {
 
     /** A newcomer first learns without a vote, so that the group's majority never waits for it to catch up. */
     private Optional<Members> addition(Members members, Leadership leadership) {
-        for (String node : wanted) {
-            if (!members.all().contains(node)) {
-                return Optional.of(next(with(members.all(), node), members.voters()));
-            }
-            if (!members.voters().contains(node) && isSteady(leadership, node, STEADY_TO_VOTE_MS)) {
-                return Optional.of(next(members.all(), with(members.voters(), node)));
-            }
-        }
-        return Optional.empty();
+        return Stream.concat(wanted.stream(), learners.stream())
+                .filter(node -> !members.all().contains(node))
+                .findFirst()
+                .map(node -> next(with(members.all(), node), members.voters()));
+    }
+
+    /** A leader that is leaving leaves this to its successor, if it has one, who can then remove it at once. */
+    private Optional<Members> promotion(Members members, Leadership leadership) {
+        boolean hasSuccessor = isUnwanted(seat.self())
+                && wanted.stream().anyMatch(node -> members.voters().contains(node) && isSteady(leadership, node, 1));
+        return wanted.stream()
+                .filter(node -> !members.voters().contains(node) && isSteady(leadership, node, STEADY_TO_VOTE_MS))
+                .filter(_ -> !hasSuccessor)
+                .findFirst()
+                .map(node -> next(members.all(), with(members.voters(), node)));
+    }
+
+    private boolean isUnwanted(String node) {
+        return !wanted.contains(node) && !learners.contains(node);
     }
 
     private boolean hasSteadyMajority(Members members, Leadership leadership) {
