@@ -41,9 +41,7 @@ class RandomFaultsTest {
                     : cluster.findLeader().map(TestCluster.Node::id).orElse(pick(NODES));
             strike(cluster.machine(id));
             cluster.run(random.nextInt(1 << random.nextInt(3, 12)));
-            if (forgetful != null
-                    && cluster.machine(forgetful).isUp()
-                    && cluster.isCurrentVoter(forgetful)) {
+            if (forgetful != null && cluster.machine(forgetful).isUp() && cluster.isCurrentVoter(forgetful)) {
                 forgetful = null;
             }
         }

@@ -249,9 +249,7 @@ final class TestCluster {
     }
 
     void awaitCurrent(List<String> ids) {
-        await(
-                ids + " to be current",
-                () -> ids.stream().allMatch(this::isCurrentVoter));
+        await(ids + " to be current", () -> ids.stream().allMatch(this::isCurrentVoter));
     }
 
     boolean isCurrentVoter(String id) {

@@ -1,10 +1,10 @@
 package io.surety.simulation;
 
-import io.surety.cluster.api.NodeSettings;
-import io.surety.cluster.api.FileSizes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.surety.cluster.api.FileSizes;
+import io.surety.cluster.api.NodeSettings;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -119,8 +119,11 @@ class ScalingTest {
         zones.forEach(live.cluster::addNode);
         live.cluster.awaitServing();
         drain(live, 0);
-        live.runUntil("a move begins", 30, () -> live.actions("began to move").stream()
-                .anyMatch(action -> action.matches(".*(partition|control).* from n1 to n4")));
+        live.runUntil(
+                "a move begins",
+                30,
+                () -> live.actions("began to move").stream()
+                        .anyMatch(action -> action.matches(".*(partition|control).* from n1 to n4")));
         live.run(secondsIntoTheMoves);
         live.cluster.machine(0).kill();
         live.cluster.machine(3).kill();

@@ -177,7 +177,8 @@ final class Controller {
         Placement control = replica.state().map().control();
         replica.group()
                 .steer(
-                        control.replicas(), control.learners(),
+                        control.replicas(),
+                        control.learners(),
                         control.replicas().contains(links.self())
                                 ? links.self()
                                 : control.replicas().getFirst());

@@ -116,7 +116,10 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         }
         partition
                 .group()
-                .steer(entry.placement().replicas(), entry.placement().learners(), entry.placement().replicas().getFirst());
+                .steer(
+                        entry.placement().replicas(),
+                        entry.placement().learners(),
+                        entry.placement().replicas().getFirst());
         blocks.setGrowing(entry.placement().replicas().contains(services.links().self()));
         handover.update(entry);
         Set<Long> unwanted = new TreeSet<>(producers.keySet());
@@ -226,7 +229,8 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
     public List<String> waitingFor() {
         String group = context.stream()
                 .partition(index)
-                .map(entry -> entry.placement().waitingFor(services.links().self(), partition.group().status()))
+                .map(entry -> entry.placement()
+                        .waitingFor(services.links().self(), partition.group().status()))
                 .orElse(null);
         return Stream.concat(
                         Stream.of(group == null ? null : groupName + ": " + group, blocks.waitingFor()),

@@ -1,20 +1,20 @@
 package io.surety.cluster.results;
 
-import io.surety.protocol.SuretyException;
-import io.surety.cluster.net.Async;
-import io.surety.cluster.net.Peers;
-import java.util.Map;
-import java.util.HashMap;
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.FeedReader;
+import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Nudge;
+import io.surety.cluster.net.Peers;
 import io.surety.cluster.tree.PartitionPoll;
 import io.surety.cluster.tree.Poller;
 import io.surety.platform.Loop;
+import io.surety.protocol.SuretyException;
 import io.surety.storage.Span;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Where one assembler reads a task's feeds. Rows come through the combining tree. Used on a subscriber loop. */

@@ -23,7 +23,8 @@ record Steering(Seat seat, List<String> wanted, List<String> learners, String pr
             return;
         }
         Members members = core.members();
-        Optional<Members> next = removal(members, leadership).or(() -> addition(members, leadership)).or(() -> promotion(members, leadership));
+        Optional<Members> next =
+                removal(members, leadership).or(() -> addition(members)).or(() -> promotion(members, leadership));
         if (next.isPresent()) {
             leadership.changeMembers(next.get());
             return;
@@ -50,7 +51,7 @@ record Steering(Seat seat, List<String> wanted, List<String> learners, String pr
     }
 
     /** A newcomer first learns without a vote, so that the group's majority never waits for it to catch up. */
-    private Optional<Members> addition(Members members, Leadership leadership) {
+    private Optional<Members> addition(Members members) {
         return Stream.concat(wanted.stream(), learners.stream())
                 .filter(node -> !members.all().contains(node))
                 .findFirst()

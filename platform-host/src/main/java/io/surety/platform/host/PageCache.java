@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * When a force fails, Linux keeps the unwritten pages readable and calls them clean, so a restarted node would count on
@@ -49,7 +50,7 @@ final class PageCache {
     /** Evicts the files that were written last: their process may have been killed before it heard of a failure. */
     static void evictNewest(List<Path> trees) {
         List<Stored> newestFirst = trees.stream()
-                .flatMap(top -> Io.get("list", top, () -> Files.walk(top)))
+                .flatMap(top -> walk(top).stream())
                 .map(PageCache::examine)
                 .filter(stored -> stored.attributes.isRegularFile())
                 .sorted(Comparator.comparing((Stored stored) -> stored.attributes.lastModifiedTime())
@@ -79,6 +80,14 @@ final class PageCache {
         if (error != 0) {
             throw new IOException("posix_fadvise gave error " + error);
         }
+    }
+
+    private static List<Path> walk(Path top) {
+        return Io.get("list", top, () -> {
+            try (Stream<Path> tree = Files.walk(top)) {
+                return tree.toList();
+            }
+        });
     }
 
     private static Stored examine(Path path) {
