@@ -4,13 +4,14 @@ import io.surety.protocol.ErrorCode;
 import io.surety.protocol.wire.Frame;
 import io.surety.protocol.wire.Message;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,9 @@ final class NodeLink {
     // TCP backs off for ever longer on a cut link. A fresh connection notices sooner that it has healed.
     private static final int SILENCES_BEFORE_CLOSING = 15;
     private static final long NEVER = -1;
+
+    /** Looser than a URI's, since a container's name may hold an underscore. */
+    private static final Pattern HOST_AND_PORT = Pattern.compile("(\\[.+]|[^:/\\s]+):([0-9]{1,5})/?");
 
     private final String name;
     private final InetSocketAddress address;
@@ -50,11 +54,11 @@ final class NodeLink {
     }
 
     static InetSocketAddress parse(String hostAndPort) {
-        URI uri = URI.create("surety://" + hostAndPort);
-        if (uri.getHost() == null || uri.getPort() < 0) {
+        Matcher parts = HOST_AND_PORT.matcher(hostAndPort);
+        if (!parts.matches()) {
             throw new IllegalArgumentException("'" + hostAndPort + "' is not an ingest address of the form host:port");
         }
-        return InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort());
+        return InetSocketAddress.createUnresolved(parts.group(1), Integer.parseInt(parts.group(2)));
     }
 
     /** False from when the node breaks its connection or falls silent until it is heard again. */

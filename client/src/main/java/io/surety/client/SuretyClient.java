@@ -38,7 +38,7 @@ public final class SuretyClient implements AutoCloseable {
             throw new IllegalArgumentException("give at least one node's ingest address");
         }
         this.options = options;
-        this.nodes = new Nodes(ingestAddresses, loop, options);
+        this.nodes = new Nodes(ingestAddresses, this::onLoop, options);
     }
 
     /** Takes the host:port of one or more nodes' ingest ports. The others are learnt from them. */
@@ -48,7 +48,8 @@ public final class SuretyClient implements AutoCloseable {
 
     public static SuretyClient connect(List<String> ingestAddresses, ClientOptions options) {
         SuretyClient client = new SuretyClient(ingestAddresses, options);
-        var _ = client.loop.scheduleWithFixedDelay(client::tick, TICK_NS, TICK_NS, TimeUnit.NANOSECONDS);
+        var _ = client.loop.scheduleWithFixedDelay(
+                () -> client.guard(client::tick), TICK_NS, TICK_NS, TimeUnit.NANOSECONDS);
         return client;
     }
 
@@ -71,7 +72,7 @@ public final class SuretyClient implements AutoCloseable {
                     return dispatchers.getLast();
                 },
                 loop));
-        return new StreamWriter(route.schema(), outbox, () -> loop.execute(dispatcher::dispatch));
+        return new StreamWriter(route.schema(), outbox, () -> onLoop(dispatcher::dispatch));
     }
 
     /** Stops at once. Sends with no verdict yet fail, with their outcome unknown: close the writers first. */
@@ -125,10 +126,18 @@ public final class SuretyClient implements AutoCloseable {
         nodes.tick(Math.min(nowNs - lastTickNs, MOST_NS_A_TICK));
         lastTickNs = nowNs;
         dispatchers.removeIf(Dispatcher::finished);
+        dispatchers.forEach(Dispatcher::dispatch);
+    }
+
+    private void onLoop(Runnable task) {
+        loop.execute(() -> guard(task));
+    }
+
+    /** The executor would swallow a defect, and leave callers waiting for verdicts that never come. */
+    private void guard(Runnable task) {
         try {
-            dispatchers.forEach(Dispatcher::dispatch);
+            task.run();
         } catch (RuntimeException | Error e) {
-            // The executor would swallow it and stop ticking, leaving every caller to wait for ever.
             dispatchers.forEach(
                     dispatcher -> dispatcher.abort(new SuretyException(ErrorCode.INTERNAL, "the client failed: " + e)));
         }
