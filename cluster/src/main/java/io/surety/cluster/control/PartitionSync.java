@@ -83,8 +83,7 @@ public final class PartitionSync {
                 state.version(),
                 left.stream().map(PartitionEntry::number).toList());
         List<String> nodes = state.map().nodes().stream().map(NodeAddress::id).toList();
-        CompletableFuture<Boolean> gap = new CompletableFuture<>();
-        loop.schedule(ROUND_GAP_MS, () -> gap.complete(true));
+        CompletableFuture<Boolean> gap = Async.delay(loop, ROUND_GAP_MS);
         return Async.then(loop, links.relay().askAll(nodes, ControlView.PATIENCE_MS, SYNC_OWN, order), replies -> {
             Set<Integer> done = replies.values().stream().flatMap(List::stream).collect(Collectors.toSet());
             List<PartitionEntry> rest = left.stream()

@@ -65,8 +65,7 @@ public final class FeedReader {
                 .filter(node -> !node.equals(links.self()))
                 .toList();
         Loop loop = links.platform().mainLoop();
-        CompletableFuture<Boolean> turn = new CompletableFuture<>();
-        loop.schedule(through - after > SHORT_HOLE_SLIDES ? takeCopyTurn() : 0, () -> turn.complete(true));
+        CompletableFuture<Boolean> turn = Async.delay(loop, through - after > SHORT_HOLE_SLIDES ? takeCopyTurn() : 0);
         return Async.then(loop, turn, _ -> Copying.fetch(links, others, new Request(feed, after, through)));
     }
 

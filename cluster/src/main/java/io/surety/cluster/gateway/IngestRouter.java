@@ -152,9 +152,10 @@ final class IngestRouter {
             int[] rows =
                     receipt.elsewhere().stream().mapToInt(Integer::intValue).toArray();
             // Either this node or the partition has yet to hear of a fence, or this node of the time.
-            CompletableFuture<Boolean> waited = new CompletableFuture<>();
-            loop.execute(() -> loop.schedule(RETRY_DELAY_MS, () -> waited.complete(true)));
-            return Async.then(loop, waited, _ -> nextRound(batch.get().select(rows)))
+            return Async.then(
+                            loop,
+                            Async.delay(loop, RETRY_DELAY_MS),
+                            _ -> nextRound(batch.get().select(rows)))
                     .thenApply(rest -> {
                         Verdicts.Builder verdicts = new Verdicts.Builder();
                         receipt.verdicts()

@@ -76,6 +76,13 @@ public final class Async {
         return result;
     }
 
+    /** Completes on a loop after a delay. */
+    public static CompletableFuture<Boolean> delay(Loop loop, long delayMs) {
+        CompletableFuture<Boolean> elapsed = new CompletableFuture<>();
+        loop.schedule(delayMs, () -> elapsed.complete(true));
+        return elapsed;
+    }
+
     /** Fails the future as unavailable unless it completes in time. */
     public static <T extends @Nullable Object> CompletableFuture<T> within(
             Loop loop, long timeoutMs, String what, CompletableFuture<T> future) {
@@ -137,14 +144,21 @@ public final class Async {
     @SuppressWarnings("FutureReturnValueIgnored") // The outcome goes to the result.
     private static <T extends @Nullable Object> void run(
             Supplier<CompletableFuture<T>> step, CompletableFuture<T> result) {
+        attempt(
+                result,
+                () -> step.get().whenComplete((value, failure) -> {
+                    if (failure == null) {
+                        result.complete(value);
+                    } else {
+                        result.completeExceptionally(unwrap(failure));
+                    }
+                }));
+    }
+
+    /** Runs a step, and fails the result if it throws a refusal. Any other exception is a defect, and halts the loop. */
+    static void attempt(CompletableFuture<?> result, Runnable step) {
         try {
-            step.get().whenComplete((value, failure) -> {
-                if (failure == null) {
-                    result.complete(value);
-                } else {
-                    result.completeExceptionally(unwrap(failure));
-                }
-            });
+            step.run();
         } catch (SuretyException refusal) {
             result.completeExceptionally(refusal);
         } catch (MissingSlidesException hole) {

@@ -10,43 +10,29 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.MalformedBytesException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Requests and replies between nodes, this one included. Any loop may call; handlers start on the main loop. */
 public final class Rpc {
-    private static final Logger LOG = LoggerFactory.getLogger(Rpc.class);
-    private static final long TIMEOUT_MS = 10_000;
+    static final long TIMEOUT_MS = 10_000;
     /** Longer than a call waits for the next slide, so that a healthy cluster makes few enquiries. */
     private static final long ENQUIRE_AFTER_MS = 1_200;
 
     private static final long ENQUIRY_PERIOD_MS = 400;
-    private static final int REMEMBERED_REQUESTS = 8_192;
     private static final ErrorCode[] CODES = ErrorCode.values();
 
     private final Loop loop;
     private final Clock clock;
     private final Messenger messenger;
     private final Peers peers;
-    private final Map<String, Service<?, ?>> services = new HashMap<>();
+    private final Responder responder;
     private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
-    private final LinkedHashSet<Long> recentRequests = new LinkedHashSet<>();
-    private final LinkedHashMap<Long, Long> unansweredSinceMs = new LinkedHashMap<>();
     private long nextCallId;
-
-    private record Service<Q, A>(Method<Q, A> method, Function<Q, CompletableFuture<A>> handler) {
-        CompletableFuture<byte[]> answer(byte[] request) {
-            return method.encoded(handler).apply(request);
-        }
-    }
 
     /** @param hedged whether others were asked at the same time, so that nobody waits for this one to fail */
     private record Call<A>(
@@ -60,7 +46,7 @@ public final class Rpc {
                             new SuretyException(CODES[reply.getCount(CODES.length - 1)], reply.getString()));
                 }
             } catch (MalformedBytesException e) {
-                result.completeExceptionally(malformed("the reply from " + node, e));
+                result.completeExceptionally(Responder.malformed("the reply from " + node, e));
             }
         }
     }
@@ -70,18 +56,17 @@ public final class Rpc {
         this.clock = platform.clock();
         this.messenger = messenger;
         this.peers = peers;
+        this.responder = new Responder(platform, messenger);
         // Ids start at random, so that no reply to another run or node is taken for this one's.
         this.nextCallId = platform.random().nextLong();
-        messenger.handle(Messenger.Kind.REQUEST, this::onRequest);
         messenger.handle(Messenger.Kind.REPLY, this::onReply);
-        messenger.handle(Messenger.Kind.ENQUIRY, this::onEnquiry);
         loop.schedule(ENQUIRY_PERIOD_MS, this::enquire);
         peers.onUnreachable(this::abandonCallsTo);
         peers.watchWhileAwaited(this::awaited);
     }
 
     public <Q, A> void serve(Method<Q, A> method, Function<Q, CompletableFuture<A>> handler) {
-        services.put(method.name(), new Service<>(method, handler));
+        responder.serve(method, handler);
     }
 
     /** Fails once the node stops answering pings, or the request or its reply proves lost. The request may have run even so. */
@@ -97,7 +82,7 @@ public final class Rpc {
                         TIMEOUT_MS,
                         node,
                         node.equals(peers.self())
-                                ? callHere(method, request)
+                                ? responder.callHere(method, request)
                                 : peers.approach(node, () -> send(node, method, request, hedged))));
     }
 
@@ -152,14 +137,7 @@ public final class Rpc {
 
     /** Calls this node with an encoded request. Used on the main loop. */
     CompletableFuture<byte[]> callHere(String method, byte[] request) {
-        Service<?, ?> service = services.get(method);
-        return service == null ? Async.unavailable("this node is starting") : service.answer(request);
-    }
-
-    @SuppressWarnings("unchecked") // A name belongs to one method.
-    private <Q, A> CompletableFuture<A> callHere(Method<Q, A> method, Q request) {
-        Service<Q, A> service = (Service<Q, A>) services.get(method.name());
-        return service == null ? Async.unavailable("this node is starting") : service.handler.apply(request);
+        return responder.callHere(method, request);
     }
 
     private <Q, A> CompletableFuture<A> send(String node, Method<Q, A> method, Q request, boolean hedged) {
@@ -182,32 +160,6 @@ public final class Rpc {
                 .map(Call::node);
     }
 
-    private void onRequest(String from, ByteReader message) {
-        long id = message.getLong();
-        if (!recentRequests.add(id)) {
-            return;
-        }
-        if (recentRequests.size() > REMEMBERED_REQUESTS) {
-            recentRequests.removeFirst();
-        }
-        String name = message.getString();
-        Service<?, ?> service = services.get(name);
-        if (service == null) {
-            refuse(from, id, SuretyException.unavailable("node " + peers.self() + " does not serve " + name));
-        } else {
-            noteUnanswered(id);
-            answer(from, id, service, message);
-        }
-    }
-
-    private void noteUnanswered(long id) {
-        long nowMs = clock.monotonicMs();
-        unansweredSinceMs.put(id, nowMs);
-        while (nowMs - unansweredSinceMs.firstEntry().getValue() > TIMEOUT_MS) {
-            unansweredSinceMs.pollFirstEntry();
-        }
-    }
-
     /** A connection that breaks and is made again loses messages, though its node never seems silent. */
     private void enquire() {
         long sentByMs = clock.monotonicMs() - ENQUIRE_AFTER_MS;
@@ -225,71 +177,6 @@ public final class Rpc {
             ids.forEach(out::putLong);
         }));
         loop.schedule(ENQUIRY_PERIOD_MS, this::enquire);
-    }
-
-    private void onEnquiry(String from, ByteReader message) {
-        Network.Lane lane = message.getBoolean() ? Network.Lane.BULK : Network.Lane.URGENT;
-        while (message.remaining() > 0) {
-            long id = message.getLong();
-            if (!unansweredSinceMs.containsKey(id)) {
-                refuse(
-                        from,
-                        lane,
-                        id,
-                        SuretyException.unavailable("a message to or from " + peers.self() + " was lost"));
-            }
-        }
-    }
-
-    private <Q, A> void answer(String from, long id, Service<Q, A> service, ByteReader message) {
-        Method<Q, A> method = service.method;
-        try {
-            Async.when(
-                    loop,
-                    service.handler.apply(method.request().read(message)),
-                    reply -> reply(from, id, method, reply),
-                    refusal -> refuse(from, id, refusal));
-        } catch (SuretyException refusal) {
-            refuse(from, id, refusal);
-        } catch (MalformedBytesException e) {
-            refuse(from, id, malformed("the request from " + from, e));
-        }
-    }
-
-    /** The caller may then turn to another node at once. */
-    private static SuretyException malformed(String message, MalformedBytesException cause) {
-        LOG.warn("{} is malformed", message, cause);
-        return SuretyException.unavailable(message + " is malformed");
-    }
-
-    /** A reply that is too large must not halt this node, or the caller would halt each replica in turn. */
-    private <A> void reply(String node, long id, Method<?, A> method, A reply) {
-        unansweredSinceMs.remove(id);
-        try {
-            messenger.send(
-                    node,
-                    method.lane(),
-                    Messenger.Kind.REPLY,
-                    out -> method.reply().write(out.putLong(id).putBoolean(true), reply));
-        } catch (SuretyException tooLarge) {
-            refuse(node, id, tooLarge);
-        }
-    }
-
-    private void refuse(String node, long id, SuretyException refusal) {
-        refuse(node, Network.Lane.URGENT, id, refusal);
-    }
-
-    private void refuse(String node, Network.Lane lane, long id, SuretyException refusal) {
-        unansweredSinceMs.remove(id);
-        messenger.send(
-                node,
-                lane,
-                Messenger.Kind.REPLY,
-                out -> out.putLong(id)
-                        .putBoolean(false)
-                        .putByte(refusal.code().ordinal())
-                        .putString(refusal.detail()));
     }
 
     private void onReply(String from, ByteReader message) {

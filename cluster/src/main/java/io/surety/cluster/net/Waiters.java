@@ -1,8 +1,6 @@
 package io.surety.cluster.net;
 
 import io.surety.platform.Loop;
-import io.surety.protocol.SuretyException;
-import io.surety.storage.MissingSlidesException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,16 +39,12 @@ public final class Waiters {
     }
 
     private static <T> boolean tryAnswer(Supplier<@Nullable T> answer, CompletableFuture<T> result) {
-        try {
+        Async.attempt(result, () -> {
             T value = result.isDone() ? null : answer.get();
             if (value != null) {
                 result.complete(value);
             }
-        } catch (SuretyException refusal) {
-            result.completeExceptionally(refusal);
-        } catch (MissingSlidesException hole) {
-            result.completeExceptionally(SuretyException.unavailable(String.valueOf(hole.getMessage())));
-        }
+        });
         return result.isDone();
     }
 }

@@ -187,10 +187,11 @@ final class TaskRoot {
                 onDecision.run();
             }
         };
-        control.loop().when(control.decide(decisions), _ -> done.run(), failure -> {
-            Async.expected(failure);
-            control.loop().schedule(RETRY_DELAY_MS, done);
-        });
+        Async.when(
+                control.loop(),
+                control.decide(decisions),
+                _ -> done.run(),
+                _ -> control.loop().schedule(RETRY_DELAY_MS, done));
     }
 
     private TaskEntry task() {
