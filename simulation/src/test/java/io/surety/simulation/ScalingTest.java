@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.cluster.api.FileSizes;
 import io.surety.cluster.api.NodeSettings;
+import io.surety.platform.sim.Simulation;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -112,8 +113,8 @@ class ScalingTest {
     @ValueSource(ints = {0, 3, 6})
     void aZoneMayBeLostWhileReplicasMoveWithinIt(int secondsIntoTheMoves) {
         List<String> zones = List.of("a", "b", "c");
-        LiveCluster live = new LiveCluster(
-                new SimulatedCluster(7, zones, FileSizes.DEFAULT, NodeSettings.FAN_OUT, NodeSettings.FAN_IN));
+        LiveCluster live = new LiveCluster(new SimulatedCluster(
+                new Simulation(7), zones, FileSizes.DEFAULT, NodeSettings.FAN_OUT, NodeSettings.FAN_IN));
         live.contact = 2;
         live.start(STRICT);
         zones.forEach(live.cluster::addNode);

@@ -146,7 +146,7 @@ final class Handover {
             long askedMs = nowMs() - startedMs;
             return Async.then(loop, partition.takeIn(extract), _ -> {
                 var step = new ImportPace.Step(extract.through() - extract.after(), nowMs() - startedMs, askedMs);
-                return rest(extract.more() ? restMs(step, parent.part()) : 0);
+                return Async.delay(loop, extract.more() ? restMs(step, parent.part()) : 0);
             });
         });
     }
@@ -168,12 +168,6 @@ final class Handover {
                                 .replicas()
                                 .contains(services.links().self()))
                 .count();
-    }
-
-    private CompletableFuture<Boolean> rest(long ms) {
-        CompletableFuture<Boolean> rested = new CompletableFuture<>();
-        loop.schedule(ms, () -> rested.complete(true));
-        return rested;
     }
 
     private long nowMs() {

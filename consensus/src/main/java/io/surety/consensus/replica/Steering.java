@@ -29,13 +29,25 @@ record Steering(Seat seat, List<String> wanted, List<String> learners, String pr
             leadership.changeMembers(next.get());
             return;
         }
-        // A leader never removes itself. It hands over, and its successor removes it.
-        Stream.concat(Stream.of(preferredLeader), isUnwanted(seat.self()) ? wanted.stream() : Stream.empty())
-                .filter(node -> members.voters().contains(node) && isSteady(leadership, node, STEADY_TO_LEAD_MS))
-                .flatMap(node -> Stream.ofNullable(leadership.link(node)))
-                .filter(link -> link.couldLead() && link.isWarm())
+        // A leader never removes itself. It hands over, to a cold node if it must, and its successor removes it.
+        Stream.concat(
+                        successors(List.of(preferredLeader), leadership).filter(FollowerLink::isWarm),
+                        heirs(leadership).sorted(Comparator.comparing(link -> !link.isWarm())))
+                .filter(link -> link.steadyMs() >= STEADY_TO_LEAD_MS)
                 .findFirst()
                 .ifPresent(leadership::handOverTo);
+    }
+
+    /** Who could take over from a leader that is leaving the group. None if it stays. */
+    private Stream<FollowerLink> heirs(Leadership leadership) {
+        return isUnwanted(seat.self()) ? successors(wanted, leadership) : Stream.empty();
+    }
+
+    private Stream<FollowerLink> successors(List<String> nodes, Leadership leadership) {
+        return nodes.stream()
+                .filter(node -> seat.core().members().voters().contains(node) && isSteady(leadership, node, 1))
+                .flatMap(node -> Stream.ofNullable(leadership.link(node)))
+                .filter(FollowerLink::couldLead);
     }
 
     /** A voter goes only once another has taken its place, and only if those left can form a majority now. */
@@ -58,13 +70,13 @@ record Steering(Seat seat, List<String> wanted, List<String> learners, String pr
                 .map(node -> next(with(members.all(), node), members.voters()));
     }
 
-    /** A leader that is leaving leaves this to its successor, if it has one, who can then remove it at once. */
+    /** A leader that is leaving leaves this to its heir, if it has one, who can then remove it at once. */
     private Optional<Members> promotion(Members members, Leadership leadership) {
-        boolean hasSuccessor = isUnwanted(seat.self())
-                && wanted.stream().anyMatch(node -> members.voters().contains(node) && isSteady(leadership, node, 1));
+        if (heirs(leadership).findAny().isPresent()) {
+            return Optional.empty();
+        }
         return wanted.stream()
                 .filter(node -> !members.voters().contains(node) && isSteady(leadership, node, STEADY_TO_VOTE_MS))
-                .filter(_ -> !hasSuccessor)
                 .findFirst()
                 .map(node -> next(members.all(), with(members.voters(), node)));
     }
