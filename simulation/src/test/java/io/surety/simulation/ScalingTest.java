@@ -110,7 +110,7 @@ class ScalingTest {
 
     /** With three zones, a replica moves within its zone, which must not come to hold half of the votes. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 3, 6})
+    @ValueSource(ints = {0, 2, 4, 6})
     void aZoneMayBeLostWhileReplicasMoveWithinIt(int secondsIntoTheMoves) {
         List<String> zones = List.of("a", "b", "c");
         LiveCluster live = new LiveCluster(new SimulatedCluster(

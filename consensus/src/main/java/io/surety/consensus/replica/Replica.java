@@ -177,6 +177,9 @@ public final class Replica<R> implements Group<R> {
                     core.follow(message.term());
                 } else if (leadership != null && message.term() == core.term()) {
                     leadership.receive(from, message);
+                    if (steering != null) {
+                        steering.hurry(leadership);
+                    }
                 }
             }
         }

@@ -15,6 +15,17 @@ record Steering(Seat seat, List<String> wanted, List<String> learners, String pr
     private static final int STEADY_TO_VOTE_MS = 200;
     private static final int STEADY_TO_LEAD_MS = 3000;
 
+    /** A newcomer is promoted only on the heels of its own message, so that it is not one that has just failed. */
+    private static final int JUST_HEARD_MS = 2;
+
+    /** Called at each message from a follower, since a change of voters should not wait for the next beat. */
+    void hurry(Leadership leadership) {
+        List<String> voters = seat.core().members().voters();
+        if (seat.core().isLeader() && (voters.size() != wanted.size() || !voters.containsAll(wanted))) {
+            step(leadership);
+        }
+    }
+
     void step(Leadership leadership) {
         RaftCore core = seat.core();
         boolean logHasRoom = core.last().index() - core.commitIndex() < RaftCore.MAX_UNCOMMITTED_ENTRIES;
@@ -77,8 +88,10 @@ record Steering(Seat seat, List<String> wanted, List<String> learners, String pr
         }
         return wanted.stream()
                 .filter(node -> !members.voters().contains(node) && isSteady(leadership, node, STEADY_TO_VOTE_MS))
+                .flatMap(node -> Stream.ofNullable(leadership.link(node)))
+                .filter(link -> link.silentMs() < JUST_HEARD_MS)
                 .findFirst()
-                .map(node -> next(members.all(), with(members.voters(), node)));
+                .map(link -> next(members.all(), with(members.voters(), link.node())));
     }
 
     private boolean isUnwanted(String node) {
