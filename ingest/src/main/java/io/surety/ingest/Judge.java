@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 final class Judge {
 
     private static final int CURSORS = 64;
-    private static final SharedBuffers<NumberedBatch> BATCHES = new SharedBuffers<>(NumberedBatch::new);
 
     /** What the current batch knows of one open slide, to spare each row two tree lookups. */
     private static final class Cursor {
@@ -58,12 +57,12 @@ final class Judge {
 
     /** At the leader, turns a client's batch into the bytes for {@link #judge}. See {@link NumberedBatch#encode}. */
     byte[] number(SentBatch sent, long activeAfter) {
-        return BATCHES.of(schema).encode(sent, store.keys(), activeAfter);
+        return BatchBuffers.of(store.buffers(), schema).numbered().encode(sent, store.keys(), activeAfter);
     }
 
     Ruling judge(byte[] encoded, long enteredMs, long clockMs) {
         HashKeyTable keys = store.keys();
-        numbered = BATCHES.of(schema);
+        numbered = BatchBuffers.of(store.buffers(), schema).numbered();
         batch = numbered.readings();
         if (!numbered.load(encoded, keys, store.floor())) {
             return new Ruling.Outdated();

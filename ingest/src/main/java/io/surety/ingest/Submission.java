@@ -31,8 +31,6 @@ final class Submission {
             RowChecks checks,
             Details details) {}
 
-    private static final SharedBuffers<SentBatch> SENT = new SharedBuffers<>(SentBatch::new);
-
     private final Desk desk;
     private final PartitionMachine machine;
     private final long arrivalMs;
@@ -82,7 +80,9 @@ final class Submission {
     }
 
     private SentBatch load(byte[] batch) {
-        return SENT.of(machine.spec().schema()).load(batch);
+        return BatchBuffers.of(desk.loop.buffers(), machine.spec().schema())
+                .sent()
+                .load(batch);
     }
 
     private static long earliest(long[] timesMs, int rows) {

@@ -15,6 +15,9 @@ public interface Loop extends Executor {
 
     Timer schedule(long delayMs, Runnable task);
 
+    /** Called on this loop. */
+    Buffers buffers();
+
     /** Continues on this loop. Unlike a future's own callbacks, these cannot swallow an exception. */
     @SuppressWarnings("FutureReturnValueIgnored") // The callback only hands over to the loop.
     default <T extends @Nullable Object> void when(

@@ -1,5 +1,6 @@
 package io.surety.simulation;
 
+import io.surety.platform.Buffers;
 import io.surety.platform.Loop;
 import io.surety.platform.Network;
 import io.surety.platform.Platform;
@@ -73,6 +74,11 @@ final class CpuMeter {
 
     private Loop timed(String name, Loop loop) {
         return new Loop() {
+            @Override
+            public Buffers buffers() {
+                return loop.buffers();
+            }
+
             @Override
             public void execute(Runnable task) {
                 loop.execute(() -> time(name, task));

@@ -1,8 +1,8 @@
 package io.surety.storage;
 
+import io.surety.platform.Loop;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
-import io.surety.protocol.bytes.Scratch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -16,18 +16,19 @@ import org.slf4j.LoggerFactory;
 final class Segment {
     private static final Logger LOG = LoggerFactory.getLogger(Segment.class);
     private static final int READ_BATCH_BYTES = 256 << 10;
-    private static final Scratch STORED_BYTES = new Scratch();
 
     private final long sequence;
     private final String path;
     private final OpenFiles files;
+    private final Loop loop;
     private final SegmentIndex index;
     private int sizeBytes;
 
-    Segment(long sequence, String path, OpenFiles files, SegmentIndex index, int sizeBytes) {
+    Segment(long sequence, String path, OpenFiles files, Loop loop, SegmentIndex index, int sizeBytes) {
         this.sequence = sequence;
         this.path = path;
         this.files = files;
+        this.loop = loop;
         this.index = index;
         this.sizeBytes = sizeBytes;
     }
@@ -55,7 +56,7 @@ final class Segment {
 
     /** Writes a span that starts where this segment ends, or as much as the limits allow, but at least one record. */
     void append(Span span, SegmentLimits limits) {
-        ByteWriter out = STORED_BYTES.writer(0);
+        ByteWriter out = Scratch.writer(loop.buffers(), 0);
         if (sizeBytes == 0) {
             SegmentFormat.writeHeader(out);
         }
@@ -146,7 +147,7 @@ final class Segment {
     /** A bad sector is damage like any other. Failing to open the file is not, and throws. */
     private @Nullable ByteReader read(int position, int length) {
         var file = files.get(path);
-        byte[] bytes = STORED_BYTES.writer(length).reserve(0);
+        byte[] bytes = Scratch.writer(loop.buffers(), length).reserve(0);
         try {
             file.read(position, bytes, 0, length);
             return new ByteReader(bytes, 0, length);

@@ -79,7 +79,7 @@ final class Segments {
             files.delete(found.path);
             return;
         }
-        Segment segment = new Segment(sequence, found.path, files, found.contents.index(), usableBytes);
+        Segment segment = new Segment(sequence, found.path, files, loop, found.contents.index(), usableBytes);
         bySequence.put(sequence, segment);
         if (!found.contents.sealed()) {
             // A killed process may have left this in the page cache alone.
@@ -113,7 +113,7 @@ final class Segments {
     private Segment start(long after) {
         long sequence = nextSequence++;
         String path = directory + "/" + sequence + "_" + after + ".slides";
-        return new Segment(sequence, path, files, new SegmentIndex(after), 0);
+        return new Segment(sequence, path, files, loop, new SegmentIndex(after), 0);
     }
 
     private void changed(Segment segment) {

@@ -1,5 +1,6 @@
 package io.surety.storage;
 
+import io.surety.platform.Buffers;
 import io.surety.platform.Disk;
 import io.surety.platform.Loop;
 import io.surety.storage.Coverage.Extent;
@@ -184,6 +185,11 @@ public final class SlideLog implements AutoCloseable {
                 scrubbedThrough = slide;
             }
         }
+    }
+
+    /** Those of its loop. */
+    public Buffers buffers() {
+        return loop.buffers();
     }
 
     public long diskBytes() {

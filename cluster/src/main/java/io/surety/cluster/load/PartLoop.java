@@ -1,5 +1,6 @@
 package io.surety.cluster.load;
 
+import io.surety.platform.Buffers;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
 import java.util.Map;
@@ -24,6 +25,11 @@ public final class PartLoop implements Loop {
     @Override
     public void execute(Runnable task) {
         worker.loop().execute(() -> charge(task, false));
+    }
+
+    @Override
+    public Buffers buffers() {
+        return worker.loop().buffers();
     }
 
     @Override

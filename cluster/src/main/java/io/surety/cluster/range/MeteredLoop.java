@@ -1,5 +1,6 @@
 package io.surety.cluster.range;
 
+import io.surety.platform.Buffers;
 import io.surety.platform.Clock;
 import io.surety.platform.Loop;
 
@@ -24,6 +25,11 @@ final class MeteredLoop implements Loop {
     @Override
     public void execute(Runnable task) {
         shared.execute(() -> run(task));
+    }
+
+    @Override
+    public Buffers buffers() {
+        return shared.buffers();
     }
 
     @Override

@@ -2,12 +2,15 @@ package io.surety.platform.host;
 
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.ScheduledFuture;
+import io.surety.platform.Buffers;
 import io.surety.platform.Loop;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** A loop on a thread of its own. Netty would log a task's exception and carry on, so each task is guarded. */
 final class HostLoop implements Loop {
+    private static final ThreadLocal<Buffers> BUFFERS = ThreadLocal.withInitial(Buffers::new);
+
     private final EventExecutor executor;
     private final Consumer<Throwable> halt;
 
@@ -19,6 +22,11 @@ final class HostLoop implements Loop {
     @Override
     public void execute(Runnable task) {
         executor.execute(() -> runNow(task));
+    }
+
+    @Override
+    public Buffers buffers() {
+        return BUFFERS.get();
     }
 
     @Override

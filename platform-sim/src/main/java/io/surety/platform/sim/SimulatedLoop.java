@@ -1,5 +1,6 @@
 package io.surety.platform.sim;
 
+import io.surety.platform.Buffers;
 import io.surety.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.random.RandomGenerator;
@@ -13,6 +14,7 @@ final class SimulatedLoop implements Loop {
     private final RandomGenerator random;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final Runnable turn = this::takeTurn;
+    private final Buffers buffers = new Buffers();
     private boolean turnDue;
     private long stalledUntilUs;
 
@@ -30,6 +32,11 @@ final class SimulatedLoop implements Loop {
                 awaitTurn(events.nowUs());
             }
         }
+    }
+
+    @Override
+    public Buffers buffers() {
+        return buffers;
     }
 
     @Override

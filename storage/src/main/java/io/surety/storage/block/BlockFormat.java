@@ -1,10 +1,11 @@
 package io.surety.storage.block;
 
+import io.surety.platform.Buffers;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.MalformedBytesException;
 import io.surety.protocol.bytes.PackedLongs;
-import io.surety.protocol.bytes.Scratch;
+import io.surety.storage.Scratch;
 import java.util.Arrays;
 
 /**
@@ -20,8 +21,6 @@ final class BlockFormat {
     /** Covers the directory of about 100,000 rows. */
     private static final int FIRST_READ_BYTES = 2048;
 
-    private static final Scratch PAGES = new Scratch();
-
     /** Up to {@code length} bytes of a block. */
     interface Parts {
         byte[] get(int offset, int length);
@@ -29,13 +28,13 @@ final class BlockFormat {
 
     private BlockFormat() {}
 
-    static byte[] encode(SortedRows sorted, int size) {
+    static byte[] encode(SortedRows sorted, int size, Buffers buffers) {
         int pages = Math.ceilDiv(size, PAGE_ROWS);
         long[] bounds = new long[pages + 1];
         long[] lengths = new long[pages];
         long[] chunk = new long[Math.min(size, PAGE_ROWS)];
         long[] milliseconds = new long[chunk.length];
-        ByteWriter body = PAGES.writer(64 + size * 3);
+        ByteWriter body = Scratch.writer(buffers, 64 + size * 3);
         for (int page = 0; page < pages; page++) {
             int from = page * PAGE_ROWS;
             int rows = Math.min(PAGE_ROWS, size - from);

@@ -1,5 +1,6 @@
 package io.surety.storage.block;
 
+import io.surety.platform.Buffers;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
@@ -75,6 +76,11 @@ public final class BlockStore implements BlockSource {
         return keys;
     }
 
+    /** Those of its loop. */
+    public Buffers buffers() {
+        return log.get().buffers();
+    }
+
     public long closedThrough() {
         return closedThrough;
     }
@@ -136,7 +142,7 @@ public final class BlockStore implements BlockSource {
     /** What an open slide would be if it closed now, or null if it has no readings. */
     public @Nullable Block preview(long slide) {
         SlideReadings readings = open.get(slide);
-        return readings == null ? null : readings.seal();
+        return readings == null ? null : readings.seal(buffers());
     }
 
     /** Seals the open slides up to this one and logs them, with the empty ones between. Returns their row count. */
@@ -154,7 +160,7 @@ public final class BlockStore implements BlockSource {
             lastClosedRows = readings.size();
             // A replay after a restart finds most of its blocks already there.
             if (closing > held) {
-                PagedBlock block = readings.seal();
+                PagedBlock block = readings.seal(buffers());
                 items.add(new Span.Item(closing, block.bytes()));
                 cache(closing, block);
             }

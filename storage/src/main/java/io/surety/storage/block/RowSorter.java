@@ -2,6 +2,7 @@ package io.surety.storage.block;
 
 import static io.surety.storage.block.SlideReadings.MILLISECOND_BITS;
 
+import io.surety.platform.Buffers;
 import java.util.Arrays;
 
 /** Orders a slide's rows by value, then key id, then arrival, with a radix sort whose buffers it keeps. */
@@ -16,9 +17,6 @@ final class RowSorter {
     /** No stamp or row number has all its bits set. */
     private static final long NO_ROW = -1;
 
-    /** A loop's partitions take turns, so one set of buffers serves them all, and stays in the processor's cache. */
-    private static final ThreadLocal<RowSorter> OF_THREAD = ThreadLocal.withInitial(RowSorter::new);
-
     private final int[] offsets = new int[2 << MAX_DIGIT_BITS];
 
     /** As in {@link SortedRows}. */
@@ -29,12 +27,12 @@ final class RowSorter {
 
     private RowSorter() {}
 
-    /** The result lasts until this thread's next call. The first of the columns is the value, if there is one. */
-    static SortedRows sort(int[] stamps, long[][] columns, boolean hasValue, int size) {
-        return OF_THREAD.get().sortRows(stamps, columns, hasValue, size);
+    static RowSorter of(Buffers buffers) {
+        return buffers.of(RowSorter.class, RowSorter::new);
     }
 
-    private SortedRows sortRows(int[] stamps, long[][] columns, boolean hasValue, int size) {
+    /** The result lasts until the next call. The first of the columns is the value, if there is one. */
+    SortedRows sort(int[] stamps, long[][] columns, boolean hasValue, int size) {
         int maxId = 0;
         for (int row = 0; row < size; row++) {
             maxId = Math.max(maxId, stamps[row] >>> MILLISECOND_BITS);

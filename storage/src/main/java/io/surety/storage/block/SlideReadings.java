@@ -1,5 +1,6 @@
 package io.surety.storage.block;
 
+import io.surety.platform.Buffers;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.bytes.ByteReader;
@@ -137,9 +138,10 @@ public final class SlideReadings {
     }
 
     /** The readings so far as a block. Sealing again with nothing added reuses the bytes. */
-    PagedBlock seal() {
+    PagedBlock seal(Buffers buffers) {
         if (encoded == null || encodedRows != size) {
-            encoded = BlockFormat.encode(RowSorter.sort(stamps, columns, layout.valueCount() > 0, size), size);
+            SortedRows sorted = RowSorter.of(buffers).sort(stamps, columns, layout.valueCount() > 0, size);
+            encoded = BlockFormat.encode(sorted, size, buffers);
             encodedRows = size;
         }
         return BlockFormat.decode(layout, slide, encoded);

@@ -2,6 +2,7 @@ package io.surety.storage.block;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.platform.Buffers;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.ReadingBatch;
@@ -104,7 +105,7 @@ class BlockFormatTest {
         for (int row = 0; row < batch.size(); row++) {
             readings.add((int) batch.longs(1)[row], batch, row);
         }
-        return readings.seal();
+        return readings.seal(new Buffers());
     }
 
     private static ReadingBatch randomReadings(SplittableRandom random, StreamSchema schema, int rows) {
