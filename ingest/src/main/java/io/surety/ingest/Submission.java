@@ -161,13 +161,15 @@ final class Submission {
                         readings.longs(readings.schema().timeColumn()))
                 .mapToObj(StreamSchema::slideOf)
                 .collect(Collectors.groupingBy(slide -> slide, TreeMap::new, Collectors.counting()));
-        desk.borrower.borrow(
-                rowsBySlide,
-                rounds++,
-                () -> desk.proposer.hurry(
+        desk.borrower.borrow(rowsBySlide, rounds++, () -> {
+            // The partition may have stopped meanwhile, and its log may be gone.
+            if (!reply.isDone()) {
+                desk.proposer.hurry(
                         machine.ingestOf(load(readings.encode()), Long.MAX_VALUE, Long.MIN_VALUE),
                         this::ruled,
-                        reply::completeExceptionally));
+                        reply::completeExceptionally);
+            }
+        });
     }
 
     private void finish() {
