@@ -8,6 +8,7 @@ import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.StreamEntry;
+import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.control.ControlCalls;
 import io.surety.cluster.control.ControlView;
 import io.surety.cluster.control.PartitionSync;
@@ -25,9 +26,7 @@ import io.surety.query.manifest.Manifest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Carries out clients' requests on a node that has joined its cluster. Used on the main loop. */
@@ -84,15 +83,7 @@ public final class ClientRequests {
     }
 
     public CompletableFuture<ControlState> deleteTask(String name) {
-        return Async.then(
-                loop,
-                control.refresh(),
-                state -> delete(
-                        ControlCalls.DELETE_TASK,
-                        state.map()
-                                .task(name)
-                                .orElseThrow(() -> notFound("task " + name))
-                                .id()));
+        return Async.then(loop, currentTask(name), task -> delete(ControlCalls.DELETE_TASK, task.id()));
     }
 
     public CompletableFuture<ControlState> deleteStream(String name) {
@@ -113,7 +104,7 @@ public final class ClientRequests {
         }
         return Async.then(
                 loop,
-                find("stream " + name, map -> map.stream(name)),
+                findStream(name),
                 stream -> Async.then(
                         loop,
                         control.edit(ControlCalls.SET_CLOCK, new ControlCalls.SetClock(stream.id(), nowMs)),
@@ -121,7 +112,7 @@ public final class ClientRequests {
     }
 
     public CompletableFuture<StreamRoute> route(String name) {
-        return Async.map(loop, find("stream " + name, map -> map.stream(name)), stream -> {
+        return Async.map(loop, findStream(name), stream -> {
             ClusterMap map = control.map();
             Map<String, String> ingestById =
                     map.nodes().stream().collect(Collectors.toMap(NodeAddress::id, NodeAddress::ingest));
@@ -159,7 +150,7 @@ public final class ClientRequests {
     }
 
     public CompletableFuture<Subscription> subscribe(String name, ResultQuery query) {
-        return Async.then(loop, find("task " + name, map -> map.task(name)), task -> subscriptions.start(task, query));
+        return Async.then(loop, currentTask(name), task -> subscriptions.start(task, query));
     }
 
     private CompletableFuture<Verdicts> ingest(StreamEntry stream, int partition, byte[] batch) {
@@ -180,14 +171,20 @@ public final class ClientRequests {
         return Async.then(loop, control.ask(method, id, ControlView.PATIENCE_MS), control::spread);
     }
 
+    /** A node that was away may still know a task that has been deleted, or an earlier one of the same name. */
+    private CompletableFuture<TaskEntry> currentTask(String name) {
+        return Async.map(
+                loop, control.refresh(), state -> state.map().task(name).orElseThrow(() -> notFound("task " + name)));
+    }
+
     /** Looks in this node's map, and before saying no, in the controller's. */
-    private <T> CompletableFuture<T> find(String what, Function<ClusterMap, Optional<T>> lookup) {
-        return lookup.apply(control.map())
+    private CompletableFuture<StreamEntry> findStream(String name) {
+        return control.map().stream(name)
                 .map(CompletableFuture::completedFuture)
                 .orElseGet(() -> Async.map(
                         loop,
                         control.refresh(),
-                        state -> lookup.apply(state.map()).orElseThrow(() -> notFound(what))));
+                        state -> state.map().stream(name).orElseThrow(() -> notFound("stream " + name))));
     }
 
     private static SuretyException notFound(String what) {
