@@ -24,7 +24,10 @@ Jazzer, for 75 or 120 s a target on one core, ran 25,600 inputs for the binary p
 text, and 2 to 12 million for each of the rest. It also reported six faults in stored files, but had learnt their checksums by watching the comparisons. With that
 turned off, 2.7 million inputs found none.
 
+Whole snapshots came later. Their readers are private to the state machines, so the target restarts a simulated node from a disk that holds the
+damaged snapshot. Jazzer ran 235,000 inputs in 61 s and found nothing. That says little about large states: the partitions' samples are under 200 bytes.
+
 ## Not covered
 
-Well-formed lies from a peer, which nodes trust. A partition's whole snapshot and the control group's, beyond their key table and envelope.
+Well-formed lies from a peer, which nodes trust.
 Calls that the small cluster never makes start from zeros, or from nothing. TLS, and the framing of HTTP and MQTT, are Netty's.

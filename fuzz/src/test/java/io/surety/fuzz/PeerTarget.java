@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
+import io.surety.cluster.api.FileSizes;
 import io.surety.cluster.net.Codec;
 import io.surety.cluster.net.Messenger;
 import io.surety.cluster.net.Method;
@@ -40,7 +41,7 @@ final class PeerTarget {
 
     static Target decoders() {
         List<byte[]> messages = new ArrayList<>();
-        var _ = new Specimen((_, message) -> messages.add(message));
+        var _ = new Specimen(FileSizes.DEFAULT, (_, message) -> messages.add(message));
         List<String> texts = messages.stream()
                 .map(message -> new String(message, ISO_8859_1))
                 .toList();
@@ -64,7 +65,7 @@ final class PeerTarget {
 
     static Target node() {
         List<Sent> sent = new ArrayList<>();
-        Specimen specimen = new Specimen((address, message) -> sent.add(new Sent(address, message)));
+        Specimen specimen = new Specimen(FileSizes.DEFAULT, (address, message) -> sent.add(new Sent(address, message)));
         // An input is a message's number, a length to cut it to, and bytes to put over its start.
         return new Decoders(MalformedBytesException.class)
                 .add(

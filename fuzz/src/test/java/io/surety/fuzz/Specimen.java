@@ -2,6 +2,7 @@ package io.surety.fuzz;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.surety.cluster.api.FileSizes;
 import io.surety.cluster.api.Gateway;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ReadingBatch;
@@ -28,16 +29,19 @@ final class Specimen {
 
     private static final int SECONDS = 4;
 
-    final SimulatedCluster cluster = new SimulatedCluster(1, 3);
-    final Simulation simulation = cluster.simulation();
-    final Gateway gateway = cluster.gateway(0);
+    final SimulatedCluster cluster;
+    final Simulation simulation;
+    final Gateway gateway;
 
     Specimen() {
-        this((_, _) -> {});
+        this(FileSizes.DEFAULT, (_, _) -> {});
     }
 
     /** The listener sees the nodes' messages, with the address that each is for. */
-    Specimen(BiConsumer<String, byte[]> eavesdropper) {
+    Specimen(FileSizes fileSizes, BiConsumer<String, byte[]> eavesdropper) {
+        cluster = new SimulatedCluster(1, 3, fileSizes);
+        simulation = cluster.simulation();
+        gateway = cluster.gateway(0);
         simulation.network().eavesdrop(eavesdropper);
         simulation.await(gateway.apply(MANIFEST, false));
         for (int second = 0; second < SECONDS; second++) {

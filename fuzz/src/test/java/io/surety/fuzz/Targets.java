@@ -14,7 +14,8 @@ enum Targets {
     PEER_MESSAGES(20_000, PeerTarget::decoders),
     PEER_PORT(2_000, PeerTarget::node),
     FILES(2_000, FileTarget::create),
-    FILE_CONTENTS(20_000, ContentTarget::create);
+    FILE_CONTENTS(20_000, ContentTarget::create),
+    SNAPSHOTS(2_000, SnapshotTarget::create);
 
     final int inputs;
 
