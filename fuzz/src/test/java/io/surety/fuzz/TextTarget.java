@@ -132,15 +132,11 @@ final class TextTarget {
 
     /** Whatever is read, a partition must be able to decode, or it would refuse other senders' rows with it. */
     private static Chunk read(TextReader.Format format, byte[] text, StreamSchema schema, TextOptions options) {
-        try {
-            Chunk chunk = all(TextReader.open(format, new ByteArrayInputStream(text), schema, options));
-            assertThat(ReadingBatch.decode(schema, chunk.readings().encode()).size()
-                            + chunk.invalid().size())
-                    .isEqualTo(chunk.rows());
-            return chunk;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        Chunk chunk = all(TextReader.open(format, new ByteArrayInputStream(text), schema, options));
+        assertThat(ReadingBatch.decode(schema, chunk.readings().encode()).size()
+                        + chunk.invalid().size())
+                .isEqualTo(chunk.rows());
+        return chunk;
     }
 
     private static Chunk all(TextReader reader) {

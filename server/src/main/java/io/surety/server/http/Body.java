@@ -55,6 +55,11 @@ final class Body {
         }
     }
 
+    /** As it was sent, before any inflating. */
+    long bytes() {
+        return bytes;
+    }
+
     /** For whatever else the request holds until it is answered. */
     MemoryBudget.Lease lease() {
         return lease;

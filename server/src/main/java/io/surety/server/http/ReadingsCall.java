@@ -53,10 +53,10 @@ record ReadingsCall(MeteredGateway gateway, Merger merger, Executor parsers) {
     private CompletableFuture<Verdicts> save(
             Body body, TextReader.Format format, TextOptions options, StreamRoute route) {
         try (InputStream in = body.open()) {
-            TextReader reader = TextReader.open(format, in, route.schema(), options);
-            int firstRows = Math.min(MERGED_ROWS, Frame.maxRows(route.schema()));
-            Chunk first = reader.read(firstRows);
-            if (first.rows() == firstRows) {
+            TextReader reader = TextReader.open(format, in, body.bytes(), route.schema(), options);
+            int chunkRows = Frame.maxRows(route.schema());
+            Chunk first = reader.read(chunkRows);
+            if (first.rows() >= Math.min(MERGED_ROWS, chunkRows)) {
                 return new Upload(first, reader, route, body.lease()).save(gateway, parsers);
             }
             body.lease().take(Merger.bytesHeldBy(first));

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges small requests from every connection into few batches, since a log entry costs far more than a row. A
@@ -47,6 +48,19 @@ public final class Merger {
     private static final class Lane {
         final ArrayDeque<MergedBatch> unsent = new ArrayDeque<>();
         boolean prompt;
+        int lastSentRows;
+
+        /** The batch for a send's rows from this one on, which is a new one if the send has filled the last. */
+        MergedBatch batchFor(ReadingBatch readings, int row, int maxRows, boolean continuation) {
+            MergedBatch last = unsent.peekLast();
+            // A send that straddles two batches would keep the second waiting for the first.
+            if (last == null || last.size() + readings.size() - row > maxRows) {
+                last = new MergedBatch(
+                        readings.schema(), Math.clamp(lastSentRows + lastSentRows / 4, 64, maxRows), continuation);
+                unsent.add(last);
+            }
+            return last;
+        }
     }
 
     private final MeteredGateway gateway;
@@ -92,24 +106,22 @@ public final class Merger {
 
     private synchronized void enqueue(Target target, ReadingBatch readings, Send send, boolean prompt) {
         int maxRows = Frame.maxRows(readings.schema());
-        for (int row = 0; row < readings.size(); ) {
+        @Nullable
+        MergedBatch[] filling = new MergedBatch[target.route().partitions().size()];
+        for (int row = 0; row < readings.size(); row++) {
             int range = target.routing().rangeOf(readings.hashOf(row));
-            Lane lane = lanes.computeIfAbsent(
-                    new Partition(
-                            target.route().id(),
-                            target.route().partitions().get(range).number()),
-                    this::open);
-            lane.prompt |= prompt;
-            do {
-                MergedBatch last = lane.unsent.peekLast();
-                boolean begun = last != null && last.endsWith(send);
-                // A send that straddles two batches would keep the second waiting for the first.
-                if (last == null || last.size() + (begun ? 1 : readings.size() - row) > maxRows) {
-                    last = new MergedBatch(readings.schema(), 64, begun);
-                    lane.unsent.add(last);
-                }
-                last.add(send, readings, row++);
-            } while (row < readings.size() && target.routing().rangeOf(readings.hashOf(row)) == range);
+            MergedBatch batch = filling[range];
+            if (batch == null || batch.size() == maxRows) {
+                Lane lane = lanes.computeIfAbsent(
+                        new Partition(
+                                target.route().id(),
+                                target.route().partitions().get(range).number()),
+                        this::open);
+                lane.prompt |= prompt;
+                batch = lane.batchFor(readings, row, maxRows, batch != null);
+                filling[range] = batch;
+            }
+            batch.add(send, readings, row);
         }
     }
 
@@ -129,6 +141,7 @@ public final class Merger {
                 return;
             }
             batch = lane.unsent.remove();
+            lane.lastSentRows = batch.size();
             nextNs = System.nanoTime() + (lane.prompt || !lane.unsent.isEmpty() ? 0 : INTERVAL_NS);
             lane.prompt = false;
             mayBeOvertaken = lane.unsent.isEmpty() || !lane.unsent.element().continuation;

@@ -23,7 +23,8 @@ record CsvHeader(int[] columnOfField, int namedFields) {
             Map.entry(" ", "space"));
 
     static CsvHeader of(List<String> names, RowBuilder rows, boolean fromOption) {
-        int[] columnOfField = names.stream().mapToInt(rows::column).toArray();
+        int[] columnOfField = new int[names.size()];
+        Arrays.setAll(columnOfField, field -> rows.column(names.get(field)));
         String source = fromOption ? "the option columns" : "the header";
         List<String> missing = new ArrayList<>();
         for (int column = 0; column < rows.columnCount(); column++) {

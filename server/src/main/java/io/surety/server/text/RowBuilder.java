@@ -26,31 +26,41 @@ final class RowBuilder {
     /** Details are shown in terminals, which obey control characters. */
     private static final Pattern UNPRINTABLE = Pattern.compile("[\\p{Cc}\\p{Cs}&&[^\t]]");
 
+    private static final int MIN_CAPACITY = 16;
+    private static final int MAX_FIRST_CAPACITY = 1 << 14;
+    /** A guess that is a little low, since growing a chunk costs more than room to spare. */
+    private static final int BYTES_PER_FIELD = 5;
+
     private final StreamSchema schema;
     private final TextOptions options;
     private final FieldParser parser;
     private final Map<String, Integer> columnsByName = new HashMap<>();
     private final char[][] constants;
-    private final int[] constantColumns;
-    private final boolean[] seen;
+    private final boolean anySupplied;
+    /** For each column, the value of {@link #begun} when it was last filled. */
+    private final long[] filledIn;
+
     private final String[] texts;
 
     private ReadingBatch readings;
-    private int[] rowOfReading = new int[16];
-    private long[] lineOfRow = new long[16];
+    private int[] rowOfReading;
+    private long[] lineOfRow;
     private List<Verdicts.Run> invalid = new ArrayList<>();
     private List<List<String>> textOfRow = new ArrayList<>();
     private int rows;
     private int reading;
+    private long begun;
+    private int filled;
     private @Nullable String problem;
 
-    RowBuilder(StreamSchema schema, TextOptions options) {
+    /** @param textBytes about how long the text is, or 0 if that is not known */
+    RowBuilder(StreamSchema schema, TextOptions options, long textBytes) {
         this.schema = schema;
         this.options = options;
         int columns = schema.columns().size();
         parser = new FieldParser(schema, options);
-        readings = new ReadingBatch(schema, 16);
-        seen = new boolean[columns];
+        makeRoom((int) Math.min(textBytes / BYTES_PER_FIELD / columns, MAX_FIRST_CAPACITY));
+        filledIn = new long[columns];
         texts = new String[columns];
         constants = new char[columns][];
         for (int column = 0; column < columns; column++) {
@@ -60,9 +70,7 @@ final class RowBuilder {
             throw new SuretyException(ErrorCode.BAD_REQUEST, "auto-sequence needs a stream with a sequence column");
         }
         options.constants().forEach(this::setConstant);
-        constantColumns = IntStream.range(0, columns)
-                .filter(column -> constants[column] != null)
-                .toArray();
+        anySupplied = options.autoSequence() || !options.constants().isEmpty();
     }
 
     /** The column that a field of this name fills, or {@link #IGNORED}. Case and outer spaces do not matter. */
@@ -76,7 +84,7 @@ final class RowBuilder {
     }
 
     int columnCount() {
-        return seen.length;
+        return filledIn.length;
     }
 
     /** Whether the options fill this column, so that the rows must not. */
@@ -90,21 +98,28 @@ final class RowBuilder {
 
     void begin(long line) {
         if (rows == lineOfRow.length) {
-            lineOfRow = Arrays.copyOf(lineOfRow, 2 * rows);
-            rowOfReading = Arrays.copyOf(rowOfReading, 2 * rows);
+            lineOfRow = Arrays.copyOf(lineOfRow, Math.max(MIN_CAPACITY, 2 * rows));
+            rowOfReading = Arrays.copyOf(rowOfReading, lineOfRow.length);
         }
+        begun++;
         lineOfRow[rows] = line;
         reading = readings.addRow();
         rowOfReading[reading] = rows;
         problem = null;
-        for (int column = 0; column < seen.length; column++) {
-            seen[column] = false;
-        }
+        filled = 0;
         if (options.keepText()) {
             Arrays.fill(texts, "");
         }
-        for (int column : constantColumns) {
-            set(column, constants[column], 0, constants[column].length);
+        if (anySupplied) {
+            setSupplied(line);
+        }
+    }
+
+    private void setSupplied(long line) {
+        for (int column = 0; column < constants.length; column++) {
+            if (constants[column] != null) {
+                set(column, constants[column], 0, constants[column].length);
+            }
         }
         if (options.autoSequence()) {
             char[] number = Long.toString(line).toCharArray();
@@ -116,16 +131,21 @@ final class RowBuilder {
         if (options.keepText()) {
             texts[column] = new String(text, from, to - from);
         }
-        if (seen[column]) {
+        if (filledIn[column] == begun) {
             refuse(column, "is given twice");
         }
-        seen[column] = true;
+        filledIn[column] = begun;
+        filled++;
         try {
             parser.parse(text, from, to, readings, reading, column);
         } catch (BadValueException e) {
-            boolean quote = to > from && invalid.size() < INVALID_ROWS_QUOTED;
-            refuse(column, (quote ? quoted(new String(text, from, to - from)) + " " : "") + e.getMessage());
+            refuseValue(column, new String(text, from, to - from), e);
         }
+    }
+
+    private void refuseValue(int column, String text, BadValueException cause) {
+        boolean quote = !text.isEmpty() && invalid.size() < INVALID_ROWS_QUOTED;
+        refuse(column, (quote ? quoted(text) + " " : "") + cause.getMessage());
     }
 
     /** Makes the row invalid, unless it already is. */
@@ -142,17 +162,15 @@ final class RowBuilder {
 
     /** The columns that the row has not filled so far. */
     List<String> unfilled() {
-        return IntStream.range(0, seen.length)
-                .filter(column -> !seen[column])
+        return IntStream.range(0, columnCount())
+                .filter(column -> filledIn[column] != begun)
                 .mapToObj(this::name)
                 .toList();
     }
 
     void end() {
-        for (int column = 0; column < seen.length; column++) {
-            if (!seen[column]) {
-                refuse(column, "is missing");
-            }
+        if (problem == null && filled < columnCount()) {
+            problem = "column " + unfilled().getFirst() + ": is missing";
         }
         if (problem != null) {
             readings.truncate(reading);
@@ -171,13 +189,17 @@ final class RowBuilder {
 
     Chunk takeChunk() {
         Chunk chunk = new Chunk(readings, rowOfReading, invalid, lineOfRow, textOfRow);
-        readings = new ReadingBatch(schema, 16);
-        rowOfReading = new int[16];
-        lineOfRow = new long[16];
+        makeRoom(0);
         invalid = new ArrayList<>();
         textOfRow = new ArrayList<>();
         rows = 0;
         return chunk;
+    }
+
+    private void makeRoom(int capacity) {
+        readings = new ReadingBatch(schema, capacity);
+        rowOfReading = new int[capacity];
+        lineOfRow = new long[capacity];
     }
 
     static String quoted(String text) {

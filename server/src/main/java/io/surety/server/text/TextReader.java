@@ -15,8 +15,13 @@ public interface TextReader {
         NDJSON
     }
 
-    static TextReader open(Format format, InputStream in, StreamSchema schema, TextOptions options) throws IOException {
-        RowBuilder rows = new RowBuilder(schema, options);
+    static TextReader open(Format format, InputStream in, StreamSchema schema, TextOptions options) {
+        return open(format, in, 0, schema, options);
+    }
+
+    /** For a text of about so many bytes, from which the first chunk is sized. */
+    static TextReader open(Format format, InputStream in, long bytes, StreamSchema schema, TextOptions options) {
+        RowBuilder rows = new RowBuilder(schema, options, bytes);
         return switch (format) {
             case CSV -> new CsvReadings(in, rows, options);
             case NDJSON -> new NdjsonReadings(in, rows, NdjsonReadings.STREAM_BUFFER_BYTES);
@@ -25,7 +30,7 @@ public interface TextReader {
 
     /** For a short text in UTF-8, with no options. A stream's buffers would be hundreds of times its size. */
     static TextReader ofMessage(Format format, byte[] message, StreamSchema schema) {
-        RowBuilder rows = new RowBuilder(schema, TextOptions.DEFAULTS);
+        RowBuilder rows = new RowBuilder(schema, TextOptions.DEFAULTS, message.length);
         return switch (format) {
             case CSV -> new CsvReadings(new String(message, StandardCharsets.UTF_8), rows);
             case NDJSON -> new NdjsonReadings(new ByteArrayInputStream(message), rows, message.length + 1);
