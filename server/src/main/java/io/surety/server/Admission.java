@@ -2,6 +2,7 @@ package io.surety.server;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.lang.management.ManagementFactory;
@@ -12,8 +13,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Closes a port's new connections while the clients of all ports hold some share of the process's files. A node that
- * cannot open a data file halts, so they must never hold them all.
+ * cannot open a data file halts, so they must never hold them all. It runs on the one thread that accepts.
  */
+@ChannelHandler.Sharable
 final class Admission extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
     private static final int MAX_FILES_COUNTED = 125_000;

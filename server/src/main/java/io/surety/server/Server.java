@@ -1,16 +1,8 @@
 package io.surety.server;
 
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.surety.cluster.api.Gateway;
@@ -23,7 +15,6 @@ import io.surety.server.request.MemoryBudget;
 import io.surety.server.request.Merger;
 import io.surety.server.watch.MeteredGateway;
 import io.surety.server.watch.StatusLog;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ExecutorService;
@@ -31,7 +22,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 
 /** A node's client ports: HTTP, the binary protocol and MQTT. */
 public final class Server implements AutoCloseable {
@@ -43,20 +33,18 @@ public final class Server implements AutoCloseable {
     /** Less, so that a fleet cannot lock its operators out. */
     private static final int MQTT_FILES_PERCENT = 80;
 
-    private static final int IDLE_SECONDS = 60;
+    /** A connection that overflows its queue waits a second or more to try again. By Linux's default, each holds 4,096. */
+    private static final int MQTT_ACCEPT_QUEUES = 8;
+
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
-    // A connection that overflows the kernel's queue waits seconds to try again, so accepting never waits for other
-    // work.
+    // A thread of its own, so that the kernel's queues are emptied whatever else is busy.
     private final EventLoopGroup accepting = loops("accept", 1);
     // The binary port has threads of its own, so that pongs never wait for HTTP's large bodies and results.
     private final EventLoopGroup binaryLoops = loops("binary-io", Math.clamp(CORES / 4, 1, 2));
     private final EventLoopGroup httpLoops = loops("http-io", Math.clamp(CORES / 4, 1, 2));
-    // These also parse.
-    private final EventLoopGroup mqttLoops = loops("mqtt-io", Math.clamp(CORES / 2, 1, 4));
-    // A fleet that reconnects must not hold up the homes that are already back. A connection has one task at most.
-    private final ExecutorService handshakes =
-            Executors.newFixedThreadPool(Math.clamp(CORES / 2, 1, 4), new DefaultThreadFactory("handshake", true));
+    // These also shake hands and parse, and a fleet that reconnects needs every core.
+    private final EventLoopGroup mqttLoops = loops("mqtt-io", Math.min(CORES, 8));
     private final ScheduledExecutorService merging =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("merge", true));
     private final ExecutorService parsers =
@@ -65,14 +53,11 @@ public final class Server implements AutoCloseable {
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("status-log", true));
     private final ExecutorService compiler =
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("http-compile", true));
-    private final Access access;
     private int httpPort;
     private int ingestPort;
     private int mqttPort;
 
-    private Server(Access access) {
-        this.access = access;
-    }
+    private Server() {}
 
     /**
      * Starts listening. A port of 0 means any free one.
@@ -96,25 +81,33 @@ public final class Server implements AutoCloseable {
         PrometheusRegistry registry = new PrometheusRegistry();
         MeteredGateway gateway = new MeteredGateway(node, registry);
         InetSocketAddress httpAddress = new InetSocketAddress(bindHost, httpPort);
-        Server server = new Server(access);
+        Server server = new Server();
         Merger merger = new Merger(gateway, server.merging);
         Endpoints endpoints = new Endpoints(gateway, merger, registry, server.parsers, server.compiler);
         AtomicInteger connections = new AtomicInteger();
         HttpPort http = new HttpPort(endpoints, httpAddress, access, new MemoryBudget(httpBytes));
         MemoryBudget binaryBudget = new MemoryBudget(binaryBytes);
-        server.httpPort = server.listen(
-                server.httpLoops, httpAddress, Admission.ofFiles("HTTP", FILES_PERCENT, connections), http::serve);
-        server.ingestPort = server.listen(
-                server.binaryLoops,
-                new InetSocketAddress(bindHost, ingestPort),
-                Admission.ofFiles("binary", FILES_PERCENT, connections),
-                pipeline -> pipeline.addLast(new BinaryConnection(gateway, access, binaryBudget)));
         MqttPort mqtt = new MqttPort(gateway, merger, server.merging, access, new MemoryBudget(MQTT_BUDGET_BYTES));
-        server.mqttPort = server.listen(
-                server.mqttLoops,
-                new InetSocketAddress(bindHost, mqttPort),
-                Admission.ofFiles("MQTT", MQTT_FILES_PERCENT, connections),
-                mqtt::serve);
+        Listener listener = new Listener(server.accepting, access, bindHost);
+        try {
+            server.httpPort = listener.listen(
+                    httpPort, 1, server.httpLoops, Admission.ofFiles("HTTP", FILES_PERCENT, connections), http::serve);
+            server.ingestPort = listener.listen(
+                    ingestPort,
+                    1,
+                    server.binaryLoops,
+                    Admission.ofFiles("binary", FILES_PERCENT, connections),
+                    pipeline -> pipeline.addLast(new BinaryConnection(gateway, access, binaryBudget)));
+            server.mqttPort = listener.listen(
+                    mqttPort,
+                    MQTT_ACCEPT_QUEUES,
+                    server.mqttLoops,
+                    Admission.ofFiles("MQTT", MQTT_FILES_PERCENT, connections),
+                    mqtt::serve);
+        } catch (UncheckedIOException e) {
+            server.close();
+            throw e;
+        }
         StatusLog.start(gateway, server.statusLog);
         return server;
     }
@@ -138,37 +131,10 @@ public final class Server implements AutoCloseable {
         httpLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         binaryLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         mqttLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
-        handshakes.shutdownNow();
         merging.shutdownNow();
         parsers.shutdownNow();
         compiler.shutdownNow();
         statusLog.shutdownNow();
-    }
-
-    private int listen(
-            EventLoopGroup loops, InetSocketAddress address, Admission admission, Consumer<ChannelPipeline> protocol) {
-        ChannelFuture bound = new ServerBootstrap()
-                .group(accepting, loops)
-                .handler(admission)
-                .channel(NioServerSocketChannel.class)
-                .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        access.secure(channel, handshakes);
-                        protocol.accept(channel.pipeline()
-                                .addLast(new IdleStateHandler(true, 0, 0, IDLE_SECONDS, TimeUnit.SECONDS)));
-                    }
-                })
-                .bind(address)
-                .awaitUninterruptibly();
-        if (!bound.isSuccess()) {
-            close();
-            throw new UncheckedIOException(
-                    "cannot listen on " + address.getHostString() + ":" + address.getPort() + ": " + bound.cause(),
-                    new IOException(bound.cause()));
-        }
-        return ((InetSocketAddress) bound.channel().localAddress()).getPort();
     }
 
     private static EventLoopGroup loops(String name, int threads) {

@@ -2,6 +2,7 @@ package io.surety.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
@@ -14,6 +15,7 @@ import io.netty.handler.codec.mqtt.MqttPubReplyMessageVariableHeader;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodes;
+import io.netty.handler.codec.mqtt.MqttUnsubAckMessage;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.surety.protocol.SuretyException;
 import io.surety.server.access.Access;
@@ -164,6 +166,27 @@ class MqttTest {
         client.publish(3, CSV, reading(1) + "-1,2,0");
         assertThat(client.read().fixedHeader().messageType()).isEqualTo(MqttMessageType.UNSUBACK);
         assertThat(client.read().fixedHeader().messageType()).isEqualTo(MqttMessageType.PUBACK);
+    }
+
+    @Test
+    void unsubscribingSaysWhetherThereWasASubscription() throws IOException {
+        MqttClient client = connect(MqttVersion.MQTT_5, "a");
+        assertThat(client.subscribe("rejections/a")).isZero();
+        client.send(MqttMessageBuilders.unsubscribe()
+                .messageId(2)
+                .addTopicFilter("rejections/#")
+                .addTopicFilter("rejections/a")
+                .addTopicFilter("rejections/a")
+                .build());
+        assertThat(((MqttUnsubAckMessage) client.read()).payload().unsubscribeReasonCodes())
+                .containsExactly((short) 0x11, (short) 0, (short) 0x11);
+    }
+
+    @Test
+    void aSecondServerCannotShareThePort() throws IOException {
+        assertThatThrownBy(() -> Server.start(gateway, Access.OPEN, "127.0.0.1", 0, 0, server.mqttPort()))
+                .hasMessageContaining("cannot listen on 127.0.0.1:" + server.mqttPort());
+        assertThat(connect(MqttVersion.MQTT_5, "a").subscribe("rejections/a")).isZero();
     }
 
     @Test

@@ -3,9 +3,12 @@ package io.surety.server.access;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import java.io.IOException;
@@ -17,7 +20,6 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -53,14 +55,19 @@ public final class Access {
         }
         SslContext tls = SslContextBuilder.forServer(certificate.toFile(), key.toFile())
                 .protocols("TLSv1.3", "TLSv1.2")
+                // The default gives each connection a finalizer, though its handler frees it. The context is never
+                // freed.
+                .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK)
+                // A handshake is too short to be worth stopping and resuming.
+                .option(OpenSslContextOption.USE_TASKS, false)
                 .build();
         return new Access(tls, roles);
     }
 
     /** Puts TLS on a new connection, if there is any. */
-    public void secure(Channel channel, Executor handshakes) {
+    public void secure(Channel channel) {
         if (tls != null) {
-            SslHandler handler = tls.newHandler(channel.alloc(), handshakes);
+            SslHandler handler = tls.newHandler(channel.alloc());
             handler.setHandshakeTimeout(HANDSHAKE_SECONDS, TimeUnit.SECONDS);
             channel.pipeline().addLast(handler);
         }

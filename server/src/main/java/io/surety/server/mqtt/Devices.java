@@ -53,12 +53,15 @@ final class Devices {
         return MqttReasonCodes.SubAck.GRANTED_QOS_0;
     }
 
-    void unsubscribe(Device device, String filter) {
+    MqttReasonCodes.UnsubAck unsubscribe(Device device, String filter) {
+        boolean existed;
         if (filter.equals(device.rejectionTopic())) {
+            existed = device.ownRejections == Device.OwnRejections.SUBSCRIBED;
             device.ownRejections = Device.OwnRejections.UNSUBSCRIBED;
-        } else if (filter.equals(EVERYONES_REJECTIONS)) {
-            watchers.remove(device);
+        } else {
+            existed = filter.equals(EVERYONES_REJECTIONS) && watchers.remove(device);
         }
+        return existed ? MqttReasonCodes.UnsubAck.SUCCESS : MqttReasonCodes.UnsubAck.NO_SUBSCRIPTION_EXISTED;
     }
 
     /**

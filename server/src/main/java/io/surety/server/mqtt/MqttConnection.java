@@ -230,9 +230,9 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
         MqttMessageBuilders.UnsubAckBuilder ack =
                 MqttMessageBuilders.unsubAck().packetId(message.variableHeader().messageId());
         for (String filter : message.payload().topics()) {
-            port.devices.unsubscribe(client, filter);
+            MqttReasonCodes.UnsubAck code = port.devices.unsubscribe(client, filter);
             if (client.version5) {
-                ack.addReasonCode(MqttReasonCodes.UnsubAck.SUCCESS.byteValue());
+                ack.addReasonCode(code.byteValue());
             }
         }
         client.send(ack.build());
