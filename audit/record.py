@@ -176,6 +176,9 @@ class Placement:
     zones: int
     parts: dict[str, list[str]]
 
+    def crowded(self) -> set[str]:
+        return {part for part, zones in self.parts.items() if len(set(zones)) < min(self.zones, 3)}
+
 
 @dataclass
 class Generated:

@@ -1,6 +1,7 @@
 """What became of the operator's requests. The label checks hold each result to the contract then in force."""
 
 import math
+from collections import defaultdict
 from collections.abc import Iterator
 
 from audit.checks.availability import STOP_WITHIN_S
@@ -53,10 +54,15 @@ def rebalancing_completes(evidence: Evidence) -> Iterator[str]:
 
 
 def replicas_span_the_zones(evidence: Evidence) -> Iterator[str]:
-    """Also in the midst of a move. No run keeps a zone away for the 2 minutes after which it is given up."""
+    """A part that is made while a zone is away must spread afterwards. None may leave a zone, even in a move."""
+    spread: dict[str, set[str]] = defaultdict(set)
+    last = {}
     for each in evidence.all(Placement):
-        if crowded := {part: zones for part, zones in each.parts.items() if len(set(zones)) < min(each.zones, 3)}:
-            yield f"{each.url} at {each.at:.3f} has {each.zones} zones, and {crowded}"
+        if narrowed := each.crowded() & spread[each.url]:
+            yield f"{each.url} at {each.at:.3f}: { {part: each.parts[part] for part in narrowed} }"
+        spread[each.url] = each.parts.keys() - each.crowded()
+        last[each.url] = each
+    yield from (f"{url} ended with {sorted(each.crowded())} crowded" for url, each in last.items() if each.crowded())
 
 
 def decisions_give_their_cause(evidence: Evidence) -> Iterator[str]:

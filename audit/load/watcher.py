@@ -18,7 +18,7 @@ class Watcher:
         self._notes_leaders = notes_leaders
         self._leaders: set[tuple[str, int, str | None]] = set()
         self._leaders_seen_at = time.time()
-        self._placed: dict[str, list[str]] = {}
+        self.placement = Placement(urls[slot], 0, 0, {})
         self.latest = Status(urls[slot], 0, 0, 0, "not asked yet")
         self.view: dict[str, Any] = {}
         self._urls = urls
@@ -52,14 +52,16 @@ class Watcher:
     def _note_placement(self, reply: Call) -> None:
         zones = {node["id"]: node["zone"] for node in self.view.get("nodes", []) if node["zone"]}
         parts = {
-            f"{stream['name']} {kind}[{number}]": [zones.get(node, "") for node in part["replicas"]]
+            f"{stream['name']} {kind}[{part.get('partition', number)}]": [
+                zones.get(node, "") for node in part["replicas"]
+            ]
             for stream in (self.view.get("streams", []) if zones else [])
             for kind in ("partitions", "value_ranges")
             for number, part in enumerate(stream[kind])
         }
-        if parts and parts != self._placed:
-            self._placed = parts
-            self._recorder.add(Placement(reply.url, reply.received, len(set(zones.values())), parts))
+        if parts and parts != self.placement.parts:
+            self.placement = Placement(reply.url, reply.received, len(set(zones.values())), parts)
+            self._recorder.add(self.placement)
 
     def _watch(self) -> None:
         while not self._stopped:

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import signal
 import threading
+import time
 from collections.abc import Iterator
 
 from audit.faults.cuts import between, dropping
@@ -14,13 +15,14 @@ from audit.load.bulk import Generator
 from audit.plan import Plan
 from audit.record import Promised
 from audit.rig.node import Node
-from audit.waiting import PATIENCE_S
+from audit.waiting import PATIENCE_S, wait_until
 
 ZONES = ["east", "west", "north"]
 PATHS = ["nodes joined", "replica moves", "splits", "zones lost"]
 # Load splits none of the six partitions into children of under 2,000 readings a second.
 PLUGS = 40_000
 SPELL_S = 45
+NEXT_MOVE_S = 5
 
 
 def play(stage: Stage, plan: Plan) -> None:
@@ -80,4 +82,16 @@ def _lose_each_zone(stage: Stage) -> None:
 
     for zone, injection in zip(ZONES, stage.random.sample([zone_cut, zone_power_loss, zone_pause], 3), strict=True):
         lost[:] = [node for node in everyone if node.zone == zone]
+        _await_next_move(stage)
         stage.inject(injection)
+        # New ranges and children avoid a zone that is away, and may not survive the loss of another until they move.
+        stage.expect(
+            "a copy in each zone", lambda: not any(each.placement.crowded() for each in stage.clients.watchers)
+        )
+
+
+def _await_next_move(stage: Stage) -> None:
+    """If moves are under way, the fault then finds new replicas filling, and not the instant in which voters change."""
+    since = time.time()
+    wait_until(lambda: stage.clients.decisions.made(since, "began to move"), NEXT_MOVE_S)
+    time.sleep(0.2)

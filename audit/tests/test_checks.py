@@ -29,6 +29,8 @@ NEW = Reading(T * 1000, 3, 1, 7000)
 ALTERED = READINGS[0]._replace(milliwatts=1)
 APPROXIMATE: dict[str, object] = {"level": "approximate", "rank_error": 0.01}
 DEGRADED = APPROXIMATE | {"degraded": True, "cause": "waited"}
+SPREAD = Placement(URL, T, 3, {"partition": ["east", "west", "north"]})
+CROWDED = Placement(URL, T, 3, {"partition": ["east", "west", "east"]})
 PAUSE = Straggler(SLIDE + 1.5, SLIDE + 2.5, "node1")
 WITHHELD = DEGRADED | {"complete": False, "coverage": 0.5}
 
@@ -124,7 +126,7 @@ DOCTORED: dict[str, dict[str, list[Event]]] = {
         "degraded": [PAUSE, subscription("outliers_lenient", DEGRADED)],
         "another node": [PAUSE, Straggler(T + 9, T + 11, "node2")],
     },
-    "replicas_span_the_zones": {"two in one": [Placement(URL, T, 3, {"partition": ["east", "west", "east"]})]},
+    "replicas_span_the_zones": {"never spread": [CROWDED], "for a while": [SPREAD, CROWDED, SPREAD]},
     "decisions_give_their_cause": {"none": [Decision(T * 1000, "moved", "")]},
     "promised_paths_occur": {"no result was withheld": [Promised(["withheld"])]},
     "no_node_halts": {"halted": [Exit("node1", T, excused=False, log="")]},
@@ -154,7 +156,10 @@ class ChecksTest(unittest.TestCase):
         self.assertEqual(breaches([*record(), Straggler(T + 9, T + 11, "node1"), PAUSE]), set())
 
     def test_two_zones_may_share_three_replicas(self) -> None:
-        self.assertEqual(breaches([*record(), Placement(URL, T, 2, {"partition": ["east", "west", "east"]})]), set())
+        self.assertEqual(breaches([*record(), replace(CROWDED, zones=2)]), set())
+
+    def test_a_new_part_may_spread_later(self) -> None:
+        self.assertEqual(breaches([*record(), CROWDED, SPREAD]), set())
 
     def test_an_empty_record_fails(self) -> None:
         self.assertEqual(breaches([]), {"every_reading_gets_a_certain_verdict", "in_order_without_gaps"})
