@@ -9,6 +9,15 @@ class MarkingPacerTest {
     private final MarkingPacer pacer = new MarkingPacer(4000L << 20);
 
     @Test
+    void aMarkingLeavesRoomForTheYoungGenerationWithinLimits() {
+        double youngBytes = 128 << 20;
+
+        assertThat(MarkingPacer.freePercent(576L << 20, youngBytes)).isEqualTo(25);
+        assertThat(MarkingPacer.freePercent(0, youngBytes)).isEqualTo(60);
+        assertThat(MarkingPacer.freePercent(8L << 30, youngBytes)).isEqualTo(15);
+    }
+
+    @Test
     void marksAfterAFifthMoreThanWasLeftByTheLastMarking() {
         assertThat(dueAt(700, 720, 500, 600, 601, 610, 500, 600, 601)).containsExactly(700, 601, 601);
     }

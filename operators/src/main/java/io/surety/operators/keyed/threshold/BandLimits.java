@@ -2,7 +2,7 @@ package io.surety.operators.keyed.threshold;
 
 /** How much memory a threshold's band may take, and how finely it is divided. */
 public record BandLimits(long minBytes, long maxBytes, int minCellPostings, int maxCellPostings) {
-    public static final BandLimits DEFAULT = new BandLimits(1 << 20, 20 << 20, 256, 16_384);
+    public static final BandLimits DEFAULT = new BandLimits(1 << 20, 14 << 20, 256, 16_384);
 
     /** A posting takes about 6 bytes, so this allows for 2% of the window. */
     private static final int READINGS_PER_BYTE = 8;
