@@ -3,6 +3,7 @@ package io.surety.platform.host;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.VMOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +24,9 @@ public final class MarkingPacer {
     /** Gives back the memory of a flood that is over, or of a deleted task. */
     private static final long MAX_POLLS_BETWEEN = 60_000 / POLL_MS;
 
+    /** A new marking would drop what the last found. That takes one collection to prepare and four mixed ones. */
+    private static final int COLLECTIONS_BETWEEN = 5;
+
     /** With less, G1's own threshold would be passed at once. */
     private static final int MIN_FREE_PERCENT = 15;
 
@@ -37,6 +41,7 @@ public final class MarkingPacer {
     private final long maxHeapBytes;
     private long liveBytes;
     private int polls;
+    private long collectionsAtMarking = -COLLECTIONS_BETWEEN;
 
     MarkingPacer(long maxHeapBytes) {
         this.maxHeapBytes = maxHeapBytes;
@@ -58,16 +63,25 @@ public final class MarkingPacer {
                 .forEach(old -> {
                     Runnable poll = () -> {
                         long oldBytes = old.getUsage().getUsed();
-                        if (pacer.isDue(oldBytes)) {
+                        if (pacer.isDue(oldBytes, youngCollections())) {
                             if (setsFree) {
                                 leaveFree(options, freePercent(oldBytes, youngBytes));
                             }
+                            // Returns when the marking has ended.
                             System.gc();
+                            pacer.marked(youngCollections());
                         }
                     };
                     var _ = Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("surety-pacer", true))
                             .scheduleWithFixedDelay(poll, POLL_MS, POLL_MS, TimeUnit.MILLISECONDS);
                 });
+    }
+
+    private static long youngCollections() {
+        return ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .filter(collector -> collector.getName().equals("G1 Young Generation"))
+                .mapToLong(GarbageCollectorMXBean::getCollectionCount)
+                .sum();
     }
 
     /** Room for the young generation, and half as much again for what a pause copies. */
@@ -84,17 +98,22 @@ public final class MarkingPacer {
     }
 
     /** Garbage goes in the pauses that follow a marking, so the least size since the last one stands for what is live. */
-    boolean isDue(long oldBytes) {
+    boolean isDue(long oldBytes, long collections) {
         liveBytes = Math.min(liveBytes, oldBytes);
         // From half of the largest heap there is no room to spare, and any growth counts.
         long growthBytes = Math.min(
                 Math.max(MIN_GROWTH_BYTES, liveBytes / LIVE_BYTES_PER_GROWTH),
                 Math.max(0, maxHeapBytes / 2 - liveBytes));
-        if (oldBytes <= liveBytes + growthBytes && ++polls < MAX_POLLS_BETWEEN) {
+        boolean grown = oldBytes > liveBytes + growthBytes && collections >= collectionsAtMarking + COLLECTIONS_BETWEEN;
+        if (!grown && ++polls < MAX_POLLS_BETWEEN) {
             return false;
         }
         liveBytes = oldBytes;
         polls = 0;
         return true;
+    }
+
+    void marked(long collections) {
+        collectionsAtMarking = collections;
     }
 }

@@ -32,9 +32,17 @@ class MarkingPacerTest {
         assertThat(dueAt(IntStream.range(0, 1300).map(_ -> 10).toArray())).hasSize(2);
     }
 
+    @Test
+    void letsTheMixedCollectionsOfTheLastMarkingRun() {
+        pacer.marked(100);
+
+        assertThat(pacer.isDue(2100L << 20, 104)).isFalse();
+        assertThat(pacer.isDue(2100L << 20, 105)).isTrue();
+    }
+
     private int[] dueAt(int... megabytes) {
         return IntStream.of(megabytes)
-                .filter(size -> pacer.isDue((long) size << 20))
+                .filter(size -> pacer.isDue((long) size << 20, 0))
                 .toArray();
     }
 }
