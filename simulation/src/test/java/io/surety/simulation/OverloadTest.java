@@ -70,6 +70,7 @@ class OverloadTest {
     /** Equal machines finish their partitions together, which leaves nothing to withhold. */
     @Test
     void aTaskDoesWithoutTheRowsOfTheMostOverloadedMachine() {
+        long from = live.simulation.nowMs() / 1000;
         setCost(TOO_SLOW_US);
         live.cluster.machine(0).setTaskCostUs(TOO_SLOW_US * 5 / 4);
         live.run(40);
@@ -77,6 +78,10 @@ class OverloadTest {
         requireRecovery();
 
         assertThat(live.checkedLabels("tolerant")).anyMatch(label -> label.matches(".* degraded .*by overload"));
+        long last = live.simulation.nowMs() / 1000 - 5;
+        assertThat(live.results("tolerant", from, last))
+                .anyMatch(result -> !result.at("/quality/complete").asBoolean()
+                        && result.at("/quality/cause").asString().startsWith("overload"));
         assertThat(live.refused()).isZero();
     }
 
