@@ -23,10 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,8 +45,6 @@ final class Splitter {
     private static final long NOTICE_SLIDES = 3;
 
     private static final long MAX_TRAILING_SLIDES = 1;
-    private static final double CROWDED_BUSY = 0.4;
-    private static final double CROWDED_OVER_MEAN = 1.25;
 
     private final Links links;
     private final Loop loop;
@@ -87,7 +83,8 @@ final class Splitter {
                 SplitPlan.toReach(
                                 stream.currentPartitions(), stream.definition().partitions())
                         .or(() -> planForLoad(draft.map(), shortfall, stream, watch))
-                        .ifPresent(plan -> Partitioning.split(draft, stream.id(), plan, crowded(survey)));
+                        .ifPresent(plan -> Partitioning.split(
+                                draft, stream.id(), plan, Crowding.of(survey.busy(), survey.cores())));
             }
         }
     }
@@ -130,17 +127,6 @@ final class Splitter {
                     _ -> watch.looksInFavour = 0);
         }
         return Optional.empty();
-    }
-
-    /** Children work beside their parents for a while, so they go where there is room for both. */
-    private static Set<String> crowded(Survey survey) {
-        Map<String, Double> busy = survey.busy();
-        double mean =
-                busy.values().stream().mapToDouble(share -> share).average().orElse(0);
-        return busy.entrySet().stream()
-                .filter(node -> node.getValue() > Math.max(CROWDED_BUSY, CROWDED_OVER_MEAN * mean))
-                .map(Map.Entry::getKey)
-                .collect(Collectors.toSet());
     }
 
     /** A split is cheapest while an overload still has tasks on one replica, so it waits only until they are on time. */

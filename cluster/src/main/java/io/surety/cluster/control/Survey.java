@@ -61,6 +61,12 @@ final class Survey {
         return busy;
     }
 
+    Map<String, Integer> cores() {
+        Map<String, Integer> cores = new TreeMap<>();
+        loads.forEach((node, load) -> cores.put(node, load.cores()));
+        return cores;
+    }
+
     /** The loads of the nodes that had heard of the surveyed map, and of a version. */
     SortedMap<String, NodeLoad> loadsSince(long version) {
         SortedMap<String, NodeLoad> current = new TreeMap<>(loads);
