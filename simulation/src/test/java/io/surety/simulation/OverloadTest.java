@@ -201,7 +201,8 @@ class OverloadTest {
         int firstLate = (int) exactAtFirst(background);
         int caughtUp =
                 firstLate + background.subList(firstLate, background.size()).indexOf("exact");
-        assertThat(outOfOrder(live.checkedLabels("tolerant"), background))
+        // Reading takes simulated time, in which one more result may come.
+        assertThat(outOfOrder(live.checkedLabels("tolerant").subList(0, background.size()), background))
                 .allMatch(slide -> slide == caughtUp && slide >= firstLate);
     }
 
