@@ -171,7 +171,7 @@ final class Ramp {
         int step = FIRST_STEP;
         int sinceStep = 0;
         for (int held = 0; held < settings.seconds(); held = timeline.onFallback() ? held + 1 : 0) {
-            boolean keepsUp = timeline.wasOnTime("tolerant", Session.nowSecond() - LATENESS_SECONDS - 2);
+            boolean keepsUp = timeline.keptUp("tolerant", Session.nowSecond() - LATENESS_SECONDS - 2);
             if (!timeline.onFallback() && ++sinceStep >= (keepsUp ? SECONDS_PER_STEP : SECONDS_PER_LATE_STEP)) {
                 if (++step > STEPS) {
                     throw new IOException("the cluster carried all " + settings.plugs() + " plugs; raise --plugs");

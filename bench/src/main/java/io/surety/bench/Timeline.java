@@ -20,6 +20,8 @@ import tools.jackson.databind.json.JsonMapper;
 final class Timeline {
     static final String RISE = "began to raise the load";
 
+    private static final int RECENT_RESULTS = 7;
+
     /** These stop reading at their field, long before the rows. */
     private static final ObjectReader QUALITY = fieldReader("/quality");
 
@@ -82,10 +84,15 @@ final class Timeline {
         return onFallback;
     }
 
-    synchronized boolean wasOnTime(String task, long windowEnd) {
-        List<Point> ofTask = points.getOrDefault(task, List.of());
-        int index = (int) (windowEnd - startSecond - 1);
-        return index < ofTask.size() && ofTask.get(index).label().equals("exact");
+    /** Whether most of a task's last few results, up to this one, were exact and on time. */
+    synchronized boolean keptUp(String task, long windowEnd) {
+        long through = windowEnd - startSecond;
+        long onTime = points.getOrDefault(task, List.of()).stream()
+                .limit(through)
+                .skip(Math.max(0, through - RECENT_RESULTS))
+                .filter(point -> point.label().equals("exact"))
+                .count();
+        return 2 * onTime > RECENT_RESULTS;
     }
 
     synchronized String describe(long windowEnd) {

@@ -48,6 +48,8 @@ class ReliefTest {
         LATE,
         /** It is late, and so is background. */
         STARVED,
+        /** It is only near its ceiling, and background is late. */
+        SCRAPING_BY,
         /** The nodes are still busy, but background has caught up. */
         CAUGHT_UP,
         /** Both are far behind, and no node has answered. */
@@ -101,6 +103,22 @@ class ReliefTest {
     }
 
     @Test
+    void aTaskMovesToItsFallbackIfItIsLateMoreOftenThanNot() {
+        surveysUntil(Scene.STRAINED, () -> lightened(tolerant));
+        for (int round = 0; round < 25; round++) {
+            survey(Scene.STARVED, 1);
+            survey(Scene.SCRAPING_BY, 1);
+        }
+        assertThat(onFallback()).isFalse();
+
+        for (int round = 0; round < 5; round++) {
+            survey(Scene.STARVED, 2);
+            survey(Scene.SCRAPING_BY, 1);
+        }
+        assertThat(onFallback()).isTrue();
+    }
+
+    @Test
     void nodesThatAreTooBusyToAnswerAreNotTakenToBeIdle() {
         surveysUntil(Scene.STARVED, this::onFallback);
         survey(Scene.SILENT, 100);
@@ -145,6 +163,7 @@ class ReliefTest {
         Shortfall shortfall = switch (scene) {
             case CALM, CAUGHT_UP -> new Shortfall(List.of(), List.of(), lowest);
             case STRAINED -> new Shortfall(both, List.of(), lowest);
+            case SCRAPING_BY -> new Shortfall(both, lowest, both);
             case LATE -> new Shortfall(both, both, lowest);
             case STARVED, SILENT -> new Shortfall(both, both, both);
         };

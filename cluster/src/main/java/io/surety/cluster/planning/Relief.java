@@ -40,11 +40,11 @@ final class Relief {
             .thenComparing(task -> task.definition().contract().fallback() == null)
             .thenComparing(Comparator.comparingLong(TaskEntry::id).reversed());
 
-    /** Since the last step. */
-    private final Streaks lateStreaks = new Streaks();
+    /** Since the last step. A task near its limit is on time now and then, so that does not clear its count. */
+    private final Streaks lateStreaks = new Streaks(1);
 
     /** A lower priority that is behind only now and then has not given way. */
-    private final Streaks nextStreaks = new Streaks();
+    private final Streaks nextStreaks = new Streaks(MOST_LATE_SURVEYS);
 
     private int lateNeeded = LEAST_LATE_SURVEYS;
     private int shortSurveys;

@@ -1,17 +1,27 @@
 package io.surety.cluster.planning;
 
 import io.surety.cluster.catalog.TaskEntry;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 
-/** Counts, for each task, the surveys in a row in which something has held of it. */
+/** Counts, for each task, the recent surveys in which something has held of it. */
 final class Streaks {
-    private Map<Long, Long> surveysByTask = Map.of();
+    private final int setback;
+    private Map<Long, Integer> surveysByTask = Map.of();
+
+    /** A survey in which it does not hold takes {@code setback} off the count. */
+    Streaks(int setback) {
+        this.setback = setback;
+    }
 
     /** Takes in the tasks of which it holds now, and returns those of which it has held for long enough. */
     List<TaskEntry> extend(List<TaskEntry> tasks, int surveysNeeded) {
-        surveysByTask = tasks.stream().collect(Collectors.toMap(TaskEntry::id, task -> surveysOf(task) + 1));
+        Map<Long, Integer> next = new HashMap<>(surveysByTask);
+        next.replaceAll((_, surveys) -> surveys - setback);
+        tasks.forEach(task -> next.put(task.id(), Math.min(surveysNeeded, surveysOf(task) + 1)));
+        next.values().removeIf(surveys -> surveys <= 0);
+        surveysByTask = next;
         return tasks.stream().filter(task -> surveysOf(task) >= surveysNeeded).toList();
     }
 
@@ -19,7 +29,7 @@ final class Streaks {
         surveysByTask = Map.of();
     }
 
-    private long surveysOf(TaskEntry task) {
-        return surveysByTask.getOrDefault(task.id(), 0L);
+    private int surveysOf(TaskEntry task) {
+        return surveysByTask.getOrDefault(task.id(), 0);
     }
 }
