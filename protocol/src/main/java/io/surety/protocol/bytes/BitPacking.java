@@ -24,49 +24,35 @@ final class BitPacking {
     }
 
     static void pack(ByteWriter out, long[] values, int from, int count, long base, int width) {
-        pack(out, values, from, count, base, width, 0);
+        pack(out, values, from, count, base, width, false);
     }
 
     /** Packs each value less the one before it. */
     static void packDeltas(ByteWriter out, long[] values, int from, int count, long base, int width) {
-        pack(out, values, from, count, base, width, -1);
+        pack(out, values, from, count, base, width, true);
     }
 
-    /** Each step stores a whole word and moves on by its full bytes, so there is no branch to mispredict. */
-    private static void pack(ByteWriter out, long[] values, int from, int count, long base, int width, long deltaMask) {
+    private static void pack(ByteWriter out, long[] values, int from, int count, long base, int width, boolean deltas) {
         if (width == 0) {
             return;
         }
         int length = byteLength(count, width);
         byte[] bytes = out.reserve(length + Long.BYTES);
         int position = out.size();
-        long previous = deltaMask == 0 ? 0 : values[from - 1];
         long word = 0;
         int filled = 0;
-        int at = from;
-        if (width <= MAX_NARROW_WIDTH) {
-            for (int end = from + count - 2; at < end; at += 3) {
-                long first = values[at] - base - previous;
-                long second = values[at + 1] - base - (values[at] & deltaMask);
-                long third = values[at + 2] - base - (values[at + 1] & deltaMask);
-                previous = values[at + 2] & deltaMask;
-                word |= (first | (second | third << width) << width) << filled;
+        for (int i = from; i < from + count; i++) {
+            long packed = values[i] - base - (deltas ? values[i - 1] : 0);
+            word |= packed << filled;
+            filled += width;
+            if (filled >= Long.SIZE) {
                 LONG.set(bytes, position, word);
-                filled += 3 * width;
-                position += filled >>> 3;
-                word >>>= filled & ~7;
-                filled &= 7;
+                position += Long.BYTES;
+                filled -= Long.SIZE;
+                word = packed >>> 1 >>> (width - filled - 1);
             }
         }
-        for (int end = from + count; at < end; at++) {
-            word |= (values[at] - base - previous) << filled;
-            previous = values[at] & deltaMask;
-            LONG.set(bytes, position, word);
-            filled += width;
-            position += filled >>> 3;
-            word = width == Long.SIZE ? 0 : word >>> (filled & ~7);
-            filled &= 7;
-        }
+        LONG.set(bytes, position, word);
         out.resize(out.size() + length);
     }
 

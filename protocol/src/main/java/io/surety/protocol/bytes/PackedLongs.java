@@ -240,51 +240,30 @@ public final class PackedLongs {
         }
     }
 
-    /** The least and the greatest difference between neighbours. */
-    private record Steps(long min, long max) {
-        static Steps of(long[] values, int from, int size) {
-            long min = Long.MAX_VALUE;
-            long max = Long.MIN_VALUE;
-            for (int i = from + 1; i < from + size; i++) {
-                min = Math.min(min, values[i] - values[i - 1]);
-                max = Math.max(max, values[i] - values[i - 1]);
-            }
-            return new Steps(min, max);
-        }
-
-        /** A page of such steps can wrap only once, and then ends below its start. */
-        boolean ascend() {
-            return min >= 0 && max <= Long.MAX_VALUE / PAGE;
-        }
-
-        int width() {
-            return BitPacking.widthOf(max - min);
-        }
-    }
-
     /** How many bits a page's values need, as they are and as steps. */
     private record Spread(long min, int frameWidth, long minDelta, int deltaWidth) {
         static Spread of(long[] values, int from, int size) {
-            int sampled = Math.min(size, SAMPLES);
-            Steps steps = Steps.of(values, from, sampled);
-            if (steps.ascend()) {
-                sampled = size;
-                steps = Steps.of(values, from, size);
-            }
             long min = values[from];
-            long max = values[from + size - 1];
-            if (sampled < size || !steps.ascend() || max < min) {
-                for (int i = from; i < from + size; i++) {
-                    min = Math.min(min, values[i]);
-                    max = Math.max(max, values[i]);
-                }
+            long max = min;
+            for (int i = from + 1; i < from + size; i++) {
+                min = Math.min(min, values[i]);
+                max = Math.max(max, values[i]);
             }
             int frameWidth = BitPacking.widthOf(max - min);
             // A few steps are usually enough to show that steps are no narrower.
-            if (sampled < size && steps.width() < frameWidth) {
-                steps = Steps.of(values, from, size);
+            long minDelta = Long.MAX_VALUE;
+            long maxDelta = Long.MIN_VALUE;
+            int sampled = from + Math.min(size, SAMPLES);
+            for (int i = from + 1; i < sampled; i++) {
+                minDelta = Math.min(minDelta, values[i] - values[i - 1]);
+                maxDelta = Math.max(maxDelta, values[i] - values[i - 1]);
             }
-            return new Spread(min, frameWidth, steps.min, steps.width());
+            int end = BitPacking.widthOf(maxDelta - minDelta) >= frameWidth ? sampled : from + size;
+            for (int i = sampled; i < end; i++) {
+                minDelta = Math.min(minDelta, values[i] - values[i - 1]);
+                maxDelta = Math.max(maxDelta, values[i] - values[i - 1]);
+            }
+            return new Spread(min, frameWidth, minDelta, BitPacking.widthOf(maxDelta - minDelta));
         }
 
         int bestWidth() {
