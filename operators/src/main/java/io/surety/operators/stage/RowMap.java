@@ -11,12 +11,16 @@ import java.util.Objects;
 public final class RowMap {
     public static final int ABSENT = -1;
 
+    /** Looking at so many neighbouring rows costs less than the cache misses of one look-up by hash. */
+    private static final int NEARBY = 16;
+
     private final int keyCount;
     private final RowSlots rows = new RowSlots();
     private final Int2IntOpenHashMap firstWithHash = new Int2IntOpenHashMap();
     private final IntArrayList nextWithHash = new IntArrayList();
     private final IntArrayList free = new IntArrayList();
     private int lastFound;
+    private boolean inOrder;
 
     public RowMap(int keyCount) {
         this.keyCount = keyCount;
@@ -34,14 +38,18 @@ public final class RowMap {
 
     /** The number of the row with the same key, or {@link #ABSENT}. */
     public int find(Row row) {
-        // A changed row leaves and enters in turn, and the rows of one group often come together.
-        if (rows.has(lastFound) && rows.startsLike(lastFound, row, keyCount)) {
-            return lastFound;
+        // A changed row leaves and enters in turn, and many changes often come in the order of their numbers.
+        for (int near = lastFound, last = lastFound + (inOrder ? NEARBY : 0); near <= last; near++) {
+            if (rows.has(near) && rows.startsLike(near, row, keyCount)) {
+                lastFound = near;
+                return near;
+            }
         }
         int number = firstWithHash.get(row.hashOfPrefix(keyCount));
         while (number != ABSENT && !rows.startsLike(number, row, keyCount)) {
             number = nextWithHash.getInt(number);
         }
+        inOrder = number > lastFound && number - lastFound <= 2 * NEARBY;
         lastFound = Math.max(0, number);
         return number;
     }

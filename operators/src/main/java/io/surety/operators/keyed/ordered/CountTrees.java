@@ -20,12 +20,17 @@ final class CountTrees {
     private static final int MAX_LOG_BYTES = 4096;
     private static final int READINGS_PER_LOG_BYTE = 2;
     private static final int STAGGERS = 64;
-    private static final int MAX_CHANGE_BYTES = 20;
+
+    /** Each log is a cache miss or two away, so up to so many changes go there together: for some groups sooner. */
+    private static final int MAX_STAGED = 8;
 
     private final ByteWriter scratch = new ByteWriter();
     private final Entries entries = new Entries();
     private CountNode[] roots = new CountNode[0];
     private ByteWriter[] logs = new ByteWriter[0];
+    // Each group's changes that are not yet in its log, as pairs of a value and a count.
+    private long[] staged = new long[0];
+    private int[] stagedCounts = new int[0];
     private long[] totals = new long[0];
     private long[] treeTotals = new long[0];
     private long treeBytes;
@@ -34,6 +39,8 @@ final class CountTrees {
         int before = roots.length;
         roots = Arrays.copyOf(roots, groupLimit);
         logs = Arrays.copyOf(logs, groupLimit);
+        staged = Arrays.copyOf(staged, Math.multiplyExact(groupLimit, 2 * MAX_STAGED));
+        stagedCounts = Arrays.copyOf(stagedCounts, groupLimit);
         totals = Arrays.copyOf(totals, groupLimit);
         treeTotals = Arrays.copyOf(treeTotals, groupLimit);
         for (int group = before; group < groupLimit; group++) {
@@ -51,15 +58,30 @@ final class CountTrees {
 
     void add(int group, long value, long delta, Slice slice) {
         totals[group] += delta;
-        ByteWriter log = logs[group].putSigned(value).putSigned(delta);
-        long room = Math.clamp(Long.highestOneBit(totals[group]) / READINGS_PER_LOG_BYTE, MIN_LOG_BYTES, MAX_LOG_BYTES);
-        // Logs of one size would all fill in the same slide.
-        room -= room * (group % STAGGERS) / (2 * STAGGERS);
+        int at = 2 * (group * MAX_STAGED + stagedCounts[group]++);
+        staged[at] = value;
+        staged[at + 1] = delta;
         if (totals[group] == 0) {
             merge(group, slice);
             reset(group);
-        } else if (log.size() > room - MAX_CHANGE_BYTES) {
+        } else if (stagedCounts[group] == MAX_STAGED - group % (MAX_STAGED / 2)) {
+            logStaged(group, slice);
+        }
+    }
+
+    private void logStaged(int group, Slice slice) {
+        long room = Math.clamp(Long.highestOneBit(totals[group]) / READINGS_PER_LOG_BYTE, MIN_LOG_BYTES, MAX_LOG_BYTES);
+        // Logs of one size would all fill in the same slide.
+        room -= room * (group % STAGGERS) / (2 * STAGGERS);
+        scratch.resize(0);
+        for (int at = 2 * group * MAX_STAGED, end = at + 2 * stagedCounts[group]; at < end; at += 2) {
+            scratch.putSigned(staged[at]).putSigned(staged[at + 1]);
+        }
+        if (logs[group].size() + scratch.size() > room) {
             merge(group, slice);
+        } else {
+            logs[group].putRaw(scratch.reserve(0), 0, scratch.size());
+            stagedCounts[group] = 0;
         }
     }
 
@@ -119,10 +141,14 @@ final class CountTrees {
         for (ByteReader in = new ByteReader(log.reserve(0), 0, log.size()); in.remaining() > 0; ) {
             entries.add(in.getSigned(), in.getSigned());
         }
+        for (int at = 2 * group * MAX_STAGED, end = at + 2 * stagedCounts[group]; at < end; at += 2) {
+            entries.add(staged[at], staged[at + 1]);
+        }
     }
 
     private void merge(int group, Slice slice) {
         readLog(group);
+        stagedCounts[group] = 0;
         logs[group].resize(0);
         slice.spend((long) WORK_PER_MERGED_CHANGE * entries.size);
         entries.sortAndNet();

@@ -1,6 +1,7 @@
 package io.surety.operators.keyed.ordered;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 
 /** A reusable list of values, each with a count or a change of its count. */
 final class Entries {
@@ -19,7 +20,7 @@ final class Entries {
 
     /** Leaves each value once, in order, unless its changes cancel. */
     void sortAndNet() {
-        LongArrays.quickSort(values, counts, 0, size);
+        sort();
         int kept = 0;
         for (int i = 0; i < size; ) {
             long value = values[i];
@@ -32,6 +33,26 @@ final class Entries {
             kept += net == 0 ? 0 : 1;
         }
         size = kept;
+    }
+
+    /** Pairs that fit one number each are sorted as such, which takes far fewer branches. */
+    private void sort() {
+        long overflow = 0;
+        for (int i = 0; i < size; i++) {
+            overflow |= ((values[i] << Short.SIZE >> Short.SIZE) ^ values[i]) | ((short) counts[i] ^ counts[i]);
+        }
+        if (overflow != 0) {
+            LongArrays.quickSort(values, counts, 0, size);
+            return;
+        }
+        for (int i = 0; i < size; i++) {
+            values[i] = values[i] << Short.SIZE | (char) counts[i];
+        }
+        Arrays.sort(values, 0, size);
+        for (int i = 0; i < size; i++) {
+            counts[i] = (short) values[i];
+            values[i] >>= Short.SIZE;
+        }
     }
 
     /** Drops all but [from, to), and returns the sum of the counts before those. */

@@ -14,7 +14,7 @@ import java.util.function.IntToLongFunction;
 public final class OrderedCounts implements Accumulator {
     private static final int WORK_PER_READING = 2;
     private static final int WORK_PER_CHANGE = 25;
-    private static final int LOG_BYTES = 1000;
+    private static final int LOG_BYTES = 1100;
     private static final int BAND_BYTES = 300;
 
     // A group's cells in `waiting`: a value and its count, for each direction.

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntToLongFunction;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -48,6 +49,21 @@ class OrderedCountsTest {
                         .isEqualTo(sorted[(int) quantiles.get(i).rank(sorted.length) - 1]);
             }
         }
+    }
+
+    @Test
+    void aValueMayRepeatMoreOftenThanSixteenBitsCount() {
+        OrderedCounts counts = new OrderedCounts();
+        IntToLongFunction median = counts.select(new Quantile(500_000_000));
+        counts.grow(1);
+        long[] values =
+                LongStream.range(0, 100_000).map(row -> row < 70_000 ? 5 : row).toArray();
+
+        counts.add(0, new GroupedValues(values.length, new int[values.length], values, true));
+
+        assertThat(counts.digest(new Slice(Long.MAX_VALUE))).isTrue();
+        assertThat(counts.catchUp(new Slice(Long.MAX_VALUE))).isTrue();
+        assertThat(median.applyAsLong(0)).isEqualTo(5);
     }
 
     /** A reading or two a slide, whose level wanders, jumps and falls silent. The spread is also the seed. */
