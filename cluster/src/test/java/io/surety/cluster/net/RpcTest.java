@@ -88,6 +88,27 @@ class RpcTest {
     }
 
     @Test
+    void replicasThatRefusedAreAskedAgainWhileAnotherHangs() {
+        Mesh mesh = new Mesh(7, 3);
+        long readyAtMs = mesh.simulation.nowMs() + 500;
+        mesh.node(0).rpc().serve(Mesh.NAME, _ -> new CompletableFuture<>());
+        for (int node : List.of(1, 2)) {
+            mesh.node(node)
+                    .rpc()
+                    .serve(
+                            Mesh.NAME,
+                            _ -> mesh.simulation.nowMs() < readyAtMs
+                                    ? Async.unavailable("not yet")
+                                    : CompletableFuture.completedFuture("ready"));
+        }
+
+        var answer = mesh.node(1).rpc().askAny(List.of("n0", "n1", "n2"), 40, Mesh.NAME, true);
+
+        mesh.simulation.runFor(650);
+        assertThat(answer.thenApply(Answer::value)).isCompletedWithValue("ready");
+    }
+
+    @Test
     void aRelayedQuestionGoesRoundSilentNodes() {
         Mesh mesh = new Mesh(3, 120);
         List<String> all = mesh.those(_ -> true).stream().map(Mesh::id).toList();
