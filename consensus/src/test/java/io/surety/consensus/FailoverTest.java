@@ -96,6 +96,22 @@ class FailoverTest {
     }
 
     @Test
+    void aLeaderWithALongQueueKeepsTheLeadUntilItIsStuck() {
+        TestCluster cluster = new TestCluster(1).found();
+        String leader = cluster.leader();
+        long term = cluster.node(leader).group().status().term();
+        for (int lagMs : List.of(300, 600, 1200, 1200)) {
+            cluster.machine(leader).stallWorker(0, lagMs);
+            cluster.run(lagMs + 20);
+        }
+        assertThat(cluster.node(leader).group().status().term()).isEqualTo(term);
+
+        cluster.machine(leader).stallWorker(0, 10_000);
+        cluster.run(2_600);
+        assertThat(cluster.leader()).isNotEqualTo(leader);
+    }
+
+    @Test
     void aHandoverToANodeThatJustDiedIsAbandoned() {
         TestCluster cluster = new TestCluster(1).found();
         cluster.run(4000);

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** Hands work from the main loop to the machine's loop, in order, and measures how far behind that is. */
 final class Applier<R> {
     private static final int PROBE_AFTER_MS = 300;
+    private static final int LAG_MEMORY_MS = 5_000;
+    private static final int MAX_EXCUSED_MS = 2_000;
 
     private record Posted(long number, long atMs) {}
 
@@ -25,6 +27,11 @@ final class Applier<R> {
     private final Deque<Posted> posted = new ArrayDeque<>();
     private long postedCount;
     private long postedAtMs;
+
+    /** The longest that a task has lately waited and then been done, and when that was. */
+    private long provenLagMs;
+
+    private long provenAtMs;
 
     /** Whoever opens the group may still be constructing the machine's owner, so the machine waits for that task to end. */
     private @Nullable List<Runnable> heldWhileOpening = new ArrayList<>();
@@ -107,10 +114,24 @@ final class Applier<R> {
     }
 
     long lagMs() {
+        long nowMs = host.nowMs();
         while (!posted.isEmpty() && hasDone(posted.getFirst().number())) {
-            posted.remove();
+            long waitedMs = nowMs - posted.remove().atMs();
+            if (waitedMs >= provenLagMs || nowMs - provenAtMs > LAG_MEMORY_MS) {
+                provenLagMs = waitedMs;
+                provenAtMs = nowMs;
+            }
         }
-        return posted.isEmpty() ? 0 : host.nowMs() - posted.getFirst().atMs();
+        return posted.isEmpty() ? 0 : nowMs - posted.getFirst().atMs();
+    }
+
+    /**
+     * The lag that a long queue does not explain. Under overload any leader is behind its followers, since clients' batches
+     * queue at it, and handing over would only have them all sent again.
+     */
+    long stuckMs() {
+        long lagMs = lagMs();
+        return Math.max(0, lagMs - Math.min(2 * provenLagMs, MAX_EXCUSED_MS));
     }
 
     /** A leader's proposals start on the machine's loop, so if that is stuck, nothing else is posted that could show it. */

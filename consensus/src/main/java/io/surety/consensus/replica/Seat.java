@@ -5,6 +5,9 @@ import io.surety.consensus.raft.RaftCore;
 
 /** One group's place on a node: what every part of its replica works with. */
 record Seat(String group, Host host, RaftCore core, Durability durability, Applier<?> applier) {
+    /** A machine's lag counts half, since it shares its loop with other work and is often briefly behind. */
+    private static final int MACHINE_DISCOUNT = 2;
+
     String self() {
         return host.self();
     }
@@ -19,16 +22,11 @@ record Seat(String group, Host host, RaftCore core, Durability durability, Appli
 
     /** How long this replica can be expected to keep work waiting. */
     long lagMs() {
-        return Math.max(host.log().latencyMs(), machineLagMs());
+        return Math.max(host.log().latencyMs(), applier.lagMs() / MACHINE_DISCOUNT);
     }
 
     /** How long it has kept the work in hand waiting. */
     long stalledMs() {
-        return Math.max(host.log().stalledMs(), machineLagMs());
-    }
-
-    /** Counts half, since a machine shares its loop with other work and is often briefly behind. */
-    private long machineLagMs() {
-        return applier.lagMs() / 2;
+        return Math.max(host.log().stalledMs(), applier.stuckMs() / MACHINE_DISCOUNT);
     }
 }
