@@ -34,10 +34,24 @@ bounded as before. With both peers healthy the cost is a round trip and a force.
 - A replica whose log already holds the snapshot's entry only commits up to it. It used to save the snapshot first, which let go of the log
   before the entries were applied.
 - The floor comes from the peers, since a snapshot on disk can be minutes old. A control replica that has restarted knows no floor
-  until the group commits. So where the sender is in that state, its holes are skipped. If such a hole is damage, and the slide's only
-  other copy is in a lagging log, that result header is lost. Waiting instead would stop the control group for good over slides
-  that were rightly deleted.
+  until the group commits. That case is [below](#a-hole-with-no-floor).
 - If a needed block is lost on every disk, no replica can take a snapshot past it until the floor passes it.
+
+## A hole with no floor
+
+When the sender knows no floor, a hole in its results is either slides that were rightly deleted, or damage. At first all such holes were skipped, since
+waiting for deleted slides would stop the control group for good. `SnapshotTest` shows the price. The sender's newest results are cut off, and the third replica has them only in its log and
+cannot take part yet. The laggard skips the hole, the two commit on, and the third's log is later replaced by a snapshot. The headers were lost, and the sender never served again.
+
+| option | why not |
+| --- | --- |
+| Store the floor beside each feed, before deleting. | One more forced file, and when that is damaged the question returns. Earlier releases have none. |
+| Take a hole at the feed's start for deleted, and any other for damage. | A feed of one lost segment looks deleted. |
+| Skip once everyone has answered and nothing has committed for some seconds. | A cut between the sender and the third looks the same. |
+| **Skip only if the third was removed, or has been offered the snapshot too.** | Chosen. |
+
+The snapshot's last entry is in two logs, so one of the other replicas can follow the sender, and their first commit gives the floor. If neither can, a second disk has been lost.
+The cost is that results wait for a third node that fails just after a restart, which the restart itself already needs.
 
 ## The simulation
 

@@ -38,8 +38,20 @@ Remembering refused identities would cover every case, and is wrong: a row that 
 
 `over_rate` never had the gap. A second that has refused a row takes no more, and that is part of the replicated state.
 
+## Attempts that wait at a paused node
+
+A request can also sit unread in a paused node's socket. I had counted on the node having no majority when it wakes, but it regains that within a round trip.
+`ClusterTest` hands it the request 0.6 s after pauses of 0.8 and 5 s, and both times the row was saved after its refusal.
+
+| option | why not |
+| --- | --- |
+| Drop a request whose sender has hung up. | It would also cover a network cut. But a device that posts and closes at once would lose every reading, silently. |
+| Set the horizon at the connection's last reply, which no request can predate. | Sound, but fresh rows on a connection that was idle for 10 s would get 503, and so would each first batch after a manual clock has moved. |
+| Answer 503 to the first attempt at a row that was once refused. | The set is unbounded, and a second stale attempt gets through. |
+| **For 2 s after a stall, take the horizon from before it.** | Chosen. Under a wall clock, a pause shorter than `ahead` costs punctual senders nothing. |
+
 ## What is left
 
-An attempt that is held up before any node has read it cannot be told from a new send. A node that wakes from a pause of over 1.2 s has no
-majority at first, which turns most of those away. A horizon can also be ahead of the partition's clock, by the nodes' skew or while a
+An attempt that the network holds up is the same bytes at the same time as a new send, which must be saved, so no node can do more. Nor is a stall of under half a second
+allowed for, or a backlog that takes over 2 s to read. A horizon can also be ahead of the partition's clock, by the nodes' skew or while a
 manual clock is being moved, and a resend would have to be refused within that moment. The Java client and MQTT still say "unknown" for these.
