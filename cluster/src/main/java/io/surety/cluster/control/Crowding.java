@@ -1,7 +1,11 @@
 package io.surety.cluster.control;
 
+import io.surety.cluster.net.Identity;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 
 /** Children work beside their parents for a while, and cannot move meanwhile, so they go where there is room for both. */
@@ -14,14 +18,18 @@ final class Crowding {
 
     private Crowding() {}
 
-    /** The nodes to leave out. A node whose cores are not known is judged by how busy it is. */
+    /** The nodes to leave out: the small ones, and then the busiest, for as long as enough are left for a part. */
     static Set<String> of(Map<String, Double> busy, Map<String, Integer> cores) {
         double mostBusy = Math.max(CROWDED_BUSY, CROWDED_OVER_MEAN * mean(busy));
         double leastCores = SMALL * mean(cores);
-        return busy.entrySet().stream()
-                .filter(node ->
-                        node.getValue() > mostBusy || cores.getOrDefault(node.getKey(), Integer.MAX_VALUE) < leastCores)
-                .map(Map.Entry::getKey)
+        Predicate<String> small = node -> cores.getOrDefault(node, Integer.MAX_VALUE) < leastCores;
+        ToDoubleFunction<String> share = node -> busy.getOrDefault(node, 0.0);
+        return busy.keySet().stream()
+                .filter(small.or(node -> share.applyAsDouble(node) > mostBusy))
+                .sorted(Comparator.comparing(small::test)
+                        .thenComparingDouble(share)
+                        .reversed())
+                .limit(Math.max(0, busy.size() - Identity.REPLICAS))
                 .collect(Collectors.toSet());
     }
 

@@ -6,18 +6,27 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class CrowdingTest {
-    private static final Map<String, Integer> EQUAL = Map.of("a", 2, "b", 2, "c", 2);
+    private static final Map<String, Integer> EQUAL = Map.of("a", 2, "b", 2, "c", 2, "d", 2);
+    private static final Map<String, Integer> MIXED = Map.of("a", 1, "b", 5, "c", 5, "d", 5);
 
     @Test
     void aNodeIsCrowdedIfItIsBusyAndBusierThanTheRest() {
-        assertThat(Crowding.of(Map.of("a", 0.7, "b", 0.3, "c", 0.2), EQUAL)).containsExactly("a");
-        assertThat(Crowding.of(Map.of("a", 0.3, "b", 0.1, "c", 0.1), EQUAL)).isEmpty();
-        assertThat(Crowding.of(Map.of("a", 0.9, "b", 0.8, "c", 0.8), EQUAL)).isEmpty();
+        assertThat(Crowding.of(busy(0.7, 0.3, 0.2), EQUAL)).containsExactly("a");
+        assertThat(Crowding.of(busy(0.3, 0.1, 0.1), EQUAL)).isEmpty();
+        assertThat(Crowding.of(busy(0.9, 0.8, 0.8), EQUAL)).isEmpty();
     }
 
     @Test
     void aSmallNodeIsCrowdedHoweverIdle() {
-        assertThat(Crowding.of(Map.of("a", 0.1, "b", 0.1, "c", 0.1), Map.of("a", 1, "b", 5)))
-                .containsExactly("a");
+        assertThat(Crowding.of(busy(0.1, 0.1, 0.1), MIXED)).containsExactly("a");
+    }
+
+    @Test
+    void aBusyNodeIsUsedRatherThanASmallOne() {
+        assertThat(Crowding.of(busy(0.1, 0.6, 0.2), MIXED)).containsExactly("a");
+    }
+
+    private static Map<String, Double> busy(double a, double b, double others) {
+        return Map.of("a", a, "b", b, "c", others, "d", others);
     }
 }
