@@ -11,6 +11,10 @@
   <artifactId>surety-simulation</artifactId>
   <description>Whole clusters under seeded faults</description>
 
+  <properties>
+    <test.heap>4g</test.heap>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.surety</groupId>
@@ -48,6 +52,9 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <systemPropertyVariables>
+            <!-- These tests run on simulated time and share nothing, so each core takes one. -->
+            <junit.jupiter.execution.parallel.enabled>true</junit.jupiter.execution.parallel.enabled>
+            <junit.jupiter.execution.parallel.mode.default>concurrent</junit.jupiter.execution.parallel.mode.default>
             <logback.configurationFile>${project.basedir}/logback.xml</logback.configurationFile>
           </systemPropertyVariables>
         </configuration>

@@ -14,7 +14,12 @@ final class EventQueue {
     /** Far enough to mean never, and near enough that sums of times cannot overflow. */
     private static final long NEVER_MS = Long.MAX_VALUE / 8_000;
 
-    private final PriorityQueue<Event> events = new PriorityQueue<>();
+    private static final long SOON_US = 1_000;
+
+    // Most events are loops' turns and messages. Kept apart, they are not sifted through thousands of timers.
+    private final PriorityQueue<Event> soon = new PriorityQueue<>();
+    private final PriorityQueue<Event> later = new PriorityQueue<>();
+
     private long nowUs;
     private long added;
     private long traceHash;
@@ -28,11 +33,13 @@ final class EventQueue {
     }
 
     void at(long atUs, Runnable action) {
-        events.add(new Event(Math.max(atUs, nowUs), added++, action));
+        (atUs < nowUs + SOON_US ? soon : later).add(new Event(Math.max(atUs, nowUs), added++, action));
     }
 
     /** Runs the next event that is due by the deadline. With none, moves to the deadline and returns false. */
     boolean runNext(long deadlineUs) {
+        PriorityQueue<Event> events =
+                later.isEmpty() || (!soon.isEmpty() && soon.peek().compareTo(later.peek()) < 0) ? soon : later;
         Event next = events.peek();
         if (next == null || next.atUs > deadlineUs) {
             nowUs = Math.max(nowUs, deadlineUs);
