@@ -9,7 +9,7 @@
   </parent>
 
   <artifactId>surety-server</artifactId>
-  <description>HTTP and the binary protocol in front of a node</description>
+  <description>HTTP, MQTT and the binary protocol in front of a node</description>
 
   <dependencies>
     <dependency>
@@ -27,6 +27,10 @@
     <dependency>
       <groupId>de.siegmar</groupId>
       <artifactId>fastcsv</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>commons-io</groupId>
+      <artifactId>commons-io</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.commons</groupId>

@@ -1,6 +1,6 @@
 package io.surety.bench;
 
-import io.surety.bench.check.Answer;
+import io.surety.bench.check.TaskRecord;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -8,7 +8,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 
@@ -58,19 +57,13 @@ record ResultFigures(Session session, long fromEnd, long lastEnd) {
     }
 
     void addLabels(Report report) {
-        report.put("not_exact", count(true, label -> !label.exact()));
-        report.put("delayed", count(true, Answer.Label::delayed));
-        report.put("now_degraded", count(false, Answer.Label::degraded));
-        report.put("now_delayed", count(false, Answer.Label::delayed));
-    }
-
-    private long count(boolean ofExactTasks, Predicate<Answer.Label> test) {
-        return session.records().stream()
-                .filter(record -> record.task().exact() == ofExactTasks)
-                .flatMap(record -> LongStream.rangeClosed(fromEnd, lastEnd).mapToObj(record::answer))
-                .map(Answer::label)
-                .filter(test)
-                .count();
+        LabelCounts labels = new LabelCounts();
+        for (TaskRecord record : session.records()) {
+            for (long end = fromEnd; end <= lastEnd; end++) {
+                labels.add(record.task(), record.answer(end).label());
+            }
+        }
+        labels.addFigures(report);
     }
 
     private static long micros(Duration delay) {

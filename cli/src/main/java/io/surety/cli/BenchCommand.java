@@ -12,8 +12,6 @@ import io.surety.client.Results;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.LocalTime;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -174,8 +172,7 @@ final class BenchCommand implements Callable<Integer> {
 
     private Report run(Settings settings) throws IOException, InterruptedException {
         try (Site site = urls != null ? Site.remote(credentials.api(urls), settings) : startCluster()) {
-            return Benchmark.run(
-                    settings, site, line -> System.err.printf("%tT %s%n", LocalTime.now(ZoneId.systemDefault()), line));
+            return Benchmark.run(settings, site, Progress::logWithTime);
         }
     }
 

@@ -6,8 +6,6 @@ import io.surety.bench.shard.ShardRun;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.LocalTime;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -124,12 +122,7 @@ final class BenchShardCommand implements Callable<Integer> {
                 homeStep);
         // A path that cannot be written must fail before the run, and not after it.
         Files.write(out, new byte[0]);
-        ShardRecord record = new ShardRun(
-                        plan,
-                        shard,
-                        credentials.api(urls),
-                        line -> System.err.printf("%tT %s%n", LocalTime.now(ZoneId.systemDefault()), line))
-                .run(connections);
+        ShardRecord record = new ShardRun(plan, shard, credentials.api(urls), Progress::logWithTime).run(connections);
         record.write(out);
         record.outcome().problems().forEach(problem -> System.err.println("WRONG: " + problem));
         return record.outcome().problems().isEmpty() ? 0 : 1;

@@ -140,6 +140,12 @@ class HttpTest {
                 .startsWith("HTTP/1.1 413");
         assertThat(call("POST /v1/apply", gzip(" ".repeat(5 << 20)), "Content-Encoding: gzip"))
                 .contains(" 413 ");
+        assertThat(call("POST /v1/apply", gzip(" ".repeat((4 << 20) + 1)), "Content-Encoding: gzip"))
+                .contains(" 413 ", "after inflating");
+        assertThat(call("POST /v1/apply", gzip(" ".repeat(4 << 20)), "Content-Encoding: gzip"))
+                .contains("a manifest may have");
+        assertThat(call(READINGS, gzip("ts,home,load\n1,9,1" + "\n".repeat(64 << 20)), CSV, "Content-Encoding: gzip"))
+                .contains(" 413 ");
         assertThat(call(READINGS, "\n".repeat(9 << 20), CSV)).contains(" 413 ", "in parts");
         assertThat(call(READINGS, "plain", CSV, "Content-Encoding: gzip")).contains(" 400 ", "gzip");
         for (int round = 0; round < 3; round++) {

@@ -2,6 +2,7 @@ package io.surety.bench.shard;
 
 import io.surety.bench.Site;
 import io.surety.bench.Subscriber;
+import io.surety.bench.WallClock;
 import io.surety.bench.check.AnswerCheck;
 import io.surety.bench.check.Findings;
 import io.surety.bench.check.Task;
@@ -89,9 +90,9 @@ public final class ShardRun {
             progress.accept(trace.plugCount() + " plugs are ready, " + (plan.startSecond() - nowSecond()) + " s early");
             feeder.limitPlugs(plan.plugsSent(trace));
             feeder.start();
-            sleepUntil(plan.startSecond() - 1);
+            WallClock.sleepUntil(plan.startSecond() - 1);
             records.forEach(record -> subscribe(record, connections));
-            sleepUntil(plan.startSecond());
+            WallClock.sleepUntil(plan.startSecond());
             usage = meter.latest();
             try {
                 watch(feeder, meter);
@@ -136,7 +137,7 @@ public final class ShardRun {
     /** Notes each second, until every verdict and result is in. */
     private void watch(Feeder feeder, UsageMeter meter) throws IOException, InterruptedException {
         for (long second = plan.startSecond() + 1; ; second++) {
-            sleepUntil(second);
+            WallClock.sleepUntil(second);
             noteSecond(second, meter.latest());
             long newest = Long.MAX_VALUE;
             for (Subscriber subscriber : subscribers) {
@@ -172,7 +173,7 @@ public final class ShardRun {
     private ShardRecord record(List<String> problems) throws InterruptedException {
         boolean finished = problems.isEmpty();
         if (finished) {
-            sleepUntil(plan.endSecond() + QUIET_SECONDS);
+            WallClock.sleepUntil(plan.endSecond() + QUIET_SECONDS);
             new AnswerCheck(ledger, records, plan.firstEnd(), plan.lastEnd(), findings)
                     .checkRows(plan.windowSeconds(), plan.homeStep());
         }
@@ -215,9 +216,5 @@ public final class ShardRun {
 
     private static long nowSecond() {
         return System.currentTimeMillis() / 1000;
-    }
-
-    private static void sleepUntil(long second) throws InterruptedException {
-        Thread.sleep(Math.max(0, second * 1000 - System.currentTimeMillis()));
     }
 }

@@ -1,11 +1,9 @@
 package io.surety.bench.shard;
 
+import io.surety.bench.LabelCounts;
 import io.surety.bench.Report;
-import io.surety.bench.check.Answer;
 import io.surety.bench.check.Task;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
 import org.HdrHistogram.Histogram;
@@ -19,8 +17,7 @@ final class Span {
     private final Histogram exactMicros = new Histogram(3);
     private final Histogram earlyMicros = new Histogram(3);
     private final Histogram shareMicros = new Histogram(3);
-    private final List<Answer.Label> exactLabels = new ArrayList<>();
-    private final List<Answer.Label> earlyLabels = new ArrayList<>();
+    private final LabelCounts labels = new LabelCounts();
     private int missing;
 
     Span(List<ShardRecord> shards, long fromEnd, long lastEnd) {
@@ -48,7 +45,7 @@ final class Span {
         line.put("ack_max_ms", each(ShardRecord.Second::ackMaxMs).max().orElse(0), 0);
         line.put("result_p50_ms", exactMicros.getValueAtPercentile(50) / 1e3, 0);
         line.put("result_max_ms", exactMicros.getMaxValue() / 1e3, 0);
-        line.put("not_exact", count(exactLabels, label -> !label.exact()));
+        line.put("not_exact", labels.notExact());
         line.put("missing", missing);
         return line.toString();
     }
@@ -66,10 +63,7 @@ final class Span {
         report.put("share_p99_ms", shareMicros.getValueAtPercentile(99) / 1e3, 1);
         report.put("now_p99_ms", earlyMicros.getValueAtPercentile(99) / 1e3, 1);
         report.put("missing", missing);
-        report.put("not_exact", count(exactLabels, label -> !label.exact()));
-        report.put("delayed", count(exactLabels, Answer.Label::delayed));
-        report.put("now_degraded", count(earlyLabels, Answer.Label::degraded));
-        report.put("now_delayed", count(earlyLabels, Answer.Label::delayed));
+        labels.addFigures(report);
     }
 
     private void addResult(Task task, List<ShardRecord.Followed> shares, int index) {
@@ -86,8 +80,7 @@ final class Span {
             }
         }
         (task.exact() ? exactMicros : earlyMicros).recordValue(slowestMicros);
-        (task.exact() ? exactLabels : earlyLabels)
-                .add(shares.getFirst().answers().get(index).label());
+        labels.add(task, shares.getFirst().answers().get(index).label());
     }
 
     private double perSecond(ToDoubleFunction<ShardRecord.Second> figure) {
@@ -100,9 +93,5 @@ final class Span {
                         .skip(fromEnd - 1 - plan.startSecond())
                         .limit(lastEnd + 1 - fromEnd))
                 .mapToDouble(figure);
-    }
-
-    private static long count(List<Answer.Label> labels, Predicate<Answer.Label> test) {
-        return labels.stream().filter(test).count();
     }
 }

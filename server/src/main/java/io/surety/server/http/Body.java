@@ -10,7 +10,6 @@ import io.surety.protocol.SuretyException;
 import io.surety.server.request.MemoryBudget;
 import io.surety.server.text.Gzip;
 import java.io.ByteArrayInputStream;
-import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import org.apache.commons.io.input.BoundedInputStream;
 
 /** A request's body, held within its size limit and the memory budget. It is inflated by its reader, off the I/O thread. */
 final class Body {
@@ -69,25 +69,11 @@ final class Body {
         InputStream raw = new SequenceInputStream(Collections.enumeration(pieces));
         return !gzip
                 ? raw
-                : new FilterInputStream(Gzip.inflate(raw)) {
-                    private long inflated;
-
-                    @Override
-                    public int read() throws IOException {
-                        int next = super.read();
-                        inflated += next < 0 ? 0 : 1;
-                        checkSize(inflated);
-                        return next;
-                    }
-
-                    @Override
-                    public int read(byte[] into, int offset, int length) throws IOException {
-                        int count = super.read(into, offset, length);
-                        inflated += Math.max(count, 0);
-                        checkSize(inflated);
-                        return count;
-                    }
-                };
+                : BoundedInputStream.builder()
+                        .setInputStream(Gzip.inflate(raw))
+                        .setMaxCount(maxBytes + 1)
+                        .setOnMaxCount((_, inflated) -> checkSize(inflated))
+                        .get();
     }
 
     String text() {
