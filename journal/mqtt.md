@@ -69,3 +69,39 @@ Session resumption was not built: a home that moves to another node would need t
 
 A node that runs out of open files halts at its next data file, and only 100,000 connections were refused. Clients now get a share of the limit. With a
 limit of 2,000 and 3,000 connections, a node held 1,828 files and went on serving.
+
+## Back within the lateness
+
+With TLS the fleet took 8 s, against a lateness of 5 s. We expected cryptography to be the cost, and it was not. In a profile of 7,500 homes coming back, a node spent 0.8 of its 6 CPU-seconds in
+BoringSSL, records included. On four cores, 15,000 homes came back to one two-core node in 3.5 to 4.1 s whatever we changed, since the homes' own process was the limit. So the variants had to run at full size.
+
+Each ran twice, in this order, with `reconnect --tls --node-count 4 --node-cores 4 --window 5 --seconds 12` on 32 cores. The host was short of CPU during the first round, above all in its first four runs.
+
+| variant, each on top of the last but for the bottom two | all back after, s | refused as late | accept queue overflows |
+| --- | --- | --- | --- |
+| two MQTT loops and two handshake threads, as before | 10.9, 9.5 | 1,194,000; 367,000 | 6,364; 10,221 |
+| four loops | 11.0, 5.2 | 765,000; 0 | 16,428; 0 |
+| eight sockets on the port, by `SO_REUSEPORT` | 8.0, 5.0 | 302,000; 0 | 0; 0 |
+| handshakes on the loops, no finalizers, epoll | 6.5, 5.3 | 88,000; 771 | 0; 0 |
+| that, with `-Xms2g` and a young generation of 768 MB | 5.2, 5.4 | 0; 0 | 0; 0 |
+| that, with the default heap, and homes that use only the quick compiler | 7.1, 5.5 | 23,000; 574 | 0; 0 |
+
+Every run with overflows took over 9 s. We had dismissed the longer queue above, from runs on a machine too busy to show it. Eight sockets give the same length with no `sysctl`.
+Handshake threads had won their pairs, we now think, only because they were more threads.
+
+| option | why not |
+| --- | --- |
+| epoll | It saved 8% of a node's CPU in one small pair, but [reads past a pause](library-reviews.md#netty-42). |
+| Ticket keys shared between nodes | A client offers a ticket only to the host that gave it. And the benchmark's homes were resuming already, which we had not known: they share a cache. |
+| Another type of key | A resumed handshake does not use it, and P-256 is what small devices have. |
+| The larger heap by default | Pauses in the first 4 s fell from about 1.1 s to 0.3 s, summed over the nodes, but every node would pay in memory. |
+| Keeping connections waiting at the limit on files | A device at a full node should be sent on to another. The limit turned away up to 4,400 connections in three of these runs. |
+
+Handshakes on the loops showed no sure gain, and were kept because a pool goes with them. `4720eb7` and `3a2abf0` then ran alternately, on a quiet host:
+
+| | before | after |
+| --- | --- | --- |
+| all back after, s | 8.4, 7.2, 7.5 | 4.8, 5.3, 5.0 |
+| refused as late | 290,000; 56,000; 161,000 | 0; 0; 0 |
+
+There is no margin. In the trials' first 4 s the homes used 46 to 72 CPU-seconds and the nodes 34 to 52, of the machine's 128, so a truer figure needs the homes on other machines.

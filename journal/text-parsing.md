@@ -40,6 +40,30 @@ In `flat-out --protocol http`, parsing and encoding took 16% of the nodes' CPU. 
 since its first 1,000 rows were read apart to see whether it was small. Each batch also asked the kernel for the disk's free space, 1.3% in all.
 Requests of under 4,096 rows now share batches, and the free space is kept for 50 ms. These were measured only [with other changes](cost.md).
 
+## Still not the cost
+
+`flat-out --protocol http` gave 0.69 million readings per CPU-second. A profile of three one-core nodes, 15 s of a run of a minute, put a reading at about 880 ns over all of them:
+
+| | ns | | ns |
+| --- | --- | --- | --- |
+| partitions and queries | 210 | the JIT compiler, since the run is short | 180 |
+| the main loop | 130 | FastCSV and filling the columns | 130 |
+| the log and forced writes | 65 | merging and encoding | 60 |
+| HTTP | 50 | collection | 30 |
+
+That profile already had chunks sized from their text, and each column's form worked out once. The merger then learnt to find a request's batches once. Together these are `82dcc65`.
+
+| million per CPU-second | before | after |
+| --- | --- | --- |
+| `--window 300 --seconds 600 --node-cores 2`, three clusters side by side on an idle machine, one turn each | 0.77, 0.78, 0.79 | 0.82, 0.85, 0.85 |
+| `--window 150 --seconds 200`, alternately, with nodes and sender crowded on four cores of a busy one | 1.20, 1.41, 1.30 | 1.38, 1.39, 1.47 |
+
+So the gain is about 8%, and the target is missed. The second row looked like success, but it is not the documented method. Both rows save the same 2.2 million a second, so the same work
+costs 70% more on the idle machine. Threads that sleep and wake for each message there, and find several waiting when crowded, would explain it. So would a slower processor. Neither was shown.
+
+The run is not flat out for the nodes: 64 requests of 2,000 rows are in flight, and each takes 58 ms. With 256, one run saved 4.6 million a second, at 1.61 million per CPU-second
+beside 1.48. That is too little to send a partition two batches at once for, and the benchmark was left as it is. Parsing for nothing would save about a fifth, so a hand-written parser would not reach the target either.
+
 ## What is written by hand
 
 - Plain decimals are summed in a `long`, with `BigDecimal` for every other form and as the model in a random test.
