@@ -42,6 +42,8 @@ public final class Peers {
     private static final long PROBE_MS = 10_000;
 
     private static final long PROBE_GAP_MS = 450;
+    /** A probed node probes back. With no limit, a node that is merely slow would be kept so by all the others. */
+    private static final int MAX_PROBED = 32;
 
     /** With its spares, a node has this many times as many neighbours. */
     private static final int SPARE_FACTOR = 4;
@@ -228,7 +230,9 @@ public final class Peers {
 
     /** Watches a node until it answers. */
     private void probe(String node) {
-        probeUntilMs.put(node, platform.clock().monotonicMs() + PROBE_MS);
+        if (probeUntilMs.size() < MAX_PROBED) {
+            probeUntilMs.put(node, platform.clock().monotonicMs() + PROBE_MS);
+        }
     }
 
     /**

@@ -109,7 +109,8 @@ public final class Rpc {
 
     /**
      * Like {@link #askAny}, for work that any node can do. This node stands in only if most of the others are lost. Were it
-     * to do so when they are merely behind, all askers would go past them at once.
+     * to do so when they are merely behind, all askers would go past them at once. Nor does it while it is cut off, when
+     * all of them seem lost.
      */
     public <Q, A> CompletableFuture<A> askAnyOrSelf(
             List<String> nodes, long patienceMs, Method<Q, A> method, Q request) {
@@ -120,7 +121,8 @@ public final class Rpc {
     public <Q, A> CompletableFuture<A> orSelf(
             CompletableFuture<Answer<A>> asked, List<String> nodes, Method<Q, A> method, Q request) {
         return Async.recover(loop, asked.thenApply(Answer::value), refusal -> {
-            if (2 * nodes.stream().filter(peers::reachable).count() >= nodes.size()) {
+            if (!peers.hasMajority()
+                    || 2 * nodes.stream().filter(peers::reachable).count() >= nodes.size()) {
                 throw refusal;
             }
             return call(peers.self(), method, request);

@@ -2,7 +2,10 @@ package io.surety.cluster.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +42,21 @@ class PeersTest {
         mesh.simulation.network().healAll();
         mesh.simulation.runFor(500);
         keepTheirLeases(_ -> true, 100);
+    }
+
+    @Test
+    void aNodeThatIsCutOffDoesNotSetAllTheOthersPingingIt() {
+        mesh.cut(node -> node != 0, node -> node == 0);
+        mesh.simulation.runFor(3_000);
+        double before = messagesASecondTo(0);
+
+        for (int other = 1; other < NODES; other++) {
+            var _ = mesh.node(0).peers().approach(Mesh.id(other), () -> CompletableFuture.completedFuture(true));
+        }
+        mesh.simulation.runFor(1_000);
+
+        // Each node that it probes answers twice a second, and probes it as often.
+        assertThat(messagesASecondTo(0) - before).isLessThan(NODES);
     }
 
     @Test
@@ -132,6 +150,13 @@ class PeersTest {
             assertThat(mesh.simulation.await(second.rpc().call(Mesh.id(node), Mesh.NAME, true)))
                     .isEqualTo(Mesh.id(node));
         }
+    }
+
+    private double messagesASecondTo(int node) {
+        List<String> addresses = new ArrayList<>();
+        mesh.simulation.network().eavesdrop((address, _) -> addresses.add(address));
+        mesh.simulation.runFor(2_000);
+        return Collections.frequency(addresses, mesh.machine(node).address()) / 2.0;
     }
 
     private void onlyTheMinorityIsCutOff() {
