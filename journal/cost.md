@@ -22,7 +22,7 @@ About 750 MB is live in each node. The rest was G1's room to spare.
 | ZGC, Shenandoah | Slower and larger: see the baseline. |
 | transparent huge pages | 5% to 24% more readings per CPU-second on the same machine, but the resident size ballooned. Adopted [later](#less-work-for-each-reading). |
 
-What keeps a flood within the heap is in [heap-limits.md](heap-limits.md).
+What keeps a flood within the heap is in [heap-limits.md](heap-limits.md), and the later settings are in [heap-size.md](heap-size.md).
 
 ## Against the baseline
 
@@ -80,7 +80,7 @@ were paid for under several headings. Trials were single runs of `flat-out --win
 | Radix digits of 12 bits; three numbers from each load when unpacking | None, in `IngestBenchmark`. | no |
 | Unpacking with the Vector API, eight numbers at a time | Reading a block: 3.6 ns to 2.4 and 2.8. That is about 3% of a node. The API is still incubating, and the loop needs AVX-512. | no |
 
-The losers were edits of a few lines, and were not committed. An AOT cache was not tried.
+The losers were edits of a few lines, and were not committed. An AOT cache [came later](aot-cache.md).
 
 `88ba0ad` and `a5a4cc2` then ran alternately on a machine with 32 cores, each run with these four clusters side by side and `-Xmx4g`. They slow each other, so the
 figures are lower than those of a cluster alone. Other changes landed between the two commits as well, among them fewer pings.
@@ -156,3 +156,69 @@ with every row; 0.77 and 0.79 cores; 4.3 and 4.4 GB; 1.37 million flat out, and 
 
 `bench examples` came out lower in every row than on the busy machine before: at 50,000 plugs, by 6% to 48% for each CPU-second, and `outliers_1h` from 870,000 to 500,000.
 The machine, the neighbours and the build all differed, and each is one short run, so the cause is not known.
+
+## A second round
+
+Five changes followed `017963c`. Two are about the JVM: [paced marking](heap-size.md#pacing-the-marking) and [an AOT cache](aot-cache.md). The first figures of the other three were lost,
+so I timed each commit again: `IngestBenchmark moving ordered 400000`, and `KeyedBenchmark` with 66,667 plugs and 120 s. The commits ran side by side, a core each, three times.
+Figures are ns a reading, sorted. Each row's last is probably from one round in which the machine was busier.
+
+| | closing a slide | reading a block | sliding an operator |
+| --- | --- | --- | --- |
+| `6441062`, before | 13.2, 13.5, 16.9 | 2.5, 2.5, 3.2 | 6.9, 7.3, 9.9 |
+| `1324865`: a narrow row is sorted whole, so encoding fetches nothing at random | 11.7, 12.1, 24.6 | 2.5, 2.6, 5.5 | 7.2, 7.4, 8.9 |
+| `554fab5`: three numbers from each load | 11.2, 12.3, 14.0 | 2.4, 2.4, 2.9 | 6.4, 6.9, 7.8 |
+| `24400ed`: a group's two counts in one number | 11.0, 11.8, 14.2 | 2.3, 2.4, 2.9 | 6.6, 6.7, 9.4 |
+
+Sorting gained a tenth, and unpacking, which had been tried and dropped once, a few percent. The packed counts show nothing here. They are meant for a node, whose twelve operators
+push each other out of the cache, and that was not measured apart.
+
+## A third round
+
+The profile of `fdfab40`, in `flat-out --window 300 --seconds 900`, at 3.2 million a CPU-second:
+
+| | share | | share |
+| --- | --- | --- | --- |
+| keyed operators | 13% | the main loop | 12% |
+| sealing and writing blocks | 12% | the compiler, since the run is short | 11% |
+| merging counts, and the windows' trees | 9% | the log and forced writes | 9% |
+| judging | 9% | garbage collection | 6% |
+| counting a block | 5% | the leader's decoding and numbering | 5% |
+
+**Must all three replicas do all of it?** The keyed work, sealing and everything about counts are 39%. A third replica that did none of them would save 13%, less the cost of sending it
+blocks, counts and rows. Judging must stay, or it could not take over. And the [standbys' being ready](close-to-rows.md#what-was-tried) is what hides a paused replica. So again it was not built.
+
+A profile of allocation led to most of what was tried.
+
+| attempt | what it went after | outcome |
+| --- | --- | --- |
+| A loop's buffer for encoding, writing and reading blocks (`db5d02b`) | 22% of allocation | kept |
+| A search of a block goes by its directory | eight pages decoded where one will do; 1.1% of CPU | kept |
+| A band's cell moves its postings down, and keeps its array | garbage in the old generation | kept |
+| A loop's partitions share their batch buffers (`bbdd4a6`) | 66 MB a node, always out of the cache | kept |
+| Keys' newest times in an array of their own | a follower loaded 24 bytes a key to use 8; 2.7% became 1.6% | kept |
+| A bitmap of a slide's keys | when one second overtook another, the earlier was indexed in full; 1.6% | kept |
+| A shortcut for constant pages | 0.29 ns a value became 0.18 | kept |
+| Packing without branches, and no search for the least of an ascending page (`471ffd6`) | Timed alone, key ids went from 1.36 ns to 1.5, and raw loads from 4.0 to 4.5. | reverted (`177d83d`) |
+| No safepoints in counted loops; the JVM's usual inlining | Closing: 10.4 to 10.8 and 10.7 to 11.0 ns, against 10.2 to 11.2. | no |
+| AVX2 only; less unrolling; no vectorising | Closing: 11.4 to 12.3, 12.7 to 13.7 and 11.7 to 13.1 ns. | no |
+| The compiler at a lower priority | One live run each: p99 70 ms against 58, on a busy machine. | no |
+
+I made two mistakes. I committed the packing loop on the strength of a benchmark that had other changes in it. And the shared buffers were first thread-locals, which the core may not use;
+they now come from `Loop.buffers()`.
+
+Runs one after another said more about the machine than about the build: `fdfab40` gave 4.46, 4.41 and 2.69 million in `flat-out --window 600 --seconds 600` as the other load changed. Builds with the
+changes above gave 4.92, 4.31, 4.39, 4.55 and 2.68, under various heap settings. So two clusters ran at once on the same six cores, with `--window 300 --seconds 500`, at a load average of 60 to 110. No answer was wrong.
+
+| | older | `f9efee9` |
+| --- | --- | --- |
+| against `fdfab40`: million per CPU-second | 3.44, 3.23, 3.05 | 3.61, 3.36, 3.19 |
+| resident, GB | 4.17, 4.01, 4.20 | 3.36, 3.23, 3.30 |
+| against `017963c`, once: million per CPU-second | 2.38 | 3.03 |
+| resident, GB | 3.36 | 3.13 |
+
+I had expected a tenth, and gained 4% to 5%. A longer window costs more: 1,800 s gave 4.2 million, once. So **5 million is still missed**. No method is over 4% of the profile, and a quarter of it is
+threads waking each other, the network and the disk.
+
+**The operators are not what delays rows in a large cluster.** Warm, with 80,000 plugs and 120 s, rows follow their globals by 0.16 ms at the median. Three pinned two-core nodes with 1.2 million plugs and a
+window of 30 s, which is each node's load there, had a median delay of 35 ms and a p99 of 58.

@@ -111,3 +111,31 @@ Two clusters ran side by side, on six cores each, with `bench examples --window 
 | `debs_outliers_1h` | 534, 535, 550 | 712, 717, 797 |
 
 No task is clearly slower. But the two per-key quantiles gained nothing from cheaper ingest, so they now cost about 2.6 times as much as the outliers.
+
+## Slices, and a third pass
+
+One slide of a costly task was seen to hold up ingest. The quantiles were already sliced, but they counted a change as 10 readings' work when it costs over 25. The real gap was in the
+stages: one that reads a global went over all its rows in one turn whenever the global changed. It now takes 1,024 rows at a time, the last stage first, so that none gets input while half done (`ca246bc`).
+
+| `KeyedBenchmark`, 80,000 plugs, 120 s, single runs | longest call before, ms | after |
+| --- | --- | --- |
+| `kept`: each plug's median, compared with a global | 57 | 8.8 |
+| `QUANTILE`: the medians, summed by home | 17.7 | 9.1 |
+
+With a row for each plug the longest call is still 33 ms or more. That is probably the base, which is sorted and encoded in one turn.
+
+In a profile of nodes that ran `plug_medians`, three things stood out, and changed together in `f9efee9`:
+
+| | share of CPU | change |
+| --- | --- | --- |
+| finding a changed row by its hash | 10% | Changes come in about the order of the rows, so the next 16 are looked at first. |
+| appending to a key's log | 7.5% | Up to eight changes wait in one dense array, at 130 bytes a key. |
+| sorting a log | 6.6% | A value and its count are sorted as one number where they fit. |
+
+| `plug-rows`, ns a reading to slide; two runs each, side by side | before | after |
+| --- | --- | --- |
+| 50,000 plugs, 120 s | 538, 564 | 453, 456 |
+| 10,000 plugs, a true hour | 751, 754 | 646, 692 |
+
+I made an old mistake again: at first every key's eight changes went to its log in the same slide, and p99 rose from 44 ms to 59. Keys now wait for five to eight, and it is 45.
+With the true hour p99 still rose, from 13.5 ms to 15 and 18. The gap to the outliers remains: their operator takes about 10 ns a reading.
