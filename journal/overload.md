@@ -58,6 +58,17 @@ Thread CPU time in ns a reading, on a quiet 32-core EPYC. Exact and held ran by 
 On a busy machine, Voltline's plan at 60 s and 0.01 saved 20% in each of three pairs, and `drift` saved nothing that could be told from noise.
 So the saving is real but modest. I had guessed a half. The rest is the cost of taking each reading in and out, which no error in a global quantile can spare.
 
+Measured again after the operators had been made faster: one JVM on one core of a busy EPYC, seven pairs in alternating order, the first left out. Both with 60 s and 0.05.
+
+| plan | exact | held | saved, by the medians |
+| --- | --- | --- | --- |
+| every median kept, 10,000 plugs | 325 to 357 | 255 to 270 | 21% |
+| Voltline's, 66,667 plugs | 6.1 to 6.5 | 5.5 to 5.9 | 12% |
+
+No range overlaps, so it is measurable. It cannot be made large. A proven error of e lets a quantile ignore about 2e of its readings and no more, since those
+that it ignores could all lie on one side. Voltline's plan already spends about one comparison on a reading, so at 0.001 there is nothing left to skip. The large saving is C's,
+and a task on its fallback has both: a third of 79 to 88%, which is 26 to 29% of its usual keyed CPU. That last figure is arithmetic, and leaves out the copying.
+
 **F. Approximate each key's own quantile.** The definition allows it, and most of what is left is rows that change by a milliwatt. Not built:
 a held value depends on where a replica started, and replicas must write the same bytes.
 
@@ -86,6 +97,9 @@ since a survey comes only every 2 s. The controller then undoes the step, and do
 On seeds 1 to 12, no slide is now out of order, and that load no longer reaches step 2. Under a load that does, and then eases, exactly one slide
 was out of order in each of ten runs: the one in which `background` caught up. Keeping that result back until it was late would
 remove it, but frees no CPU, and breaks a contract to emit by the ceiling if it can.
+
+That slide came up again as 104 exact results for `background` against 103, with one machine a quarter slower. Printing the labels showed the same single slide.
+A root could guess that a backlog is about to clear, but not when the CPU comes back all at once, and globals are never revised. It stays, and the manual says so.
 
 An overdue result alone does not show that a task waits. A task near its limit makes two slides at once, so an overdue result is often
 followed by a timely one. It counts only if its newest result was late, or the next is over a second overdue.

@@ -89,11 +89,11 @@ Each had 20,400 fresh seeds, with the batch before's fixes in.
 | 1,000,000 | 4 | Two faults of the cut-off rule, and two contacts that the check had missed (above). |
 | 1,100,000 | 1 | Bug 21. |
 | 1,200,000 | 1 | Bug 22. |
-| 1,300,000 | 1 | Seed 1302166, which still fails. |
+| 1,300,000 | 1 | Seed 1302166 (below). |
 
 In 1302166 a new root withheld two partitions from slide 5, and worked out `coverage` from row counts that the last root had heard for slide 8. Those
-are the last known counts, as promised, but `LabelsKeepTheContract` allows only counts from up to the result's own slide. No row was wrong. I changed neither.
-A header that kept each partition's count at its own slide would satisfy both.
+are the last known counts, as promised, but `LabelsKeepTheContract` allows only counts from up to the result's own slide. No row was wrong.
+The check stayed as it was. A header now keeps each partition's count as of its own result, which satisfies both, and `RowCountsTest` holds it to that.
 
 ## A wrong guess
 
