@@ -217,8 +217,11 @@ changes above gave 4.92, 4.31, 4.39, 4.55 and 2.68, under various heap settings.
 | against `017963c`, once: million per CPU-second | 2.38 | 3.03 |
 | resident, GB | 3.36 | 3.13 |
 
-I had expected a tenth, and gained 4% to 5%. A longer window costs more: 1,800 s gave 4.2 million, once. So **5 million is still missed**. No method is over 4% of the profile, and a quarter of it is
+I had expected a tenth, and gained 4% to 5%. A longer window costs more: 1,800 s gave 4.2 million, once. So **5 million is still missed**. The largest single cost is unpacking, at 6%, and a quarter of the profile is
 threads waking each other, the network and the disk.
+
+With an AOT cache, one run of `steady --window 300 --seconds 100` had a p99 of 43 ms, 0.75 cores and 3.3 GB, where short runs had missed 50 ms. One of `faults --window 120 --faults 12`
+had a worst delay of 338 ms.
 
 **The operators are not what delays rows in a large cluster.** Warm, with 80,000 plugs and 120 s, rows follow their globals by 0.16 ms at the median. Three pinned two-core nodes with 1.2 million plugs and a
 window of 30 s, which is each node's load there, had a median delay of 35 ms and a p99 of 58.
