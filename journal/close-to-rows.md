@@ -46,7 +46,7 @@ Single runs on those 10 machines, so differences under a tenth mean little.
 It was a one-line delay, and was not committed.
 
 **The collector's long pauses were not collection.** Those of 50 to 150 ms were nearly all system time: the heap had been given back and then regrown, and the pause took the page
-faults. A touched heap cut the longest to 28 ms. The defaults now give less back.
+faults. A touched heap cut the longest to 28 ms. The node now [sizes its heap itself](heap-size.md).
 
 **Not built: running the whole pipeline before the close**, on the guess that no more readings come. It would flatter this benchmark, whose readings are all seconds early, and do nothing for a fleet with stragglers.
 
@@ -71,7 +71,7 @@ Giving each partition its own base slide would spread the work. But old and new 
 | timed | 60 s | 125 s |
 
 **Much of the gain since the 639 ms is the machines'.** `017963c` is nearly the build that took 60.6 cores and had a median of 361 ms on another day's machines of the same size. On those, the target would probably
-still be missed. The newer build also has [cheaper ingest and an AOT cache](cost.md), whose share is not known.
+still be missed. The newer build also has [cheaper ingest](cost.md), whose share is not known. Neither run had an AOT cache that loaded.
 
 | done, median ms after the close, at the slowest partition or range | |
 | --- | --- |

@@ -4,6 +4,7 @@
 
 The simulation [counts messages](scale-limits.md), but gives them no cost in time, and leaves out the server. These runs looked for what real nodes do.
 The machines, the commands and the final figures are in [the manual](../docs/large-clusters.md). All are single runs, and no checked answer was wrong.
+[The delay](close-to-rows.md), [joining](joining.md) and [1,000 machines](thousand-machines.md) have pages of their own.
 
 ## The status swamped the controller
 
@@ -16,11 +17,11 @@ task's results from disk. The simulation has neither logs nor scrapes, so it cou
 The sum is now kept for a second, the nodes of a large cluster look less often, and the benchmark scrapes every 5 s. The next run's worst delay
 was 449 ms (`82bdd0c`), the controller's pause included. The three changes went in together, and other work with them, so their shares are not known.
 
-## The delay at the national rate: missed
+## The delay at the national rate
 
 At 100 nodes the median delay of `fleet_24h`, which has no rows, was 164 ms. The outlier tasks' shares took 270 to 384 ms, and a result waits for the slowest of ten.
 So about half of the delay comes after the globals, in keyed operators and in joining rows. Nothing is saturated on average, but all the work of a slide falls in the moment after its close, on two
-cores that ingest and the tunnels also want. That last part is inference: no trace of one slide was taken.
+cores that ingest and the tunnels also want. That was inference, until [a trace](close-to-rows.md) showed where the time went.
 
 A profile of an ordinary node, at 36 million/s, has no peak:
 
@@ -62,8 +63,11 @@ Killing 17 of 51 nodes, the controller among them, gave a worst delay of 1,600 m
 with delays up to 1,183 ms: 8 results were delayed, and 3 used their fallback.
 
 Afterwards (`82bdd0c`), the kill gave 844 ms and the rebuild 934 ms, all exact. But the controller was not in the lost zone that time, so the two are not alike. It had moved just after the
-manifest was applied, as it did in the other two runs of that build on 51 nodes. The cause was not looked into.
+manifest was applied, as it did in the other two runs of that build on 51 nodes. A cold controller's log loop had been [stalled by planning](scale-limits.md).
 
-## Not run
+With that mended (`7334000`), 50 nodes lost a zone of 17 with the controller in it. The kill gave 702 ms, and the rebuild at most 425, all exact.
 
-1,000 machines. It was to follow once the smaller runs met their targets, and the national delay does not.
+## Moves in a nearly idle cluster
+
+On 100 nodes at 3% of their CPU, the balancer made 50 moves in its first minute, then 9, 4, 2 and 2. While nodes were being restarted it made 26 in a minute, probably since a cold replica
+seems heavy. No ceiling was missed for it, and it was left alone.
