@@ -4,6 +4,7 @@ import io.surety.cluster.net.Identity;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
@@ -16,7 +17,17 @@ final class Crowding {
     /** Children are dealt out evenly, which would swamp a node with under this share of the mean cores. */
     private static final double SMALL = 0.5;
 
+    /** A split doubles the work, and its import comes on top. */
+    private static final double ROOM_TO_SPLIT = 0.3;
+
     private Crowding() {}
+
+    /** Whether the nodes that would take a split's children can afford them. */
+    static boolean leavesRoom(Map<String, Double> busy, Map<String, Integer> cores) {
+        Map<String, Double> takers = new TreeMap<>(busy);
+        takers.keySet().removeAll(of(busy, cores));
+        return mean(takers) < ROOM_TO_SPLIT;
+    }
 
     /** The nodes to leave out: the small ones, and then the busiest, for as long as enough are left for a part. */
     static Set<String> of(Map<String, Double> busy, Map<String, Integer> cores) {

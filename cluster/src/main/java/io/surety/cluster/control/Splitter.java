@@ -82,7 +82,7 @@ final class Splitter {
             } else if (stream.currentPartitions().size() < StreamDefinition.MAX_PARTITIONS) {
                 SplitPlan.toReach(
                                 stream.currentPartitions(), stream.definition().partitions())
-                        .or(() -> planForLoad(draft.map(), shortfall, stream, watch))
+                        .or(() -> planForLoad(draft.map(), survey, shortfall, stream, watch))
                         .ifPresent(plan -> Partitioning.split(
                                 draft, stream.id(), plan, Crowding.of(survey.busy(), survey.cores())));
             }
@@ -90,7 +90,13 @@ final class Splitter {
     }
 
     /** A plan must be found at two looks in a row, so that a burst splits nothing. */
-    private Optional<SplitPlan> planForLoad(ClusterMap map, Shortfall shortfall, StreamEntry stream, Watch watch) {
+    private Optional<SplitPlan> planForLoad(
+            ClusterMap map, Survey survey, Shortfall shortfall, StreamEntry stream, Watch watch) {
+        // While results are on time, a split that would make them late is not worth it.
+        if (shortfall.strained().isEmpty() && !Crowding.leavesRoom(survey.busy(), survey.cores())) {
+            watch.looksInFavour = 0;
+            return Optional.empty();
+        }
         List<PartitionEntry> current = stream.currentPartitions();
         List<Integer> numbers = current.stream().map(PartitionEntry::number).toList();
         if (watch.looksInFavour >= (isUnsettled(map, shortfall) ? LOOKS_WHILE_UNSETTLED : LOOKS)

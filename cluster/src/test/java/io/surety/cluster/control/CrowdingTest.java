@@ -26,6 +26,12 @@ class CrowdingTest {
         assertThat(Crowding.of(busy(0.1, 0.6, 0.2), MIXED)).containsExactly("a");
     }
 
+    @Test
+    void roomForASplitIsJudgedByTheNodesThatWouldTakeIt() {
+        assertThat(Crowding.leavesRoom(busy(0.9, 0.2, 0.2), EQUAL)).isTrue();
+        assertThat(Crowding.leavesRoom(busy(0, 0.35, 0.35), MIXED)).isFalse();
+    }
+
     private static Map<String, Double> busy(double a, double b, double others) {
         return Map.of("a", a, "b", b, "c", others, "d", others);
     }
