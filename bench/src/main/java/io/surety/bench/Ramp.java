@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -43,8 +44,10 @@ final class Ramp {
     /** Leaves the controller time to act, so that the load ends near the least that needs the fallback. */
     private static final int SECONDS_PER_LATE_STEP = 20;
 
-    private static final int WARM_UP_SECONDS = 70;
-    private static final int RECOVERED_SECONDS = 20;
+    /** Past the first full window. */
+    private static final int WARM_UP_SECONDS = 15;
+
+    private static final int RECOVERED_SECONDS = 45;
     private static final int PATIENCE_SECONDS = 300;
     private static final double FALLBACK_ERROR = 0.05;
     private static final double MIN_COVERAGE = 0.75;
@@ -151,9 +154,9 @@ final class Ramp {
     }
 
     private void drive(LocalCluster cluster) throws IOException, InterruptedException {
-        pass(WARM_UP_SECONDS);
+        pass(settings.windowSeconds() + WARM_UP_SECONDS);
         cluster.runOn(FIRST_CORES);
-        awaitCalm(1);
+        awaitCalm(1, timeline::overloaded);
         timeline.note(System.currentTimeMillis(), Timeline.RISE, "the benchmark", progress);
         rise();
         int added = api.urls().size();
@@ -163,7 +166,8 @@ final class Ramp {
                 added,
                 FIRST_CORES,
                 Math.min(MAX_ADDED_CORES, Runtime.getRuntime().availableProcessors() - FIRST_CORES));
-        awaitCalm(RECOVERED_SECONDS);
+        // The added cores may be too few for all three replicas of the costly tasks, which exact results do not need.
+        awaitCalm(RECOVERED_SECONDS, timeline::onFallback);
     }
 
     /** Until the fallback has lasted. Code gets faster as it is compiled, so a shortage can pass. */
@@ -183,10 +187,10 @@ final class Ramp {
         }
     }
 
-    private void awaitCalm(int seconds) throws IOException, InterruptedException {
+    private void awaitCalm(int seconds, BooleanSupplier unsettled) throws IOException, InterruptedException {
         for (int second = 0, calm = 0; calm < seconds; second++) {
             waitASecond(second, "the end of the overload");
-            calm = timeline.overloaded() || secondsBehind() > 0 ? 0 : calm + 1;
+            calm = unsettled.getAsBoolean() || secondsBehind() > 0 ? 0 : calm + 1;
         }
     }
 
@@ -226,6 +230,7 @@ final class Ramp {
         report.put("peak_plugs", plugsAt(lastEnd));
         report.put("seconds", lastEnd - startSecond);
         timeline.addFigures(addedAtSecond, lastEnd, report);
+        report.put("overload_ended", !timeline.overloaded());
         report.put("refused", tally.refusedInAll());
         report.put("wrong", findings.wrong());
         report.setPlot(new RampPlot(timeline, lastEnd).svg());
