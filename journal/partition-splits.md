@@ -69,6 +69,39 @@ In ramps, a split after three nodes had joined made tasks late again. Four thing
 The price is time. On four cores at 176,000 readings a second, with three nodes at 100%, five of six splits were unfinished after 190 s.
 The results sampled in that time were on time, except while a task was being restored.
 
+## Pacing by spare CPU
+
+At that pace an hour of history would take about 20 minutes, on a cluster that was mostly idle. Logging every step of a split of six partitions, on six one-core nodes
+at 200,000 readings a second, showed why. Over 1,129 steps with a backlog, the mean step had 4.2 slides, waited 15 ms for the parent, took 18 ms to commit, and then rested 348 ms.
+The rest was twice the step, times the six children on the node, and nothing made it shorter when there was room.
+
+| option | |
+| --- | --- |
+| Rest by the step's CPU time, in place of its wall time. | Not built. It was the suspect, but the step was short: the factor of twelve was the cost. And wall time is the only sign of a slow parent or follower. |
+| No rest. | Not tried. The shorter rests above already gave 779 ms. |
+| Let the factor follow how busy the node is. | Chosen. It starts as before, shrinks by a third every 2 s below 50%, and triples above 65%. A floor leaves the parent half of its worker. |
+
+| 330 s of history | first fence | last fence | worst delay meanwhile |
+| --- | --- | --- | --- |
+| before, a core for each node | 39 s | 43 s | 156 ms |
+| after, five cores shared with another benchmark's sender | 16 s | 28 s | 211 ms |
+
+That is one run of each, on different builds and cores, so it is a hint. Most of the 16 s is the slow start, so a longer history should gain more. That was not measured.
+
+Children also take turns to begin, over 5 s. With [nine cold nodes](joining.md), 24 first steps at once had held up a result for 956 ms.
+
+## Where, and whether
+
+Ramps then showed three more faults, one after another. In each, three one-core nodes had just been relieved by three that shared five cores.
+
+- **Children went to the small nodes.** They hold the fewest replicas by then, and look idle. Five of six splits were unfinished after two minutes, with the old nodes at 100%, and nothing
+  is balanced during a split. Nodes with under half the mean cores are now left out.
+- **That rule did nothing at first.** One large node was busy too, two nodes were too few for a part, and the fallback was all six. Now the most crowded are left out for as long as three remain.
+- **The split itself was the overload.** It began 16 s after the tasks had recovered, filled the five cores, and sent a task back to its fallback. I had made splits start early in an overload, because they
+  are cheapest while tasks are on one replica. Cheapest was not cheap enough. While results are on time, a split now needs its nodes to be under 30% busy. That figure is a guess: double, and the import on top.
+
+Children still cannot move, so one on a node that fills up later holds up the split.
+
 ## Growing
 
 - Simulated, 3 nodes to 100, with `partitions: 200` on a stream of 2: two rounds put replicas on all 100 nodes, and all 58
