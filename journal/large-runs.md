@@ -51,7 +51,7 @@ saving **nothing**, on 12 cores, and results were up to a minute late.
 
 A batch that waits past its close is dearer than one on time: each reading is looked up in its closed slide, to tell `late` from `duplicate`. That was 14% of a node's CPU
 10 s into the collapse, and key scans 9% more. The sender is open-loop and sends its oldest readings first, so once it is more than the lateness behind, all the work goes to refusals.
-No node failed. **This is not fixed.** A sender that skipped to the present would recover, but it would have to drop readings unasked.
+No node failed. [Refusals have since been made cheap](goodput.md), and measured on one machine; this run has not been repeated.
 
 ## Small partitions
 

@@ -39,9 +39,8 @@ Sent plus received, at the busiest node, with the median node in brackets. Each 
 | **all messages** | 449 (398) | 2,088 (1,345) | 2,584 (903) | 3,716 (952) | 4,887 (954) | 4,169 (612) |
 | **all KB** | 72 (69) | 170 (124) | 232 (85) | 276 (78) | 393 (105) | 485 (192) |
 
-Still linear in one place: the bytes of a ping's answer and of the survey, the splitter's look at each partition (166 messages a slide at 500), and
-one-off calls. Forming asks every node, and applying a manifest or advancing a manual clock calls every partition. In the moment after the manifest was applied,
-the controller of 1,000 nodes handled 10,902 messages, as its roots asked every partition directly.
+Still linear: the bytes of a ping's answer and of the survey, the splitter's look at each partition (166 messages a slide at 500), and forming, which asks every node.
+Applying a manifest also called every partition, until [the later changes](#the-control-paths-with-slow-links).
 
 ### Before
 
@@ -62,6 +61,38 @@ the controller of 1,000 nodes handled 10,902 messages, as its roots asked every 
 
 The busiest node overall is always the controller. Raft stays flat, since a node shares groups with few others, and so do
 the root's questions, since ranges stop at 16. Messages average about 50 bytes at 300 nodes: their number is the cost.
+
+## The control paths, with slow links
+
+The runs above gave CPU no cost, never asked for the status, and had every link open. A real link that has been idle needs a connection and a handshake first.
+So the benchmark (`5cfe8d7`) now times the main and log loops in real CPU, has every node scraped each 5 s, and loses an idle link's messages for up to a second. That showed three things, all mended in `03bf8c2`.
+
+- **A link that was slow to open looked like a silent node**, and each fallback opened more: the relay recut its tree, and askers went past their combiners. Calls now wait for a link
+  to open, the links that a failover needs are kept open, and the trees keep their shape when a node is silent.
+- **Every node called the controller** for its join and its status, and the node that applied a manifest called every partition. These now go up the state tree, or by relay.
+- **Plans and maps were made on the log loop**, and a leader whose log stalls hands over. From 24 nodes they are made on a worker.
+
+Each figure is one run, with `-Dscale.opening=1000 -Dscale.scrapes=true -Dscale.pauses=4`, on one core of a busy 32-core machine. Counts and delays are simulated, and repeat exactly. CPU times do not, and
+the worker's are not measured. "Busiest" is for each line alone. Every run saved all its readings in the six counted slides.
+
+| before → after | 10 nodes | 100 | 1,000 |
+| --- | --- | --- | --- |
+| applying the manifest takes | 121 → 120 ms | 2,346 → 1,084 ms | 2,471 → 1,158 ms |
+| messages meanwhile, busiest node | 481 → 481 | 12,177 → 3,049 | 64,037 → 4,506 |
+| idle links used meanwhile, busiest node | 0 | 41 → 41 | 897 → 129 |
+| longest task on a log loop meanwhile | 64 → 35 ms | 12 → 4 ms | 195 → 28 ms |
+| messages a slide, busiest node | 2,197 → 2,189 | 3,234 → 2,971 | 5,075 → 2,088 |
+| the same, median node | 1,366 → 1,368 | 953 → 952 | 614 → 605 |
+| KB a slide, busiest node | 189 → 189 | 304 → 287 | 3,319 → 656 |
+| the controller's log loop, CPU a slide | 10 → 11 ms | 19 → 12 ms | 86 → 24 ms |
+| worst result delay through four pauses | 305 → 305 ms | 322 → 276 ms | 123 → 132 ms |
+| worst result delay when a zone is lost | 24 → 23 ms | 887 → 34 ms | 1,828 → 48 ms |
+| idle links used then, busiest node | 0 | 43 → 5 | 431 → 11 |
+
+Ten nodes gain nothing, as they should. The busiest of 1,000 now has fewer messages than the busiest of 100, where the control nodes still hold partitions: from 128 nodes they are given none.
+The changes went in together, so their shares are not known. A lost zone's delay depends on who led at that moment, and this is one seed.
+
+The scrapes also found a wrong answer. The status named whichever control node had forwarded its request as the controller: at 100 nodes, 120 statuses gave three names between them. The report now names it.
 
 ## On real machines
 
