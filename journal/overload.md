@@ -147,10 +147,29 @@ began, which doubled the work and stopped all moves. In the second the split cam
 [more changes](partition-splits.md#staying-out-of-the-way).
 
 A later ramp restored a task and took it away again three times, each after 4 s: loading its windows passed for a new overload. That loading now goes
-last, and is given ten surveys. The next ramp, which also had more cores, took each step once. [The manual](../docs/scaling.md#the-ramp) has it.
+last, and is given ten surveys. The next ramp, which also had more cores, took each step once.
 
 The ramp's strict task now runs Voltline's own query. With the costly one on all three replicas it took most of the one core itself,
 and was late for 22 and 43 results in the runs above, whatever the others gave up.
+
+## Flapping
+
+On four cores the ramp flapped. What was tried, in order:
+
+| change | outcome |
+| --- | --- |
+| A node that is too busy to answer no longer counts as idle, and nothing is restored during moves and splits. | Kept. |
+| Step 2 needs every lower priority to be 4 s overdue, and ends when one is on time. | Dropped. `OverloadTest` found a steady state with all tasks 1 to 3 s behind: `tolerant` was late in 60 results of 60, and never moved. |
+| Step 2 needs the lower priorities to be behind in four surveys running. | Kept. |
+| A timely survey takes one off a task's count of late ones, and no longer clears it. | Kept. In a ramp, `tolerant` had been late on and off for over a minute before it was moved. |
+| When the heap is short, the lowest priority stops first, and a split's children before that. | Kept. With 2 GB heaps, children filled the budget, and `tolerant` stood still for over 30 s while `background` ran. |
+| [Splits wait for room.](partition-splits.md#where-and-whether) | Kept, but a result near its ceiling lifts the rule. |
+
+Six ramps failed or were stopped on the way. One ran out of plugs, two ran out of heap, and three stuck in a split or were overloaded by it. A seventh was spoilt by tests on its cores.
+I also changed when the ramp ends. It had waited for every replica to be restored, which five added cores barely afford now that one core carries about twice the load. It now waits for timely results, and reports the rest.
+
+In [the three runs that followed](../docs/scaling.md#the-ramp), the fallback never flapped, but other steps were repeated 0, 1 and 2 times. So this is not solved. The third run restored `background` twice on the estimate that it
+would fit within 70%, and it did not. My guess is that the estimate spreads a task's cost over all of a node's cores, while three nodes shared those cores and a partition has only one worker. The doubling wait damps this, and does not prevent it.
 
 ## Wrong guesses
 
