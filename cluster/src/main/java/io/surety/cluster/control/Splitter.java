@@ -92,14 +92,14 @@ final class Splitter {
     /** A plan must be found at two looks in a row, so that a burst splits nothing. */
     private Optional<SplitPlan> planForLoad(
             ClusterMap map, Survey survey, Shortfall shortfall, StreamEntry stream, Watch watch) {
-        // While results are on time, a split that would make them late is not worth it.
-        if (shortfall.strained().isEmpty() && !Crowding.leavesRoom(survey.busy(), survey.cores())) {
+        // Unless an overload keeps results late already, a split that would make them so is not worth it.
+        if (!isOverloaded(map, shortfall) && !Crowding.leavesRoom(survey.busy(), survey.cores())) {
             watch.looksInFavour = 0;
             return Optional.empty();
         }
         List<PartitionEntry> current = stream.currentPartitions();
         List<Integer> numbers = current.stream().map(PartitionEntry::number).toList();
-        if (watch.looksInFavour >= (isUnsettled(map, shortfall) ? LOOKS_WHILE_UNSETTLED : LOOKS)
+        if (watch.looksInFavour >= (isOverloaded(map, shortfall) || Part.anyMoving(map) ? LOOKS_WHILE_UNSETTLED : LOOKS)
                 && numbers.equals(watch.partitions)) {
             watch.looksInFavour = 0;
             return Optional.ofNullable(watch.plan);
@@ -135,9 +135,8 @@ final class Splitter {
         return Optional.empty();
     }
 
-    /** A split is cheapest while an overload still has tasks on one replica, so it waits only until they are on time. */
-    private static boolean isUnsettled(ClusterMap map, Shortfall shortfall) {
-        return (map.overload().declared() && !shortfall.strained().isEmpty()) || Part.anyMoving(map);
+    private static boolean isOverloaded(ClusterMap map, Shortfall shortfall) {
+        return map.overload().declared() && !shortfall.strained().isEmpty();
     }
 
     private void fenceIfReady(Draft draft, Survey survey, StreamEntry stream, PartitionEntry parent) {
