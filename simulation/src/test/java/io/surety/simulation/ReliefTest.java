@@ -10,6 +10,7 @@ import io.surety.cluster.catalog.Partitioning;
 import io.surety.cluster.catalog.SplitPlan;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
+import io.surety.cluster.load.NodeLoad;
 import io.surety.cluster.net.Identity;
 import io.surety.cluster.planning.Loads;
 import io.surety.cluster.planning.Shortfall;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -38,6 +40,8 @@ class ReliefTest {
     private TaskEntry tolerant;
     private TaskEntry background;
     private long nowMs;
+    /** What its operators cost on each node, of one core. */
+    private double backgroundCores;
 
     /** What a survey finds. */
     private enum Scene {
@@ -76,6 +80,19 @@ class ReliefTest {
 
         survey(Scene.CALM, 60);
         assertThat(surveysToRestoreBackground()).isEqualTo(4);
+    }
+
+    @Test
+    void afterARelapseATaskIsNotRestoredUntilThereIsMoreRoom() {
+        backgroundCores = 0.2;
+        surveysToRestoreBackground();
+        surveysUntil(Scene.STRAINED, () -> lightened(background));
+
+        survey(Scene.CALM, 500);
+        assertThat(lightened(background)).isTrue();
+
+        backgroundCores = 0.1;
+        assertThat(surveysUntil(Scene.CALM, () -> !lightened(background))).isEqualTo(8);
     }
 
     @Test
@@ -168,8 +185,14 @@ class ReliefTest {
             case STARVED, SILENT -> new Shortfall(both, both, both);
         };
         double busy = scene == Scene.CALM ? 0.1 : 1;
-        Loads loads = new Loads(
-                new TreeMap<>(), scene == Scene.SILENT ? Map.of() : Map.of("a", busy, "b", busy, "c", busy), Set.of());
+        SortedMap<String, NodeLoad> nodes = new TreeMap<>();
+        for (String node : backgroundCores == 0 ? List.<String>of() : List.of("a", "b", "c")) {
+            nodes.put(
+                    node,
+                    new NodeLoad(0, 1, busy, new TreeMap<>(), new TreeMap<>(Map.of(background.id(), backgroundCores))));
+        }
+        Loads loads =
+                new Loads(nodes, scene == Scene.SILENT ? Map.of() : Map.of("a", busy, "b", busy, "c", busy), Set.of());
         for (int survey = 0; survey < times; survey++) {
             nowMs += 2_000;
             steward.plan(draft, loads, shortfall, nowMs);

@@ -61,16 +61,18 @@ final class Headroom {
                         && fits(node -> added.applyAsDouble(node) - weaker.applyAsDouble(node)));
     }
 
-    /** Whether all the replicas could compute a task again. */
-    boolean affordsAllReplicas(TaskEntry task) {
+    /** Whether all the replicas could compute a task again, were it to cost each so many times what it does now. */
+    boolean affordsAllReplicas(TaskEntry task, double costFactor) {
         List<PartitionEntry> partitions =
                 map.stream(task.streamId()).orElseThrow().currentPartitions();
-        double coresEach = loads.sum(node -> loads.taskCores(node, task.id())) / partitions.size();
-        Map<String, Double> added = new HashMap<>();
+        double coresEach = costFactor * loads.sum(node -> loads.taskCores(node, task.id())) / partitions.size();
+        Map<String, Integer> idle = new HashMap<>();
         partitions.stream()
                 .flatMap(partition -> partition.placement().replicas().stream().skip(1))
-                .forEach(node -> added.merge(node, coresEach, Double::sum));
-        return fits(node -> added.getOrDefault(node, 0.0));
+                .forEach(node -> idle.merge(node, 1, Integer::sum));
+        // A replica has one worker, and a node is as busy as its busiest.
+        return fits(
+                node -> coresEach * Math.ceilDiv(idle.getOrDefault(node, 0), loads.cores(node)) * loads.cores(node));
     }
 
     private boolean fits(ToDoubleFunction<String> addedCores) {

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which tasks give way when CPU is short, and when they come back. It takes one step at a time and then looks
- * again. A task comes back only if its measured cost would fit, and a mistake doubles the wait for the next try.
+ * again. A task comes back only if its measured cost would fit. A mistake doubles both the wait for the next try and
+ * the room that it needs, since waiting alone would repeat the mistake.
  */
 final class Relief {
     private static final int SURVEYS_PER_STEP = 2;
@@ -33,6 +34,7 @@ final class Relief {
 
     private static final int LEAST_CALM_SURVEYS = 4;
     private static final int MOST_CALM_SURVEYS = 256;
+    private static final int MOST_COST_FACTOR = 4;
     private static final long RELAPSE_MS = 120_000;
 
     /** The order in which tasks give way. */
@@ -53,6 +55,7 @@ final class Relief {
     private int surveysLeftToLoad;
     private int calmSurveys;
     private int calmNeeded = LEAST_CALM_SURVEYS;
+    private int costFactor = 1;
     private long relapseUntilMs = Long.MIN_VALUE;
 
     void plan(Draft draft, Loads loads, Shortfall shortfall, long nowMs) {
@@ -121,9 +124,13 @@ final class Relief {
         }
         lateStreaks.reset();
         calmSurveys = 0;
-        calmNeeded = nowMs < relapseUntilMs
-                ? Math.min(MOST_CALM_SURVEYS, 2 * calmNeeded)
-                : overload.lightened().isEmpty() ? LEAST_CALM_SURVEYS : calmNeeded;
+        if (nowMs < relapseUntilMs) {
+            calmNeeded = Math.min(MOST_CALM_SURVEYS, 2 * calmNeeded);
+            costFactor = Math.min(MOST_COST_FACTOR, 2 * costFactor);
+        } else if (overload.lightened().isEmpty()) {
+            calmNeeded = LEAST_CALM_SURVEYS;
+            costFactor = 1;
+        }
         relapseUntilMs = Long.MIN_VALUE;
         String cause = "overload: " + lateTasks(starved);
         if (overload.lightens(task.id())) {
@@ -172,7 +179,7 @@ final class Relief {
     private void restore(Draft draft, Headroom headroom, boolean calm, long nowMs) {
         Overload overload = draft.map().overload();
         TaskEntry task = strongest(draft.map(), overload.lightened());
-        if (task != null && staysCalm(calm && headroom.affordsAllReplicas(task), calmNeeded)) {
+        if (task != null && staysCalm(calm && headroom.affordsAllReplicas(task, costFactor), calmNeeded)) {
             relapseUntilMs = nowMs + RELAPSE_MS;
             surveysLeftToLoad = SURVEYS_TO_LOAD;
             draft.setOverload(overload.lightening(task.id(), false));
