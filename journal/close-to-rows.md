@@ -70,8 +70,7 @@ Giving each partition its own base slide would spread the work. But old and new 
 | server cores | 33.2 | 29.2 |
 | timed | 60 s | 125 s |
 
-**Much of the gain since the 639 ms is the machines'.** `017963c` is nearly the build that took 60.6 cores and had a median of 361 ms on another day's machines of the same size. On those, the target would probably
-still be missed. The newer build also has [cheaper ingest](cost.md), whose share is not known. Neither run had an AOT cache that loaded.
+**Much of the gain since the 639 ms is the machines'.** `017963c` is nearly the build that took 60.6 cores and had a median of 361 ms on another day's machines of the same size. The newer build also has [cheaper ingest](cost.md), whose share is not known. Neither run had an AOT cache that loaded.
 
 | done, median ms after the close, at the slowest partition or range | |
 | --- | --- |
@@ -84,3 +83,15 @@ still be missed. The newer build also has [cheaper ingest](cost.md), whose share
 | last share written | 136 |
 
 What is left is about fourteen hops, each behind the slowest of its senders. The last 30 ms are at the ten nodes that each join 600,000 rows.
+
+## On slower machines
+
+The final build (`b6dfda0`) got another hundred machines of the same description, and took 54.5 cores, with a median of 296 ms and a p99 of 571. So **there the target is missed**.
+
+That could have been a regression. But the tunnels, which are not our code, took 1.6 times the CPU for the same traffic, and the host stole up to 0.27 of a core, against 0.01 before.
+And on 30 of these machines `3595803` had a median of 258 ms and a p99 of 528 on 15.9 cores, where the final build had 257 and 493 on 17.1.
+
+So the delay about doubles when the machines are half as fast. Meeting the target there needs fewer hops, and a cheaper main loop, which took a third of a node's CPU.
+
+Three runs on those machines were thrown away, and the two that were looked at had reported wrong rows. In each, a slip in the launch had left two fleets of shards sending to one stream, so neither's ledger held all that was saved.
+Once that came of emptying all but one node of an earlier cluster: the survivor took the rest back in, as it should.

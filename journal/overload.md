@@ -168,8 +168,17 @@ On four cores the ramp flapped. What was tried, in order:
 Six ramps failed or were stopped on the way. One ran out of plugs, two ran out of heap, and three stuck in a split or were overloaded by it. A seventh was spoilt by tests on its cores.
 I also changed when the ramp ends. It had waited for every replica to be restored, which five added cores barely afford now that one core carries about twice the load. It now waits for timely results, and reports the rest.
 
-In [the three runs that followed](../docs/scaling.md#the-ramp), the fallback never flapped, but other steps were repeated 0, 1 and 2 times. So this is not solved. The third run restored `background` twice on the estimate that it
+In the three runs that followed, on six busy cores, the fallback never flapped, but other steps were repeated 0, 1 and 2 times. The third run restored `background` twice on the estimate that it
 would fit within 70%, and it did not. My guess is that the estimate spreads a task's cost over all of a node's cores, while three nodes shared those cores and a partition has only one worker. The doubling wait damps this, and does not prevent it.
+
+Waiting longer could not have helped, since each try used the estimate that had just been wrong. Three changes followed (`763820f`, `e4dd4fc`):
+
+- A split goes ahead without room only in a declared overload.
+- The estimate gives each replica to one worker, and looks at the busiest.
+- Each relapse doubles the cost that must fit, up to four times. A task then stays on one replica until there really is more room. Its results are exact meanwhile.
+
+[Six more ramps](../docs/scaling.md#the-ramp) took no step again at the same load. They had quiet machines and one more core, so they do not show which change mattered, and most ended before
+every task was restored. `ReliefTest` shows the last change by itself.
 
 ## Wrong guesses
 
