@@ -1,6 +1,7 @@
 package io.surety.client;
 
 import io.surety.protocol.SuretyException;
+import java.math.BigInteger;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -26,7 +27,20 @@ final class ResultSequence {
     ResultSequence(ResultQuery query, @Nullable Long from, List<URI> nodes) {
         this.query = query;
         this.next = from;
-        this.freeNodes = new ArrayDeque<>(nodes);
+        this.freeNodes = new ArrayDeque<>();
+        int stride = strideThrough(nodes.size());
+        for (int turn = 0; turn < nodes.size(); turn++) {
+            freeNodes.add(nodes.get(turn * stride % nodes.size()));
+        }
+    }
+
+    /** Neighbours in a list tend to fail together or in turn, so it is walked in long steps that miss no node. */
+    private static int strideThrough(int size) {
+        int stride = Math.max(1, size * 2 / 5);
+        while (!BigInteger.valueOf(stride).gcd(BigInteger.valueOf(size)).equals(BigInteger.ONE)) {
+            stride--;
+        }
+        return stride;
     }
 
     /** Gives back a node and takes the one that has been unused for longest. */
