@@ -225,3 +225,37 @@ had a worst delay of 338 ms.
 
 **The operators are not what delays rows in a large cluster.** Warm, with 80,000 plugs and 120 s, rows follow their globals by 0.16 ms at the median. Three pinned two-core nodes with 1.2 million plugs and a
 window of 30 s, which is each node's load there, had a median delay of 35 ms and a p99 of 58.
+
+## Against the baseline a third time
+
+`b6dfda0` and the baseline, alternately, three turns each, on an otherwise idle machine with 32 cores, with `-XX:MaxRAM=32g`. Each turn ran these four side by side on eight
+cores each, with `--node-cores 2` and new seeds. `b6dfda0` had an AOT cache, which the baseline cannot make. No answer was wrong, no exact task degraded, and no reading was refused.
+
+| | baseline | `b6dfda0` |
+| --- | --- | --- |
+| `faults --faults 12 --window 60 --seconds 60`: worst delay, ms | 278, 245, 427 | 312, 226, 121 |
+| acknowledgement p99, ms | 577, 708, 597 | 246, 248, 247 |
+| `steady --window 300 --seconds 100`: delay p99, ms | 83, 90, 110 | 41, 36, 55 |
+| acknowledgement p99, ms | 62, 61, 65 | 43, 42, 42 |
+| cores | 0.80, 0.84, 0.85 | 0.62, 0.57, 0.68 |
+| resident, GB | 13.1, 9.2, 8.3 | 3.2, 3.2, 3.1 |
+| the same with `--rows all`: delay p99, ms | 105, 106, 124 | 60, 52, 65 |
+| `flat-out --window 300 --seconds 600`: million per CPU-second | 1.25, 1.22, 1.18 | 2.31, 2.53, 2.39 |
+| resident, GB | 11.4, 9.3, 9.7 | 3.4, 3.3, 3.4 |
+
+By the medians, a reading costs half as much, the healthy p99 is under half, and memory is a third. **The worst delay through these faults is not shown to be better**: the ranges overlap.
+The faults were few and the window short, so that the baseline would finish in time. With the hour's window [it gave 792 ms](baseline.md#figures), once, alone on a smaller machine.
+
+`b6dfda0` then ran three turns of these four, in the same way. All had the hour's window, but for the second and third `burst`, which had 300 s to save time. Again nothing was wrong, degraded or refused.
+
+| | first | second | third |
+| --- | --- | --- | --- |
+| `faults --seconds 120`: worst delay on a pause, a kill and a rejoin, ms | 219, 98, 82 | 156, 99, 79 | 179, 226, 80 |
+| `burst --faults 24`: the same | 233, 171, 96 | 467, 237, 120 | 148, 156, 97 |
+| `steady --seconds 200`: delay p50, p99 and worst, ms | 22, 40, 87 | 22, 63, 89 | 22, 36, 44 |
+| `flat-out --seconds 900`: million per CPU-second | 2.42 | 2.35 | 2.68 |
+
+The p99 of 63 ms had seed 981751445, and the 55 ms above had 444072682. Their medians were as usual, and the cause was not looked for. A p99 of 600 results is set by about two slow slides.
+
+Flat out, this is well under the 4.2 to 4.9 million of the third round's best single runs. Here it was timed while other clusters filled their windows, and the host had other tenants. It was not run alone, so
+how much they explain is not known. The steady resident size with the hour is 3.9 to 4.1 GB, where `5d74b13` had 3.6 in one run.

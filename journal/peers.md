@@ -1,7 +1,7 @@
 # Beside Kafka and Flink
 
-The cost target is four times the peers' readings per server CPU-second. **It is missed: Surety gets 1.3 to 2.4 times theirs**,
-depending on whether Flink takes checkpoints. That is by [its later figure](cost.md#against-the-baseline-again); the peers were not run again, and Surety's figures below are older.
+The cost target is four times the peers' readings per server CPU-second. **It is missed: Surety gets 1.5 to 2.8 times theirs**,
+depending on whether Flink takes checkpoints. That is by [its later figure](cost.md#against-the-baseline-a-third-time); the peers were not run again, and Surety's figures below are older.
 
 The peers are Kafka 4.4.0 and a hand-tuned Flink 2.3.0 job for the 1-hour outlier query, on Java 17. Their harness came with the starting
 design and is not in this repository. Every figure is from a virtual machine with 32 AMD EPYC cores and 125 GB, and 400,000 plugs.
