@@ -70,3 +70,8 @@ Starvation was ruled out for the first by the cores, which were a third idle, an
   verdicts for 127 s, which is past the `remember` of `named`. The node rightly said `late`, and that an earlier send may have counted. The
   checks took those readings for refused, and so found results too large. In each of the six seconds, the surplus was no more than the readings
   of unknown fate. Starting the senders slowly, or reporting such windows as unjudged, would mend this. Neither is built.
+
+## On separate machines
+
+The wide audit drove five four-core machines at 400,000 readings/s, through 11 faults: pauses, cuts of one node and of two, kills, and power loss on one and on all.
+It passed all 43 checks on `e4dd4fc` and on `8cf2f1a`. It does not add a machine, or steer into an overload. A run before those failed `bulk_readings_count_once`, rightly: the generator had not been built there, and never started.

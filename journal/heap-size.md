@@ -88,3 +88,5 @@ The logs also showed one or two full collections of 25 to 45 ms at every start, 
 
 The full day at 400,000 plugs was not run again. With every change and an AOT cache, `steady --window 2100` took 4.09 GB, or 1.36 a node, and no pause of its second half was over 24 ms.
 Bands stop growing at about 1,700 s, and the day's slides add little, so I expect about 1.4 GB with the true windows. That is an estimate, and close to both targets.
+
+Measured afterwards, on eight-core machines, the full day peaked at 1.62 to 1.67 GB a node. It stayed near 1.6 GB from the first minutes of the replay to the last, and fell to 1.3 GB in five minutes live.

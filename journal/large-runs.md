@@ -53,6 +53,16 @@ A batch that waits past its close is dearer than one on time: each reading is lo
 10 s into the collapse, and key scans 9% more. The sender is open-loop and sends its oldest readings first, so once it is more than the lateness behind, all the work goes to refusals.
 No node failed. [Refusals have since been made cheap](goodput.md), and measured on one machine; this run has not been repeated.
 
+## Pauses that chased the subscriber
+
+With each of 50 nodes paused in turn, on slow machines, nearly every delay was under 1 s, but the worst was 2.5 s in one run and 3.8 s in the next (`b6dfda0`). I suspected that day's changes.
+`017963c`, run beside it, gave 5.7 s, though it had once given 449 ms. In all three the delay came as the pauses reached the middle of the list, where the subscribers were.
+
+A subscriber listened to two neighbours in its list, and the pauses went through the list in order. By the client's rules, a pause of 2 s can be a silence of over 2.5 s, which ends a connection.
+The client then turns to the next node, which is about to be paused, and starts from a base with cold links to every partition. A rolling restart would do the same.
+
+The client now walks its list in long steps (`8cf2f1a`). One run on other machines as slow gave 977 ms. Starting a subscription is no quicker than it was.
+
 ## Small partitions
 
 Voltline's load takes 25 to 27 cores in 500 partitions on 51 nodes, against 0.8 in six on three. Each partition gets up to 33 batches a second of about 25 readings.
