@@ -93,5 +93,5 @@ And on 30 of these machines `3595803` had a median of 258 ms and a p99 of 528 on
 
 So the delay about doubles when the machines are half as fast. Meeting the target there needs fewer hops, and a cheaper main loop, which took a third of a node's CPU.
 
-Three runs on those machines were thrown away, and the two that were looked at had reported wrong rows. In each, a slip in the launch had left two fleets of shards sending to one stream, so neither's ledger held all that was saved.
+Three runs on those machines were thrown away, and two of them had reported wrong rows. In each, a slip in the launch had left two fleets of shards sending to one stream, so neither's ledger held all that was saved.
 Once that came of emptying all but one node of an earlier cluster: the survivor took the rest back in, as it should.
