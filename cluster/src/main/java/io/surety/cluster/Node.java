@@ -12,6 +12,7 @@ import io.surety.cluster.gateway.StatusReport;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Formation;
 import io.surety.cluster.net.Messenger;
+import io.surety.platform.HeapBudget;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
 import io.surety.protocol.StreamRoute;
@@ -101,6 +102,11 @@ public final class Node implements Gateway {
     @Override
     public CompletableFuture<Subscription> subscribe(String task, ResultQuery query) {
         return serve(requests -> requests.subscribe(task, query));
+    }
+
+    @Override
+    public HeapBudget heap() {
+        return platform.heap();
     }
 
     @Override

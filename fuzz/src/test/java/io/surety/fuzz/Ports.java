@@ -12,6 +12,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.surety.platform.HeapBudget;
 import io.surety.server.access.Access;
 import io.surety.server.binary.BinaryConnection;
 import io.surety.server.http.Endpoints;
@@ -44,7 +45,7 @@ final class Ports {
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final MeteredGateway gateway = new MeteredGateway(specimen.gateway, registry);
     private final Merger merger = new Merger(gateway, executor);
-    private final MemoryBudget budget = new MemoryBudget(64 << 20);
+    private final MemoryBudget budget = new MemoryBudget(new HeapBudget(1 << 30), 64 << 20);
     private final Endpoints endpoints = new Endpoints(gateway, merger, registry, executor, executor);
     private final HttpPort http =
             new HttpPort(endpoints, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Access.OPEN, budget);

@@ -26,6 +26,9 @@ public interface Platform {
     /** The most heap that the process may use. */
     long heapBytes();
 
+    /** What that heap is held for. */
+    HeapBudget heap();
+
     Disk disk();
 
     Network network();

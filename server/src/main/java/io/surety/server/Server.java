@@ -85,9 +85,10 @@ public final class Server implements AutoCloseable {
         Merger merger = new Merger(gateway, server.merging);
         Endpoints endpoints = new Endpoints(gateway, merger, registry, server.parsers, server.compiler);
         AtomicInteger connections = new AtomicInteger();
-        HttpPort http = new HttpPort(endpoints, httpAddress, access, new MemoryBudget(httpBytes));
-        MemoryBudget binaryBudget = new MemoryBudget(binaryBytes);
-        MqttPort mqtt = new MqttPort(gateway, merger, server.merging, access, new MemoryBudget(MQTT_BUDGET_BYTES));
+        HttpPort http = new HttpPort(endpoints, httpAddress, access, new MemoryBudget(node.heap(), httpBytes));
+        MemoryBudget binaryBudget = new MemoryBudget(node.heap(), binaryBytes);
+        MqttPort mqtt =
+                new MqttPort(gateway, merger, server.merging, access, new MemoryBudget(node.heap(), MQTT_BUDGET_BYTES));
         Listener listener = new Listener(server.accepting, access, bindHost);
         try {
             server.httpPort = listener.listen(

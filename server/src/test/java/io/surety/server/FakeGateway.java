@@ -10,6 +10,7 @@ import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.api.ResultsGoneException;
 import io.surety.cluster.api.Subscription;
+import io.surety.platform.HeapBudget;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.ErrorCode;
@@ -48,6 +49,7 @@ final class FakeGateway implements Gateway {
             600_000);
 
     final Map<List<Long>, Long> saved;
+    final HeapBudget heap = new HeapBudget(4L << 30);
     final AtomicInteger batches = new AtomicInteger();
     final AtomicInteger resultsRead = new AtomicInteger();
     final List<String> calls = new CopyOnWriteArrayList<>();
@@ -136,6 +138,11 @@ final class FakeGateway implements Gateway {
                 subscriptionClosed.complete(null);
             }
         });
+    }
+
+    @Override
+    public HeapBudget heap() {
+        return heap;
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.surety.platform.HeapBudget;
 import io.surety.server.access.Access;
 import io.surety.server.http.Endpoints;
 import io.surety.server.http.HttpPort;
@@ -25,7 +26,7 @@ class UnreadReplyTest {
     private static final int BUDGET_BYTES = 1 << 20;
 
     private final FakeGateway node = new FakeGateway();
-    private final MemoryBudget budget = new MemoryBudget(BUDGET_BYTES);
+    private final MemoryBudget budget = new MemoryBudget(new HeapBudget(1 << 30), BUDGET_BYTES);
     private final EmbeddedChannel channel = new EmbeddedChannel(new ChannelOutboundHandlerAdapter() {
         @Override
         public void flush(ChannelHandlerContext context) {}

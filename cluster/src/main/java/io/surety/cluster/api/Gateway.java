@@ -1,5 +1,6 @@
 package io.surety.cluster.api;
 
+import io.surety.platform.HeapBudget;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
@@ -39,6 +40,9 @@ public interface Gateway {
     CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] batch);
 
     CompletableFuture<Subscription> subscribe(String task, ResultQuery query);
+
+    /** The budget to which requests and replies are charged. */
+    HeapBudget heap();
 
     /** Never fails. */
     CompletableFuture<ClusterStatus> status();

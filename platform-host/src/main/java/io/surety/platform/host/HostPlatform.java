@@ -6,6 +6,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.surety.platform.Clock;
 import io.surety.platform.Cpu;
 import io.surety.platform.Disk;
+import io.surety.platform.HeapBudget;
 import io.surety.platform.Loop;
 import io.surety.platform.Network;
 import io.surety.platform.Platform;
@@ -32,6 +33,7 @@ public final class HostPlatform implements Platform, AutoCloseable {
 
     private final Clock clock = new HostClock();
     private final Cpu cpu = new HostCpu();
+    private final HeapBudget heap = new HeapBudget(Runtime.getRuntime().maxMemory());
     private final RandomGenerator random = new SecureRandom();
     private final ExecutorService blockingCalls = Executors.newCachedThreadPool(threads("blocking"));
     private final Consumer<Throwable> halt;
@@ -122,6 +124,11 @@ public final class HostPlatform implements Platform, AutoCloseable {
     @Override
     public long heapBytes() {
         return Runtime.getRuntime().maxMemory();
+    }
+
+    @Override
+    public HeapBudget heap() {
+        return heap;
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.surety.platform.sim;
 import io.surety.platform.Clock;
 import io.surety.platform.Cpu;
 import io.surety.platform.Disk;
+import io.surety.platform.HeapBudget;
 import io.surety.platform.Loop;
 import io.surety.platform.Network;
 import io.surety.platform.Platform;
@@ -22,6 +23,7 @@ final class SimulatedProcess implements Platform, Clock, Cpu, Network {
 
     private final SimulatedMachine machine;
     private final long heapBytes;
+    private final HeapBudget heap;
     private final EventQueue events;
     private final SimulatedNetwork network;
     private final RandomGenerator random;
@@ -42,6 +44,7 @@ final class SimulatedProcess implements Platform, Clock, Cpu, Network {
             int workers) {
         this.machine = machine;
         this.heapBytes = machine.heapBytes();
+        this.heap = new HeapBudget(heapBytes);
         this.events = events;
         this.network = network;
         this.random = seeds.split();
@@ -161,6 +164,11 @@ final class SimulatedProcess implements Platform, Clock, Cpu, Network {
     @Override
     public long heapBytes() {
         return heapBytes;
+    }
+
+    @Override
+    public HeapBudget heap() {
+        return heap;
     }
 
     @Override

@@ -1,14 +1,17 @@
 package io.surety.server.request;
 
+import io.surety.platform.HeapBudget;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 
-/** Bounds the bytes that requests hold, over all connections. Thread-safe. */
+/** Bounds the bytes that one port's requests hold, and charges them to the node's budget. Thread-safe. */
 public final class MemoryBudget {
+    private final HeapBudget heap;
     private final long totalBytes;
     private long freeBytes;
 
-    public MemoryBudget(long bytes) {
+    public MemoryBudget(HeapBudget heap, long bytes) {
+        this.heap = heap;
         totalBytes = bytes;
         freeBytes = bytes;
     }
@@ -21,6 +24,10 @@ public final class MemoryBudget {
         return new Lease();
     }
 
+    private long roomBytes() {
+        return Math.min(freeBytes, heap.room(HeapBudget.Use.REQUESTS));
+    }
+
     /** One request's share. */
     public final class Lease {
         private long heldBytes;
@@ -29,7 +36,7 @@ public final class MemoryBudget {
 
         public boolean tryTake(long bytes) {
             synchronized (MemoryBudget.this) {
-                if (bytes > freeBytes) {
+                if (bytes > roomBytes()) {
                     return false;
                 }
                 overdraw(bytes);
@@ -54,7 +61,7 @@ public final class MemoryBudget {
                             "this request needs more than the " + (totalBytes >> 20)
                                     + " MiB that this node has for all of them; send it in parts");
                 }
-                if (bytes > Math.max(0, freeBytes)) {
+                if (bytes > Math.max(0, roomBytes())) {
                     throw exhausted();
                 }
             }
@@ -65,12 +72,14 @@ public final class MemoryBudget {
             synchronized (MemoryBudget.this) {
                 freeBytes -= bytes;
                 heldBytes += bytes;
+                heap.charge(HeapBudget.Use.REQUESTS, bytes);
             }
         }
 
         public void release() {
             synchronized (MemoryBudget.this) {
                 freeBytes += heldBytes;
+                heap.charge(HeapBudget.Use.REQUESTS, -heldBytes);
                 heldBytes = 0;
             }
         }

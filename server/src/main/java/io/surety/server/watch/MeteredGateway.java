@@ -10,6 +10,7 @@ import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.api.Subscription;
+import io.surety.platform.HeapBudget;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
@@ -126,6 +127,11 @@ public final class MeteredGateway implements Gateway {
     @Override
     public CompletableFuture<Subscription> subscribe(String task, ResultQuery query) {
         return node.subscribe(task, query);
+    }
+
+    @Override
+    public HeapBudget heap() {
+        return node.heap();
     }
 
     @Override
