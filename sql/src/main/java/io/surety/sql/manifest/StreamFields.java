@@ -59,7 +59,8 @@ public final class StreamFields {
                         && stream.get("value_ranges").choice(VALUE_RANGES) == 1,
                 stream.get("partitions").isPresent()
                         ? (int) stream.get("partitions").wholeNumber(1, StreamDefinition.MAX_PARTITIONS)
-                        : 0);
+                        : 0,
+                List.of());
     }
 
     public static void write(StreamDefinition stream, ObjectNode out) {
