@@ -94,7 +94,7 @@ final class GenerateCommand implements Callable<Integer> {
         long first = Objects.requireNonNullElse(
                 start, accelerated && seconds != null ? now - seconds - ACCELERATED_ENDS_AGO_SECONDS : now + 1);
         long end = seconds == null ? Long.MAX_VALUE : Math.addExact(first, seconds);
-        TraceSpec spec = new TraceSpec(seed, fleet.profile, fleet.homes(), fleet.plugs, first);
+        TraceSpec spec = new TraceSpec(seed, fleet.profile, fleet.homes(), fleet.plugs, first, true);
         Trace trace = aligned ? Trace.alignedShard(spec, shard, shards) : Trace.shard(spec, shard, shards);
         // A live shard that starts after the others joins their trace at the present.
         long from = accelerated ? first : Math.max(first, now + 1);

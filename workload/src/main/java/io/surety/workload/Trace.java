@@ -176,7 +176,10 @@ public final class Trace {
     }
 
     private static long idOfHome(TraceSpec spec, int home) {
-        return Dice.roll(Dice.roll(spec.seed(), 2), home);
+        long seed = Dice.roll(spec.seed(), 2);
+        long id = Dice.roll(seed, home);
+        // The low 32 bits are distinct, as a plug's serial number is, and the next 21 are random.
+        return spec.shortIds() ? ((id >>> 43) << 32) | Integer.toUnsignedLong((home + (int) seed) * 0x9E3779B1) : id;
     }
 
     private static int ratedMilliwatts(long seed) {

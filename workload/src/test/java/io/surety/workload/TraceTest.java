@@ -34,6 +34,19 @@ class TraceTest {
     }
 
     @Test
+    void shortHomeIdsAreDistinctAndSurviveADouble() {
+        Trace trace = Trace.of(new TraceSpec(1, Profile.MOVING, 200_000, 200_000, START, true));
+        long[] ids = IntStream.range(0, trace.plugCount())
+                .mapToLong(trace::homeId)
+                .sorted()
+                .distinct()
+                .toArray();
+        assertThat(ids).hasSize(200_000);
+        assertThat(ids[0]).isNotNegative();
+        assertThat(ids[ids.length - 1]).isBetween(1L << 52, (1L << 53) - 1);
+    }
+
+    @Test
     void alignedShardsMakeUpTheWholeTraceAndKeepToTheirHashes() {
         TraceSpec spec = new TraceSpec(7, Profile.HUGE_HOMES, 640, 4_001, START);
         List<List<Long>> shards = new ArrayList<>();
