@@ -47,6 +47,20 @@ final class InitCommand implements Callable<Integer> {
     @Option(names = "--secrets-only", description = "Stop once the secrets are made, as for a node that joins later.")
     boolean secretsOnly;
 
+    @Option(
+            names = "--shared-name",
+            paramLabel = "HOST",
+            split = ",",
+            description = "Also put this in every node's certificate, as for a load balancer. DIR remembers it.")
+    List<String> sharedNames = List.of();
+
+    @Option(
+            names = "--ca",
+            paramLabel = "FILE",
+            description = "Your own authority's certificate, if you give the nodes a server.pem from it.")
+    @Nullable
+    Path ownAuthority;
+
     @Option(names = "--single-machine", description = "For tests: let nodes on one machine count as separate machines.")
     boolean singleMachine;
 
@@ -74,6 +88,9 @@ final class InitCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     secretsOnly ? "--secrets-only needs --secrets" : "a cluster needs at least 3 nodes");
         }
+        if (secretsDirectory == null && (!sharedNames.isEmpty() || ownAuthority != null)) {
+            throw new IllegalArgumentException("--shared-name and --ca need --secrets");
+        }
         for (String url : urls) {
             if (secretsDirectory == null && url.startsWith("https:")) {
                 throw new IllegalArgumentException(url + " needs --secrets DIR");
@@ -87,13 +104,18 @@ final class InitCommand implements Callable<Integer> {
     }
 
     private Credentials provide(ClusterSecrets secrets) throws IOException {
+        for (String name : sharedNames) {
+            secrets.share(name);
+        }
         for (String url : urls) {
             String host = URI.create(url).getHost().replaceAll("[\\[\\]]", "");
             System.out.println(
                     "The node at " + host + " needs a copy of " + secrets.provide(host) + " as its --secrets.");
         }
-        System.out.println("Clients need " + secrets.authorityFile() + " and one of the .token files beside it.");
-        return Credentials.read(secrets.authorityFile(), secrets.tokenFile(Role.ADMIN));
+        Path authority = ownAuthority == null ? secrets.authorityFile() : ownAuthority;
+        System.out.println(
+                "Clients need " + authority + " and one of the .token files in " + secrets.directory() + ".");
+        return Credentials.read(authority, secrets.tokenFile(Role.ADMIN));
     }
 
     private NodeAddress unformedNodeAt(ClusterApi api, String url) {

@@ -162,6 +162,53 @@ class AccessTest {
     }
 
     @Test
+    void anyoneMayLearnWhetherANodeServesAndNothingMore() throws Exception {
+        try (HttpClient http = HttpClient.newBuilder()
+                .sslContext(as(Role.READ).tls().orElseThrow())
+                .build()) {
+            HttpRequest health = HttpRequest.newBuilder(URI.create(urls.getFirst() + "/health"))
+                    .build();
+            HttpResponse<String> reply = http.send(health, HttpResponse.BodyHandlers.ofString());
+            assertThat(reply.statusCode()).isEqualTo(200);
+            assertThat(reply.body()).isEqualTo("{\"serving\":true}\n");
+            gateway.serving = false;
+            while (reply.statusCode() == 200) {
+                Thread.sleep(50);
+                reply = http.send(health, HttpResponse.BodyHandlers.ofString());
+            }
+            assertThat(reply.statusCode()).isEqualTo(503);
+            assertThat(reply.body()).doesNotContain("catching up");
+        }
+    }
+
+    @Test
+    void aSharedNameIsInEveryLaterCertificate() throws Exception {
+        ours.share("localhost");
+        assertThatThrownBy(() -> ours.provide(HOST)).hasMessageContaining("made without the name localhost");
+        Path node = new ClusterSecrets(ours.directory()).provide("another.example");
+        try (Server behind = Server.start(gateway, NodeSecrets.read(node).clients(), HOST, 0, 0, 0)) {
+            assertThat(new ClusterApi(List.of("https://localhost:" + behind.httpPort()), as(Role.READ)).status())
+                    .contains("serving");
+        }
+        assertThatThrownBy(() -> ours.share("lb.example:443")).hasMessageContaining("is not a host name");
+    }
+
+    @Test
+    void clientsAreShownACertificateFromYourOwnAuthority() throws Exception {
+        Path node = ours.provide(HOST);
+        Files.copy(theirs.provide(HOST).resolve("node.pem"), node.resolve("server.pem"));
+        assertThatThrownBy(() -> NodeSecrets.read(node)).hasMessageContaining("server.key");
+        Files.copy(theirs.provide(HOST).resolve("node.key"), node.resolve("server.key"));
+        try (Server own = Server.start(gateway, NodeSecrets.read(node).clients(), HOST, 0, 0, 0)) {
+            List<String> url = List.of("https://" + HOST + ":" + own.httpPort());
+            assertThat(new ClusterApi(url, Credentials.read(theirs.authorityFile(), ours.tokenFile(Role.READ)))
+                            .status())
+                    .contains("serving");
+            assertThatThrownBy(new ClusterApi(url, as(Role.READ))::status).hasMessageContaining("is not trusted");
+        }
+    }
+
+    @Test
     void aTokenGoesOnlyToANodeThatProvesItsName() throws IOException {
         Credentials suspicious = Credentials.read(theirs.authorityFile(), ours.tokenFile(Role.ADMIN));
         assertThatThrownBy(new ClusterApi(urls, suspicious)::status).hasMessageContaining("is not trusted");
@@ -195,8 +242,11 @@ class AccessTest {
         try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             port = probe.getLocalPort();
         }
-        PeerTls member = NodeSecrets.read(ours.provide(HOST)).peers();
         Path foreign = theirs.provide(HOST);
+        // The authority that clients trust has no say among peers.
+        Files.copy(foreign.resolve("node.pem"), ours.provide(HOST).resolve("server.pem"));
+        Files.copy(foreign.resolve("node.key"), ours.provide(HOST).resolve("server.key"));
+        PeerTls member = NodeSecrets.read(ours.provide(HOST)).peers();
         PeerTls trustingStranger =
                 PeerTls.read(ours.authorityFile(), foreign.resolve("node.pem"), foreign.resolve("node.key"));
         BlockingQueue<byte[]> heard = new LinkedBlockingQueue<>();

@@ -78,6 +78,22 @@ class HttpTest {
     }
 
     @Test
+    void answersHeadAsGetWithNoBody() throws Exception {
+        String length = "content-length: "
+                + call("GET /v1/manifest", "").split("\r\n\r\n", 2)[1].length();
+        String[] replies = rest(send("HEAD %s HTTP/1.1\r\n\r\n"
+                        .repeat(3)
+                        .formatted("/v1/manifest", "/v1/tasks/t/results", "/v1/apply")))
+                .split("\r\n\r\n", -1);
+        assertThat(replies).hasSize(4).endsWith("");
+        assertThat(replies[0]).startsWith("HTTP/1.1 200").contains(length);
+        assertThat(replies[1]).startsWith("HTTP/1.1 200").contains("x-ndjson");
+        assertThat(replies[2]).startsWith("HTTP/1.1 405");
+        gateway.subscriptionClosed.get();
+        assertThat(call("PUT /v1/manifest", "")).contains("allow: GET, HEAD");
+    }
+
+    @Test
     void givesEveryRowAVerdict() throws IOException {
         assertThat(call(READINGS, "ts,home,load\n1,1,1\n1,1,1\n\n-1,2,1\n-1,3,1\n1,4,NaN\n1,1,2\n", CSV))
                 .contains(" 200 ")

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.HexFormat;
+import java.util.List;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -66,28 +67,39 @@ final class Authority {
         return sign(draft, keys, keys.getPrivate());
     }
 
-    /** An identity with which the node at this host both serves and calls its peers. */
-    static Identity issue(Identity authority, String host) throws IOException, GeneralSecurityException {
+    /** An identity with which the node with these host names both serves and calls its peers. */
+    static Identity issue(Identity authority, List<String> hosts) throws IOException, GeneralSecurityException {
         if (!(parse(authority.certificate) instanceof X509CertificateHolder issuer)
                 || !(parse(authority.key) instanceof PrivateKeyInfo key)) {
             throw new IOException("the authority's certificate or key is not in PEM form");
         }
         KeyPair keys = newKeys();
-        int kind = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host)
-                ? GeneralName.iPAddress
-                : GeneralName.dNSName;
+        GeneralName[] names = hosts.stream().distinct().map(Authority::name).toArray(GeneralName[]::new);
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         X509v3CertificateBuilder draft = draft(issuer.getSubject(), new X500Name("CN=Surety node"), keys, NODE_LIFE)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
-                .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(new GeneralName(kind, host)))
+                .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
                 .addExtension(
                         Extension.authorityKeyIdentifier,
                         false,
                         new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(issuer));
         return sign(
                 draft, keys, KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(key.getEncoded())));
+    }
+
+    static boolean names(String certificate, String host) throws IOException {
+        if (!(parse(certificate) instanceof X509CertificateHolder holder)) {
+            throw new IOException("a node's certificate is not in PEM form");
+        }
+        GeneralNames names = GeneralNames.fromExtensions(holder.getExtensions(), Extension.subjectAlternativeName);
+        return names != null && List.of(names.getNames()).contains(name(host));
+    }
+
+    private static GeneralName name(String host) {
+        boolean address = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
+        return new GeneralName(address ? GeneralName.iPAddress : GeneralName.dNSName, host);
     }
 
     private static KeyPair newKeys() throws GeneralSecurityException {

@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
  * One call of the HTTP interface. Its handler starts on an I/O thread, so it must hand any real work to another.
  *
  * @param path whose one group, if any, is the request's name
- * @param roles any of which may call it
+ * @param roles any of which may call it; empty if it needs no token
  */
 record Endpoint(
         HttpMethod method,
@@ -20,4 +20,10 @@ record Endpoint(
         Set<Role> roles,
         List<String> parameters,
         long maxBodyBytes,
-        Function<Request, CompletableFuture<Reply>> handler) {}
+        Function<Request, CompletableFuture<Reply>> handler) {
+
+    /** HEAD is answered as GET is, and the codec leaves out the body. */
+    List<HttpMethod> methods() {
+        return method.equals(HttpMethod.GET) ? List.of(method, HttpMethod.HEAD) : List.of(method);
+    }
+}

@@ -38,6 +38,7 @@ public final class Endpoints {
         ControlCalls control = new ControlCalls(gateway);
         MetricsCall metrics = new MetricsCall(gateway, registry, compiler);
         TopCall top = new TopCall(gateway, compiler);
+        HealthCall health = new HealthCall(gateway);
         table = List.of(
                 new Endpoint(
                         POST,
@@ -67,6 +68,7 @@ public final class Endpoints {
                         List.of(),
                         MAX_DOCUMENT_BYTES,
                         _ -> control.status()),
+                new Endpoint(GET, path("/health"), Set.of(), List.of(), 0, _ -> health.get()),
                 endpoint(GET, "/metrics", _ -> metrics.get()),
                 endpoint(GET, "/v1/tasks/NAME/top", top::get, "by", "order", "limit"),
                 endpoint(GET, "/", _ -> DashboardFiles.get("index.html")),

@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
@@ -100,25 +101,32 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void begin(Channel channel, HttpRequest head) {
         port.guard.check(head.headers());
-        Role role = port.access.roleOf(Authorization.token(head.headers()));
         QueryStringDecoder uri = new QueryStringDecoder(head.uri());
         List<Endpoint> atPath = port.endpoints.at(uri.rawPath());
+        Endpoint endpoint = atPath.stream()
+                .filter(each -> each.methods().contains(head.method()))
+                .findFirst()
+                .orElse(null);
+        if (endpoint == null || !endpoint.roles().isEmpty()) {
+            Role role = port.access.roleOf(Authorization.token(head.headers()));
+            if (endpoint != null) {
+                role.require(endpoint.roles());
+            }
+        }
         if (atPath.isEmpty()) {
             throw new SuretyException(ErrorCode.NOT_FOUND, "there is nothing at " + uri.rawPath());
         }
-        Endpoint endpoint = atPath.stream()
-                .filter(each -> each.method().equals(head.method()))
-                .findFirst()
-                .orElse(null);
         if (endpoint == null) {
-            String allowed = atPath.stream().map(each -> each.method().name()).collect(Collectors.joining(", "));
+            String allowed = atPath.stream()
+                    .flatMap(each -> each.methods().stream())
+                    .map(HttpMethod::name)
+                    .collect(Collectors.joining(", "));
             FullHttpResponse response = response(Reply.error(new SuretyException(
                     ErrorCode.METHOD_NOT_ALLOWED, uri.rawPath() + " takes " + allowed + ", not " + head.method())));
             response.headers().set(HttpHeaderNames.ALLOW, allowed);
             refuse(channel, response);
             return;
         }
-        role.require(endpoint.roles());
         Matcher path = endpoint.path().matcher(uri.rawPath());
         String name = path.matches() && path.groupCount() > 0
                 ? Parameters.decode(path.group(1).replace("+", "%2B"))
@@ -158,11 +166,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 HttpUtil.setTransferEncodingChunked(response, chunked);
                 HttpUtil.setKeepAlive(response, keepAlive && chunked);
                 var _ = channel.writeAndFlush(response);
-                stream = new ResultStream(
-                        channel,
-                        lines.subscription(),
-                        () -> finish(channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT), keepAlive && chunked));
-                stream.start();
+                Runnable end =
+                        () -> finish(channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT), keepAlive && chunked);
+                if (request.head().method().equals(HttpMethod.HEAD)) {
+                    lines.subscription().close();
+                    end.run();
+                } else {
+                    stream = new ResultStream(channel, lines.subscription(), end);
+                    stream.start();
+                }
             }
         }
     }
