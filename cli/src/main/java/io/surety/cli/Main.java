@@ -25,6 +25,7 @@ import picocli.CommandLine.ScopeType;
             DrainCommand.class,
             RemoveCommand.class,
             ApplyCommand.class,
+            DeleteCommand.class,
             IngestCommand.class,
             ResultsCommand.class,
             StatusCommand.class,
@@ -41,6 +42,9 @@ public final class Main {
             description = "Show this help.")
     boolean help;
 
+    @Option(names = "--version", versionHelp = true, description = "Show the version.")
+    boolean version;
+
     private Main() {}
 
     public static void main(String[] arguments) {
@@ -48,8 +52,9 @@ public final class Main {
     }
 
     static CommandLine commandLine() {
-        return new CommandLine(new Main())
-                .setCaseInsensitiveEnumValuesAllowed(true)
+        CommandLine line = new CommandLine(new Main());
+        line.getCommandSpec().version("surety " + Main.class.getPackage().getImplementationVersion());
+        return line.setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionExceptionHandler((failure, command, parsed) -> {
                     command.getErr().println("surety: " + explain(failure));
                     return 1;

@@ -74,6 +74,14 @@ public final class ClusterApi {
                 "{\"now\": " + now + "}");
     }
 
+    public void deleteTask(String name) throws InterruptedException {
+        delete("/v1/tasks/" + URLEncoder.encode(name, UTF_8));
+    }
+
+    public void deleteStream(String name) throws InterruptedException {
+        delete("/v1/streams/" + URLEncoder.encode(name, UTF_8));
+    }
+
     public void removeNode(String id) throws InterruptedException {
         delete("/v1/nodes/" + URLEncoder.encode(id, UTF_8));
     }

@@ -87,6 +87,9 @@ class SecuredClusterTest {
                 .contains("41.5");
         assertThat(dir.resolve("1.log")).content().doesNotContain(reader.token());
         homesSendAgainAfterReconnecting(dir);
+        assertThat(run(dir, "admin", "delete stream readings")).startsWith("surety: ");
+        assertThat(run(dir, "admin", "delete task fleet_now")).contains("Deleted task fleet_now.");
+        assertThat(run(dir, "read", "status")).contains("outliers_1h").doesNotContain("\nfleet_now");
 
         nodes.getLast().destroyForcibly().waitFor();
         Process waiting = start(surety(dir, "status --wait --ca s/ca.pem --token-file s/read.token --url " + url(1)));
