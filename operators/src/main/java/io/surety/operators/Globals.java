@@ -1,12 +1,16 @@
 package io.surety.operators;
 
+import io.surety.operators.expression.Numbers;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.query.plan.GlobalAggregate;
 import io.surety.query.plan.QueryPlan;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +32,20 @@ public record Globals(
             values.add(global.kind() == GlobalAggregate.Kind.COUNT ? Long.valueOf(0) : null);
         }
         return new Globals(values, 0, 0, null);
+    }
+
+    /**
+     * The SUM or AVG of a window that has readings.
+     *
+     * @throws ArithmeticException if it does not fit its type
+     */
+    public static long ofTotal(GlobalAggregate aggregate, long count, BigInteger sum) {
+        if (!Numbers.isDouble(aggregate.type())) {
+            return sum.longValueExact();
+        }
+        int scale = Objects.requireNonNull(aggregate.measure().value()).type().scale();
+        return Numbers.bits(
+                Numbers.quotient(new BigDecimal(sum, scale), aggregate.kind() == GlobalAggregate.Kind.AVG ? count : 1));
     }
 
     public byte[] encode() {

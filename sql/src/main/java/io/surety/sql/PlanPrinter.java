@@ -37,7 +37,8 @@ final class PlanPrinter {
     }
 
     private List<String> print() {
-        lines.add("a result every " + Durations.format(plan.slideSeconds() * 1000));
+        lines.add("a result every " + Durations.format(plan.slideSeconds() * 1000)
+                + (plan.offsetSeconds() == 0 ? "" : ", offset by " + Durations.format(plan.offsetSeconds() * 1000)));
         for (GlobalAggregate global : plan.globals()) {
             lines.add("from value-range counts: " + global.name() + " = "
                     + aggregate(global.kind(), global.quantile(), measure(global.measure())) + " over "
@@ -96,7 +97,8 @@ final class PlanPrinter {
     private String aggregate(WindowAggregate aggregate) {
         WindowAggregate.Bound bound = aggregate.bound();
         if (bound == null) {
-            return aggregate(aggregate.kind(), aggregate.quantile(), measure(aggregate.measure()));
+            return part(aggregate.part())
+                    + aggregate(aggregate.kind(), aggregate.quantile(), measure(aggregate.measure()));
         }
         return aggregate(WindowAggregate.Kind.QUANTILE, aggregate.quantile(), measure(aggregate.measure()))
                 + (bound.inclusive() ? " >= " : " > ") + text(bound.value(), false) + " by counting";
@@ -104,7 +106,12 @@ final class PlanPrinter {
 
     private static String aggregate(Stage.Aggregate aggregate) {
         String weight = aggregate.weightColumn() < 0 ? "" : " times $" + aggregate.weightColumn();
-        return aggregate(aggregate.kind(), aggregate.quantile(), "$" + aggregate.column() + weight);
+        String argument = (aggregate.merges() ? "parts from $" : "$") + aggregate.column() + weight;
+        return part(aggregate.part()) + aggregate(aggregate.kind(), aggregate.quantile(), argument);
+    }
+
+    private static String part(int part) {
+        return part == 0 ? "" : "part " + part + " of ";
     }
 
     private static String aggregate(Enum<?> kind, BigDecimal quantile, String argument) {

@@ -136,7 +136,8 @@ class PlannerTest {
             SELECT COUNT(*) FROM $W GROUP BY window_end, load                        | only by window_end and the stream's key
             SELECT COUNT(*) FROM $W GROUP BY window_end, ROLLUP(home)                | ROLLUP is not supported
             SELECT STDDEV_POP(load) FROM $W GROUP BY window_end                      | column 8: STDDEV_POP is not supported
-            SELECT COUNT(DISTINCT plug) FROM $W GROUP BY window_end                  | column 8: DISTINCT is not supported
+            SELECT SUM(DISTINCT plug) FROM $W GROUP BY window_end                    | column 8: DISTINCT is supported only in COUNT
+            SELECT COUNT(DISTINCT home, plug) FROM $W GROUP BY window_end            | column 8: COUNT takes one argument
             SELECT SQRT(SUM(load)) FROM $W GROUP BY window_end                       | column 8: SQRT is not supported
             SELECT SUM(load * 1e0) FROM $W GROUP BY window_end                       | aggregated as exact numbers
             SELECT SUM(load * 0.0000000000000001) FROM $W GROUP BY window_end        | needs 19 decimal places
@@ -144,7 +145,6 @@ class PlannerTest {
             SELECT CAST(m AS VARCHAR) FROM $P                                        | CAST can give
             SELECT CAST(MAX(ts) AS TIMESTAMP(0)) FROM $W GROUP BY window_end         | CAST can give
             SELECT CAST(m AS BIGINT FORMAT '9') FROM $P                              | FORMAT is not supported
-            SELECT PERCENTILE_DISC(0.9) WITHIN GROUP (ORDER BY ts DESC) FROM $W GROUP BY window_end | DESC needs a number
             SELECT SUM(m) OVER (PARTITION BY home) FROM $P                           | OVER is not supported
             SELECT DISTINCT home FROM $P                                             | DISTINCT is not supported
             SELECT home FROM $P UNION ALL SELECT home FROM $P                        | UNION is not supported
@@ -188,7 +188,7 @@ class PlannerTest {
             INTERVAL '-1' SECOND, INTERVAL '1' HOUR                     | whole seconds
             INTERVAL '1' HOUR, INTERVAL '1' SECOND                      | takes the slide first
             INTERVAL '1' SECOND, INTERVAL '1' MONTH                     | no fixed length
-            INTERVAL '1' SECOND, INTERVAL '1' HOUR, INTERVAL '1' SECOND | offsets
+            INTERVAL '1' SECOND, INTERVAL '1' HOUR, INTERVAL '0.5' SECOND | column 98: an offset is whole seconds
             INTERVAL '2' SECOND, INTERVAL '1' HOUR                      | share one slide
             """)
     void refusesWindows(String intervals, String detail) {

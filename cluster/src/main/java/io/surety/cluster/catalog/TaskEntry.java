@@ -41,13 +41,12 @@ public record TaskEntry(
 
     /** The first window_end past a slide. */
     public long resultAfter(long slide) {
-        long slideSeconds = plan().slideSeconds();
-        return (Math.floorDiv(slide, slideSeconds) + 1) * slideSeconds;
+        return plan().resultAfter(slide);
     }
 
     /** The last window_end at or before a slide, which may be before the task's first. */
     public long resultThrough(long slide) {
-        return resultAfter(slide) - plan().slideSeconds();
+        return plan().resultThrough(slide);
     }
 
     /** The contract of a slide, and the last slide that it holds for. */

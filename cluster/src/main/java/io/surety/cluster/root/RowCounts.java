@@ -1,5 +1,6 @@
 package io.surety.cluster.root;
 
+import io.surety.query.plan.QueryPlan;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -28,9 +29,9 @@ final class RowCounts {
     }
 
     /** At the last result up to a slide; unknown if the partition went past that one without a word. */
-    long at(long slide, long slideSeconds) {
-        long result = slide - Math.floorMod(slide, slideSeconds);
-        Map.Entry<Long, Long> noted = bySlide.lowerEntry(result + slideSeconds);
+    long at(long slide, QueryPlan plan) {
+        long result = plan.resultThrough(slide);
+        Map.Entry<Long, Long> noted = bySlide.lowerEntry(plan.resultAfter(slide));
         return noted != null && noted.getKey() >= result ? noted.getValue() : UNKNOWN;
     }
 

@@ -106,7 +106,7 @@ final class RowProgress {
     }
 
     List<Long> countsAt(TaskEntry task, long slide) {
-        return byNumber(followed -> followed.counts.at(slide, task.plan().slideSeconds()), UNKNOWN);
+        return byNumber(followed -> followed.counts.at(slide, task.plan()), UNKNOWN);
     }
 
     String waitingFor(long slide) {

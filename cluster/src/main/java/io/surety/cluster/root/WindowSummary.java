@@ -2,6 +2,7 @@ package io.surety.cluster.root;
 
 import io.surety.cluster.catalog.GlobalWindow;
 import io.surety.operators.Globals;
+import io.surety.operators.expression.Numbers;
 import io.surety.query.plan.GlobalAggregate;
 import io.surety.query.plan.QueryPlan;
 import java.math.BigDecimal;
@@ -35,7 +36,9 @@ record WindowSummary(
         String failure = null;
         for (GlobalAggregate aggregate : plan.globals()) {
             WindowSummary summary = summaries.apply(GlobalWindow.of(aggregate));
-            boolean overflows = aggregate.kind() == GlobalAggregate.Kind.SUM && summary.sum.bitLength() >= Long.SIZE;
+            boolean overflows = aggregate.kind() == GlobalAggregate.Kind.SUM
+                    && !Numbers.isDouble(aggregate.type())
+                    && summary.sum.bitLength() >= Long.SIZE;
             if (summary.failures > 0) {
                 failure = aggregate.name() + " cannot be computed for " + summary.failures
                         + " readings: overflow or division by zero";
@@ -45,7 +48,10 @@ record WindowSummary(
             values.add(
                     switch (aggregate.kind()) {
                         case COUNT -> Long.valueOf(summary.count);
-                        case SUM -> summary.count == 0 || overflows ? null : Long.valueOf(summary.sum.longValue());
+                        case SUM, AVG ->
+                            summary.count == 0 || overflows
+                                    ? null
+                                    : Long.valueOf(Globals.ofTotal(aggregate, summary.count, summary.sum));
                         case QUANTILE ->
                             summary.count == 0
                                     ? null

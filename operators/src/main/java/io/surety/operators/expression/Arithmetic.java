@@ -51,18 +51,42 @@ final class Arithmetic {
 
     private long exact(long left, long right) {
         return switch (operator) {
-            case ADD -> Math.addExact(left, right);
-            case SUBTRACT -> Math.subtractExact(left, right);
+            case ADD, SUBTRACT, REMAINDER ->
+                leftType.scale() == rightScale ? ofOneScale(left, right) : ofTwoScales(left, right);
             case MULTIPLY -> Math.multiplyExact(left, right);
             case DIVIDE ->
                 type.kind() == ColumnType.Kind.BIGINT ? Math.divideExact(left, right) : divideDecimals(left, right);
-            case REMAINDER -> left % right;
             case ABS -> Math.absExact(left);
             case FLOOR -> Math.floorDiv(left, Numbers.powerOfTen(leftType.scale()));
             case CEIL -> Math.ceilDiv(left, Numbers.powerOfTen(leftType.scale()));
             case CAST -> withinPrecision(rescale(left));
             default -> throw new IllegalArgumentException(operator + " is not arithmetic");
         };
+    }
+
+    private long ofOneScale(long left, long right) {
+        return switch (operator) {
+            case ADD -> Math.addExact(left, right);
+            case SUBTRACT -> Math.subtractExact(left, right);
+            default -> left % right;
+        };
+    }
+
+    /** The result may fit where the coarser operand, at the finer scale, does not. */
+    private long ofTwoScales(long left, long right) {
+        long leftFactor = Numbers.powerOfTen(type.scale() - leftType.scale());
+        long rightFactor = Numbers.powerOfTen(type.scale() - rightScale);
+        if (Numbers.productFits(left, leftFactor) && Numbers.productFits(right, rightFactor)) {
+            return ofOneScale(left * leftFactor, right * rightFactor);
+        }
+        BigDecimal first = BigDecimal.valueOf(left, leftType.scale());
+        BigDecimal second = BigDecimal.valueOf(right, rightScale);
+        return unscaled(
+                switch (operator) {
+                    case ADD -> first.add(second);
+                    case SUBTRACT -> first.subtract(second);
+                    default -> first.remainder(second);
+                });
     }
 
     private long approximate(long leftBits, long rightBits) {
@@ -72,7 +96,8 @@ final class Arithmetic {
             case ADD -> left + right;
             case SUBTRACT -> left - right;
             case MULTIPLY -> left * right;
-            case DIVIDE -> left / right;
+            case DIVIDE ->
+                Numbers.isDouble(leftType) ? left / right : Numbers.quotient(leftBits, leftType.scale(), rightBits);
             case REMAINDER -> left % right;
             case ABS -> Math.abs(left);
             case FLOOR -> Math.floor(left);

@@ -2,6 +2,7 @@ package io.surety.operators.expression;
 
 import io.surety.protocol.ColumnType;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.stream.LongStream;
 
 /** Conversions of numbers that are held in a long. */
@@ -32,9 +33,29 @@ public final class Numbers {
 
     /** The nearest double to an exact number. */
     static double toDouble(long unscaled, int scale) {
-        return unscaled > -LARGEST_EXACT_DOUBLE && unscaled < LARGEST_EXACT_DOUBLE
-                ? unscaled / (double) powerOfTen(scale)
-                : BigDecimal.valueOf(unscaled, scale).doubleValue();
+        return quotient(unscaled, scale, 1);
+    }
+
+    /** The nearest double to an exact number over a positive divisor. Converting first would round twice. */
+    public static double quotient(long unscaled, int scale, long divisor) {
+        double whole = (double) divisor * (double) powerOfTen(scale);
+        return unscaled > -LARGEST_EXACT_DOUBLE
+                        && unscaled < LARGEST_EXACT_DOUBLE
+                        && whole < (double) LARGEST_EXACT_DOUBLE
+                ? unscaled / whole
+                : quotient(BigDecimal.valueOf(unscaled, scale), divisor);
+    }
+
+    /** The same for a dividend of any size, whose scale is not negative. */
+    public static double quotient(BigDecimal dividend, long divisor) {
+        BigInteger above = dividend.unscaledValue().abs();
+        BigInteger below = BigInteger.TEN.pow(dividend.scale()).multiply(BigInteger.valueOf(divisor));
+        // With bits to spare, of which the last says whether anything was left over, one rounding is the right one.
+        int shift = Long.SIZE + below.bitLength() - above.bitLength();
+        BigInteger[] division =
+                above.shiftLeft(Math.max(0, shift)).divideAndRemainder(below.shiftLeft(Math.max(0, -shift)));
+        BigInteger bits = division[1].signum() == 0 ? division[0] : division[0].setBit(0);
+        return dividend.signum() * Math.scalb(bits.doubleValue(), -shift);
     }
 
     /** Whether a product fits 64 bits. */

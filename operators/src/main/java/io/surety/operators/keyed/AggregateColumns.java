@@ -3,16 +3,18 @@ package io.surety.operators.keyed;
 import io.surety.operators.Slice;
 import io.surety.operators.expression.Scalars;
 import io.surety.operators.keyed.aggregate.Accumulator;
+import io.surety.operators.keyed.aggregate.Aggregator;
+import io.surety.operators.keyed.aggregate.Aggregators;
 import io.surety.operators.keyed.aggregate.Counts;
 import io.surety.operators.keyed.aggregate.Extremes;
 import io.surety.operators.keyed.aggregate.GroupSet;
-import io.surety.operators.keyed.aggregate.Sums;
 import io.surety.operators.keyed.ordered.OrderedCounts;
 import io.surety.operators.keyed.threshold.BandLimits;
 import io.surety.operators.keyed.threshold.Thresholds;
 import io.surety.query.plan.Expression;
 import io.surety.query.plan.Measure;
 import io.surety.query.plan.Quantile;
+import io.surety.query.plan.QueryPlan;
 import io.surety.query.plan.WindowAggregate;
 import io.surety.query.plan.WindowAggregation;
 import java.util.ArrayList;
@@ -41,22 +43,22 @@ final class AggregateColumns {
     }
 
     private final WindowAggregation plan;
-    private final long slideSeconds;
+    private final QueryPlan query;
     private final BlockWindow window;
     private final GroupSet touched;
     private final BandLimits limits;
     private final List<Column> columns = new ArrayList<>();
     private final List<Comparison> comparisons = new ArrayList<>();
-    private final List<Sums> sums = new ArrayList<>();
+    private final List<Aggregator> finished = new ArrayList<>();
+    private final Map<WindowAggregate, Aggregator> ofParts = new HashMap<>();
     private final Map<Measure, OrderedCounts> orderedCounts = new HashMap<>();
     private final Accumulator presence;
     private @Nullable Accumulator ofEveryReading;
     private boolean nullnessChanged;
 
-    AggregateColumns(
-            WindowAggregation plan, long slideSeconds, BlockWindow window, GroupSet touched, BandLimits limits) {
+    AggregateColumns(WindowAggregation plan, QueryPlan query, BlockWindow window, GroupSet touched, BandLimits limits) {
         this.plan = plan;
-        this.slideSeconds = slideSeconds;
+        this.query = query;
         this.window = window;
         this.touched = touched;
         this.limits = limits;
@@ -75,8 +77,8 @@ final class AggregateColumns {
     }
 
     boolean overflows(int group) {
-        for (int i = 0; i < sums.size(); i++) {
-            if (sums.get(i).overflows(group)) {
+        for (int i = 0; i < finished.size(); i++) {
+            if (finished.get(i).overflows(group)) {
                 return true;
             }
         }
@@ -120,17 +122,10 @@ final class AggregateColumns {
     private Column columnOf(WindowAggregate aggregate) {
         Measure measure = aggregate.measure();
         return switch (aggregate.kind()) {
-            case COUNT -> new Column(_ -> false, register(measure, new Counts())::count);
-            case SUM -> {
-                Sums sum = register(measure, new Sums());
-                sums.add(sum);
-                yield new Column(group -> sum.isEmpty(group) || sum.overflows(group), sum::sum);
-            }
             case MIN, MAX -> {
                 boolean greatest = aggregate.kind() == WindowAggregate.Kind.MAX;
                 Extremes extremes = register(
-                        measure,
-                        new Extremes(greatest, window.readingsOf(measure), plan.windowSeconds(), slideSeconds));
+                        measure, new Extremes(greatest, window.readingsOf(measure), plan.windowSeconds(), query));
                 yield new Column(extremes::isEmpty, extremes::extreme);
             }
             case QUANTILE -> {
@@ -139,7 +134,26 @@ final class AggregateColumns {
                 yield new Column(counts::isEmpty, counts.select(Quantile.of(aggregate.quantile())));
             }
             case QUANTILE_EXCEEDS -> comparisonOf(aggregate);
+            default -> aggregate.part() == 0 ? resultOf(aggregate) : partOf(aggregate);
         };
+    }
+
+    private Column resultOf(WindowAggregate aggregate) {
+        Aggregator aggregator = aggregatorOf(aggregate);
+        finished.add(aggregator);
+        return new Column(group -> aggregator.isNull(group) || aggregator.overflows(group), aggregator::finish);
+    }
+
+    private Column partOf(WindowAggregate part) {
+        WindowAggregate whole = new WindowAggregate(part.kind(), part.measure(), part.quantile(), null, part.type());
+        Aggregator aggregator = ofParts.computeIfAbsent(whole, this::aggregatorOf);
+        return new Column(_ -> false, group -> aggregator.part(group, part.part() - 1));
+    }
+
+    private Aggregator aggregatorOf(WindowAggregate aggregate) {
+        return register(
+                aggregate.measure(),
+                Aggregators.of(aggregate.kind(), aggregate.quantile(), aggregate.argumentType(), aggregate.type()));
     }
 
     private Column comparisonOf(WindowAggregate aggregate) {

@@ -20,10 +20,12 @@ import io.surety.storage.block.Block;
 import io.surety.storage.block.BlockSource;
 import io.surety.storage.block.HashKeyTable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -272,6 +274,13 @@ final class BlockWindow {
         boolean sorted = isSorted(measure);
         if (sorted && isUnfiltered(measure)) {
             return GroupedValues.ofSortColumn(block, sortColumn, groups);
+        }
+        if (values.isText()) {
+            int[] rows = IntStream.range(0, size).filter(values::hasValue).toArray();
+            return GroupedValues.ofTexts(
+                    rows.length,
+                    Arrays.stream(rows).map(row -> groups[row]).toArray(),
+                    Arrays.stream(rows).mapToObj(row -> values.texts()[row]).toArray(String[]::new));
         }
         if (values.allValues()) {
             return new GroupedValues(size, groups, values.numbers(), sorted);

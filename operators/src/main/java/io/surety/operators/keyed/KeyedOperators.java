@@ -77,11 +77,11 @@ public final class KeyedOperators {
         this.sliceReadings = sliceReadings;
         ofEmptyWindows = Globals.ofEmptyWindows(plan);
         windows = keyed.windows().stream()
-                .map(window -> new WindowRows(window, plan.slideSeconds(), blocks, origin, limits))
+                .map(window -> new WindowRows(window, plan, blocks, origin, limits))
                 .toList();
         rows = new PartitionRows(keyed);
         if (position >= this.firstResult) {
-            target = new Target(roundDown(position, plan.slideSeconds()), globals);
+            target = new Target(plan.resultThrough(position), globals);
         }
     }
 
@@ -148,13 +148,13 @@ public final class KeyedOperators {
 
     /** Whether the operators stand at a result, with a window that can be saved. */
     public boolean canCheckpoint() {
-        long end = roundDown(position, plan.slideSeconds());
+        long end = plan.resultThrough(position);
         return target == null && windows.stream().anyMatch(each -> each.window().canWrite(end));
     }
 
     /** What spares later operators of the same partition and plan most of their loading. */
     public byte[] checkpoint() {
-        long end = roundDown(position, plan.slideSeconds());
+        long end = plan.resultThrough(position);
         ByteWriter out = new ByteWriter().putSigned(end);
         for (WindowRows each : windows) {
             ByteWriter saved = new ByteWriter();
@@ -184,13 +184,15 @@ public final class KeyedOperators {
 
     /** Whether a checkpoint makes them read blocks before {@link #readsAfter}. If those are gone, start without it. */
     public boolean needsOlderBlocks() {
-        long end = roundDown(position, plan.slideSeconds());
+        long end = plan.resultThrough(position);
         return windows.stream().anyMatch(each -> each.window().holdsOlderBlocks(end));
     }
 
     /** The slide from which a reader replays changes to have the rows at {@code windowEnd}. It needs none before it. */
     public static long baseOf(QueryPlan plan, long firstResult, long windowEnd) {
-        return Math.max(resultFrom(plan, firstResult), roundDown(windowEnd, resultFrom(plan, BASE_SECONDS)));
+        long period = Math.ceilDiv(BASE_SECONDS, plan.slideSeconds()) * plan.slideSeconds();
+        return Math.max(
+                resultFrom(plan, firstResult), windowEnd - Math.floorMod(windowEnd - plan.offsetSeconds(), period));
     }
 
     /**
@@ -198,7 +200,7 @@ public final class KeyedOperators {
      * is one window before that result, which is before the position where results are more than a second apart.
      */
     public static long readsAfter(QueryPlan plan, long position) {
-        return roundDown(position, plan.slideSeconds())
+        return plan.resultThrough(position)
                 - Objects.requireNonNull(plan.keyed()).longestWindowSeconds();
     }
 
@@ -305,12 +307,8 @@ public final class KeyedOperators {
         return found >= 0 ? found : -found - 1;
     }
 
-    /** The first multiple of the plan's slide at or after {@code slide}. */
+    /** The first window_end at or after {@code slide}. */
     private static long resultFrom(QueryPlan plan, long slide) {
-        return Math.ceilDiv(slide, plan.slideSeconds()) * plan.slideSeconds();
-    }
-
-    private static long roundDown(long slide, long period) {
-        return slide - Math.floorMod(slide, period);
+        return slide + Math.floorMod(plan.offsetSeconds() - slide, plan.slideSeconds());
     }
 }

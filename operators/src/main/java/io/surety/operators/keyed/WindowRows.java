@@ -11,6 +11,7 @@ import io.surety.operators.keyed.threshold.BandLimits;
 import io.surety.operators.stage.Changes;
 import io.surety.operators.stage.Row;
 import io.surety.operators.stage.RowSlots;
+import io.surety.query.plan.QueryPlan;
 import io.surety.query.plan.WindowAggregation;
 import io.surety.storage.block.BlockSource;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -38,11 +39,11 @@ final class WindowRows {
     private int rowCount;
     private int nextChanged = NOT_PUBLISHING;
 
-    WindowRows(WindowAggregation plan, long slideSeconds, BlockSource blocks, long origin, BandLimits limits) {
+    WindowRows(WindowAggregation plan, QueryPlan query, BlockSource blocks, long origin, BandLimits limits) {
         keyCount = plan.keyPositions().size() + plan.valueGroups().size();
         grouping = Grouping.of(plan, blocks);
         window = new BlockWindow(plan, blocks, origin, grouping, touched);
-        aggregates = new AggregateColumns(plan, slideSeconds, window, touched, limits);
+        aggregates = new AggregateColumns(plan, query, window, touched, limits);
         nulls = new boolean[plan.aggregates().size()];
         values = new long[nulls.length];
     }

@@ -2,11 +2,14 @@ package io.surety.operators.stage;
 
 import io.surety.operators.expression.Failure;
 import io.surety.operators.expression.Scalars;
+import io.surety.operators.keyed.aggregate.Aggregator;
+import io.surety.operators.keyed.aggregate.Aggregators;
 import io.surety.query.plan.Stage;
 import it.unimi.dsi.fastutil.booleans.BooleanArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class RegroupStep implements Step {
     private final int keyCount;
     private final List<Stage.Aggregate> aggregates;
-    private final Accumulator[] accumulators;
+    /** By column. The parts of one state share theirs. */
+    private final Aggregator[] aggregators;
+
     private final Failures failures;
     private final RowMap groups;
     private long[] rowCounts = {};
@@ -23,7 +28,14 @@ final class RegroupStep implements Step {
     RegroupStep(Stage.Regroup regroup, Failures failures) {
         this.keyCount = regroup.keyCount();
         this.aggregates = regroup.aggregates();
-        this.accumulators = aggregates.stream().map(Accumulator::of).toArray(Accumulator[]::new);
+        this.aggregators = new Aggregator[aggregates.size()];
+        for (int index = 0; index < aggregators.length; index++) {
+            Stage.Aggregate aggregate = aggregates.get(index);
+            aggregators[index] = aggregate.part() > 1
+                    ? aggregators[index - 1]
+                    : Aggregators.of(
+                            aggregate.kind(), aggregate.quantile(), aggregate.argumentType(), aggregate.type());
+        }
         this.failures = failures;
         this.groups = new RowMap(keyCount);
     }
@@ -60,19 +72,35 @@ final class RegroupStep implements Step {
     private void grow() {
         rowCounts = LongArrays.grow(rowCounts, groups.limit());
         isTouched = BooleanArrays.ensureCapacity(isTouched, rowCounts.length);
-        for (Accumulator accumulator : accumulators) {
-            accumulator.grow(rowCounts.length);
+        for (Aggregator aggregator : aggregators) {
+            aggregator.grow(rowCounts.length);
         }
     }
 
     private void add(int group, Row row, int sign) {
         rowCounts[group] += sign;
-        for (int index = 0; index < accumulators.length; index++) {
+        for (int index = 0; index < aggregators.length; index++) {
             Stage.Aggregate aggregate = aggregates.get(index);
-            if (!row.isNull(aggregate.column())) {
-                long weight = aggregate.weightColumn() < 0 ? 1 : row.number(aggregate.weightColumn());
-                accumulators[index].add(group, row.number(aggregate.column()), sign * weight);
+            if (aggregate.part() <= 1 && !row.isNull(aggregate.column())) {
+                add(aggregators[index], aggregate, group, row, sign);
             }
+        }
+    }
+
+    private static void add(Aggregator aggregator, Stage.Aggregate aggregate, int group, Row row, int sign) {
+        int column = aggregate.column();
+        long copies = aggregate.weightColumn() < 0 ? 1 : row.number(aggregate.weightColumn());
+        String text = row.textOrNull(column);
+        if (aggregate.merges()) {
+            long[] parts = new long[aggregate.kind().parts()];
+            Arrays.setAll(parts, part -> row.number(column + part));
+            aggregator.merge(group, parts, sign);
+        } else if (text != null) {
+            aggregator.add(group, text, sign * copies);
+        } else if (sign > 0) {
+            aggregator.add(group, row.number(column), copies);
+        } else {
+            aggregator.remove(group, row.number(column), copies);
         }
     }
 
@@ -84,15 +112,21 @@ final class RegroupStep implements Step {
         if (rowCounts[group] == 0) {
             return null;
         }
-        Row row = groups.key(group, keyCount + accumulators.length);
-        try {
-            for (int index = 0; index < accumulators.length; index++) {
-                accumulators[index].write(group, row, keyCount + index);
+        Row row = groups.key(group, keyCount + aggregators.length);
+        for (int index = 0; index < aggregators.length; index++) {
+            Aggregator aggregator = aggregators[index];
+            int part = aggregates.get(index).part();
+            if (part > 0) {
+                row.set(keyCount + index, aggregator.part(group, part - 1));
+            } else if (aggregator.isNull(group)) {
+                row.setNull(keyCount + index);
+            } else if (aggregator.overflows(group)) {
+                failures.add(Failure.OVERFLOW, sign);
+                return null;
+            } else {
+                row.set(keyCount + index, aggregator.finish(group));
             }
-            return row;
-        } catch (ArithmeticException overflow) {
-            failures.add(Failure.OVERFLOW, sign);
-            return null;
         }
+        return row;
     }
 }

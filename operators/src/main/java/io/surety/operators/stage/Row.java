@@ -1,5 +1,6 @@
 package io.surety.operators.stage;
 
+import io.surety.operators.expression.Vector;
 import io.surety.query.plan.Stage;
 import java.util.Arrays;
 import java.util.Objects;
@@ -31,6 +32,14 @@ public final class Row implements Comparable<Row> {
         texts[column] = text;
         // The number of a text column is its hash, which spares equals and hashCode most of their work.
         return set(column, text.hashCode());
+    }
+
+    /** Takes one row of a vector. A failure becomes a null. */
+    public Row set(int column, Vector values, int index) {
+        if (!values.hasValue(index)) {
+            return setNull(column);
+        }
+        return values.isText() ? set(column, values.texts()[index]) : set(column, values.numbers()[index]);
     }
 
     public Row setNull(int column) {

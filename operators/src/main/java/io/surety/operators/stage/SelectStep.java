@@ -124,14 +124,7 @@ final class SelectStep implements Step {
     private static Row row(Vector[] values, int index) {
         Row row = new Row(values.length - 1);
         for (int column = 0; column < row.width(); column++) {
-            Vector value = values[column + 1];
-            if (!value.hasValue(index)) {
-                row.setNull(column);
-            } else if (value.isText()) {
-                row.set(column, value.texts()[index]);
-            } else {
-                row.set(column, value.numbers()[index]);
-            }
+            row.set(column, values[column + 1], index);
         }
         return row;
     }

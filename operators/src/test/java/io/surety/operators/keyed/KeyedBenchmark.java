@@ -7,10 +7,10 @@ import io.surety.platform.host.HostPlatform;
 import io.surety.protocol.ReadingBatch;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.plan.Expression;
-import io.surety.query.plan.GlobalAggregate;
 import io.surety.query.plan.KeyedPlan;
 import io.surety.query.plan.QueryPlan;
 import io.surety.query.plan.Stage;
+import io.surety.query.plan.WindowAggregate;
 import io.surety.query.plan.WindowAggregate.Kind;
 import io.surety.sql.ManifestCompiler;
 import io.surety.storage.SlideLog;
@@ -113,7 +113,7 @@ public final class KeyedBenchmark {
         Expression input = new Expression.Input(column, BIGINT);
         QueryPlan plain = Plans.of(1, List.of(Plans.byKey(WINDOW, kind, input)));
         Stage byHome = new Stage.Regroup(
-                1, List.of(new Stage.Aggregate(GlobalAggregate.Kind.SUM, 2, -1, BigDecimal.ZERO, BIGINT)));
+                1, List.of(new Stage.Aggregate(WindowAggregate.Kind.SUM, 2, -1, BigDecimal.ZERO, BIGINT)));
         KeyedPlan.Feed feed = new KeyedPlan.Feed(0, List.of(byHome), List.of(BIGINT, BIGINT), 1, 0);
         KeyedPlan keyed = new KeyedPlan(plain.keyed().windows(), List.of(feed));
         return new QueryPlan(1, plain.globals(), keyed, plain.gather(), List.of());

@@ -152,10 +152,10 @@ class KeyedOperatorsTest {
 
     private static void check(QueryPlan plan, SplittableRandom random) {
         Scenario scenario = Scenario.random(random);
-        long firstResult = Math.ceilDiv(scenario.origin() + Plans.pick(random, 1, 1, 50), plan.slideSeconds())
-                * plan.slideSeconds();
+        long firstResult = plan.resultAfter(scenario.origin() + Plans.pick(random, 0, 0, 49));
         NavigableMap<Long, byte[]> items = run(plan, scenario, firstResult, random, false);
-        assertThat(items.keySet()).allMatch(slide -> slide >= firstResult && slide % plan.slideSeconds() == 0);
+        assertThat(items.keySet())
+                .allMatch(slide -> slide >= firstResult && slide % plan.slideSeconds() == plan.offsetSeconds());
         checkRows(plan, scenario, firstResult, items);
         assertThat(run(plan, scenario, firstResult, random, true)).containsExactlyEntriesOf(items);
         assertThat(runFromCheckpoints(plan, scenario, firstResult, random)).containsExactlyEntriesOf(items);
@@ -169,7 +169,7 @@ class KeyedOperatorsTest {
         byte[] checkpoint = null;
         long position = scenario.origin();
         while (position < scenario.end()) {
-            Globals globals = scenario.globalsAt(plan, position - position % plan.slideSeconds());
+            Globals globals = scenario.globalsAt(plan, plan.resultThrough(position));
             KeyedOperators operators = new KeyedOperators(
                     plan, blocks, scenario.origin(), firstResult, position, globals, 4000, TINY_BAND);
             if (checkpoint != null) {
@@ -206,7 +206,7 @@ class KeyedOperatorsTest {
                     scenario.origin(),
                     firstResult,
                     position,
-                    scenario.globalsAt(plan, position - position % plan.slideSeconds()),
+                    scenario.globalsAt(plan, plan.resultThrough(position)),
                     troubled ? Plans.pick(random, 50, 4000, 30_000) : 1 << 30,
                     troubled || random.nextBoolean() ? TINY_BAND : BandLimits.DEFAULT);
             while (position < stop) {

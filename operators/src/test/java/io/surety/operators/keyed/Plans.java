@@ -36,7 +36,7 @@ final class Plans {
                 measure,
                 new BigDecimal(quantile),
                 compares ? new WindowAggregate.Bound(new Expression.Global(0, BIGINT), false) : null,
-                compares ? BOOLEAN : BIGINT);
+                kind.resultType(BIGINT));
     }
 
     /** One aggregate of a column, for each key. */
@@ -73,7 +73,15 @@ final class Plans {
                     slideSeconds * pick(random, 1, 2, 5, 10, 40 / (int) slideSeconds) + pick(random, 0, 0, 1);
             windows.add(randomWindow(random, windowSeconds));
         }
-        return of(slideSeconds, windows);
+        QueryPlan plan = of(slideSeconds, windows);
+        return new QueryPlan(
+                plan.version(),
+                slideSeconds,
+                random.nextLong(slideSeconds),
+                plan.globals(),
+                plan.keyed(),
+                plan.gather(),
+                plan.columns());
     }
 
     private static WindowAggregation randomWindow(SplittableRandom random, long windowSeconds) {

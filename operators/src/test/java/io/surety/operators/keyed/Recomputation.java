@@ -7,6 +7,7 @@ import io.surety.query.plan.WindowAggregate;
 import io.surety.query.plan.WindowAggregation;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -73,7 +74,7 @@ final class Recomputation {
             }
         }
         if (values.isEmpty()) {
-            return aggregate.kind() == WindowAggregate.Kind.COUNT ? Long.valueOf(0) : null;
+            return aggregate.kind().name().startsWith("COUNT") ? Long.valueOf(0) : null;
         }
         Collections.sort(values);
         int rank = aggregate
@@ -82,14 +83,16 @@ final class Recomputation {
                 .setScale(0, RoundingMode.CEILING)
                 .intValueExact();
         long quantile = values.get(Math.max(1, rank) - 1);
+        BigInteger sum = values.stream().map(BigInteger::valueOf).reduce(BigInteger.ZERO, BigInteger::add);
         Long bound = globals.values().getFirst();
         return switch (aggregate.kind()) {
             case COUNT -> (long) values.size();
-            case SUM ->
-                values.stream()
-                        .map(BigInteger::valueOf)
-                        .reduce(BigInteger.ZERO, BigInteger::add)
-                        .longValueExact();
+            case COUNT_DISTINCT -> values.stream().distinct().count();
+            case SUM -> sum.longValueExact();
+            case AVG ->
+                Double.doubleToLongBits(new BigDecimal(sum)
+                        .divide(BigDecimal.valueOf(values.size()), new MathContext(100))
+                        .doubleValue());
             case MIN -> values.getFirst();
             case MAX -> values.getLast();
             case QUANTILE -> quantile;

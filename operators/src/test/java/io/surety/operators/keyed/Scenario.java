@@ -70,7 +70,7 @@ record Scenario(NavigableMap<Long, List<Sample>> slides, NavigableMap<Long, Glob
                 after,
                 through,
                 globals.subMap(after, false, through, true).entrySet().stream()
-                        .filter(entry -> entry.getKey() % plan.slideSeconds() == 0)
+                        .filter(entry -> entry.getKey() % plan.slideSeconds() == plan.offsetSeconds())
                         .map(entry ->
                                 new Span.Item(entry.getKey(), entry.getValue().encode()))
                         .toList());

@@ -7,6 +7,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Types;
+import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -15,7 +16,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** Readings in an embedded DuckDB, where windows(slide, size) pairs each with the ends of the windows that hold it. */
+/**
+ * Readings in an embedded DuckDB, where windows(slide, size, shift) pairs each with the ends of the windows that hold it.
+ * Its own AVG may round twice, so mean(total, n) makes one division of whole numbers.
+ */
 final class DuckDb implements AutoCloseable {
     private final Connection connection = DriverManager.getConnection("jdbc:duckdb:");
 
@@ -32,15 +36,17 @@ final class DuckDb implements AutoCloseable {
                     CREATE TABLE readings (
                         ts TIMESTAMP, site VARCHAR, rack BIGINT, device BIGINT, load DECIMAL(9,2), level BIGINT);
                     INSERT INTO readings VALUES %s;
-                    CREATE MACRO windows(slide, size) AS TABLE
+                    CREATE MACRO mean(total, n) AS
+                        replace(total::VARCHAR, '.', '')::DOUBLE / (n * 10 ** length(split_part(total::VARCHAR, '.', 2)));
+                    CREATE MACRO windows(slide, size, shift) AS TABLE
                         SELECT readings.*, epoch_ms(e * 1000) AS window_end
                         FROM readings, generate_series(%d, %d) AS ends(e)
-                        WHERE e %% slide = 0 AND epoch_ms(ts) >= (e - size) * 1000 AND epoch_ms(ts) < e * 1000
+                        WHERE (e - shift) %% slide = 0 AND epoch_ms(ts) >= (e - size) * 1000 AND epoch_ms(ts) < e * 1000
                     """.formatted(values, origin + 1, last));
         }
     }
 
-    /** The rows by their first column, window_end. Numbers and times become doubles. */
+    /** The rows by their first column, window_end. Numbers and times become BigDecimals with no trailing zeros. */
     Map<Long, List<List<Object>>> query(String sql) throws SQLException {
         Map<Long, List<List<Object>>> results = new TreeMap<>();
         try (Statement statement = connection.createStatement();
@@ -50,7 +56,7 @@ final class DuckDb implements AutoCloseable {
                 for (int column = 2; column <= rows.getMetaData().getColumnCount(); column++) {
                     row.add(value(rows, column));
                 }
-                results.computeIfAbsent(((Double) value(rows, 1)).longValue(), _ -> new ArrayList<>())
+                results.computeIfAbsent(((BigDecimal) value(rows, 1)).longValue(), _ -> new ArrayList<>())
                         .add(row);
             }
         }
@@ -60,12 +66,10 @@ final class DuckDb implements AutoCloseable {
     private static Object value(ResultSet rows, int column) throws SQLException {
         Object value = rows.getObject(column);
         if (value != null && rows.getMetaData().getColumnType(column) == Types.TIMESTAMP) {
-            return rows.getObject(column, LocalDateTime.class)
-                            .toInstant(ZoneOffset.UTC)
-                            .toEpochMilli()
-                    / 1000.0;
+            Instant time = rows.getObject(column, LocalDateTime.class).toInstant(ZoneOffset.UTC);
+            return BigDecimal.valueOf(time.toEpochMilli(), 3).stripTrailingZeros();
         }
-        return value instanceof Number number ? Double.valueOf(number.doubleValue()) : value;
+        return value instanceof Number number ? new BigDecimal(number.toString()).stripTrailingZeros() : value;
     }
 
     @Override

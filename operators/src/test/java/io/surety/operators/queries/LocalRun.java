@@ -41,7 +41,7 @@ final class LocalRun {
             windows.add(new RangeWindow(ring(global, windows.size()), origin, global.windowSeconds(), true));
         }
         for (long end = origin + 1; end <= last; end++) {
-            if (end % plan.slideSeconds() == 0) {
+            if (plan.resultThrough(end) == end) {
                 globals.put(end, globalsAt(windows, end));
             }
         }
@@ -146,8 +146,10 @@ final class LocalRun {
             values.add(
                     switch (global.kind()) {
                         case COUNT -> Long.valueOf(total.count());
-                        case SUM ->
-                            total.count() == 0 ? null : Long.valueOf(total.sum().longValueExact());
+                        case SUM, AVG ->
+                            total.count() == 0
+                                    ? null
+                                    : Long.valueOf(Globals.ofTotal(global, total.count(), total.sum()));
                         case QUANTILE ->
                             total.count() == 0
                                     ? null

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +44,8 @@ class QueryResultsTest {
             9000000000000.00 / (MAX(level) * 1000000.0000)     | 4500000.000000
             CAST(-MAX(load) AS BIGINT)                         | -2
             ROUND(AVG(load) / 4, 2)                            | 0.38
+            MOD(9223372036854775807, MAX(load))                | 1.00
+            100000000000000000 - (MAX(load) + 9000000000000000)| 90999999999999998.50
             MAX(load) * 0.0000001                              | 0.000000150
             9223372036854775807 > MAX(load)                    | true
             MAX(ts)                                            | 100.25
@@ -68,6 +71,74 @@ class QueryResultsTest {
             }
             assertThat(result(run, 103)).endsWith("\"rows\":[]}");
         }
+    }
+
+    /** Each runs from counts, at one partition, across partitions, and over rows in both of those ways. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            AVG($)                                                | 0.1     | 1 1 1                | 0.1
+            AVG($) >= 0.1                                         | 0.1     | 1 1 1                | true
+            ROUND(AVG($), 2)                                      | 0.001   | 9085 9085 9085       | 9.09
+            AVG($)                                                | 1       | MAX MAX MAX          | 9.223372036854776E18
+            AVG($)                                                | 0.001   | MIN MIN 0 0          | -4.611686018427388E15
+            SUM(CAST($ AS DOUBLE))                                | 1       | MAX MAX              | 1.8446744073709552E19
+            SUM($)                                                | 1       | MAX MIN MAX MIN MAX MIN | -3
+            PERCENTILE_DISC(0.5) WITHIN GROUP (ORDER BY $ DESC)   | 1       | MIN 1 2              | 1
+            PERCENTILE_DISC(1) WITHIN GROUP (ORDER BY $ DESC)     | 0.01    | MIN MAX              | -92233720368547758.08
+            COUNT(DISTINCT $)                                     | 1       | MIN 0 0 7 MIN 7 MAX  | 4
+            COUNT(DISTINCT $) FILTER (WHERE $ > 0)                | 1       | 0 -1                 | 0
+            """)
+    void anAggregateIsTheSameWhereverItRuns(String aggregate, String unit, String levels, String expected) {
+        String[] values = levels.replace("MAX", "" + Long.MAX_VALUE)
+                .replace("MIN", "" + Long.MIN_VALUE)
+                .split(" ", -1);
+        String ofReadings = "SELECT " + aggregate.replace("$", "level * " + unit) + " FROM $W GROUP BY window_end";
+        String ofRows = "SELECT " + aggregate.replace("$", "x") + " FROM (SELECT window_end, site, rack, device,"
+                + " MAX(level) * " + unit
+                + " AS x FROM $W GROUP BY window_end, site, rack, device) GROUP BY window_end";
+        for (String keys : List.of("", ", site", ", rack")) {
+            Reading[] readings = new Reading[values.length];
+            Arrays.setAll(
+                    readings,
+                    i -> new Reading(
+                            100_000, keys.equals(", site") ? "a" : "s" + i % 2, 1, i, 0, Long.parseLong(values[i])));
+            for (String sql : List.of(ofReadings + keys, ofRows + keys)) {
+                assertThat(result(run(sql, readings), 101)).as(sql).endsWith("\"rows\":[[" + expected + "]]}");
+            }
+        }
+    }
+
+    @Test
+    void aKeyWithSeveralValuesIsCountedOnce() {
+        LocalRun run = run(
+                "SELECT COUNT(DISTINCT site), MEDIAN(level) FROM $W GROUP BY window_end, rack",
+                at(100_000, "a", 1),
+                at(100_001, "a", 2));
+
+        assertThat(result(run, 101)).endsWith("[[1,1]]}");
+    }
+
+    @Test
+    void aMeanOfMeansIsRoundedOnce() {
+        LocalRun run = run(
+                "SELECT AVG(m) FROM (SELECT window_end, site, AVG(level * 0.1) AS m FROM $W GROUP BY window_end, site)"
+                        + " GROUP BY window_end",
+                at(100_000, "a", 1),
+                at(100_000, "b", 1),
+                at(100_000, "c", 1));
+
+        assertThat(result(run, 101)).endsWith("[[0.1]]}");
+    }
+
+    @Test
+    void keysBreakTiesInTheOrderOfGroupBy() {
+        Reading[] readings = {new Reading(100_000, "a", 2, 1, 0, -1), new Reading(100_000, "z", 1, 1, 0, -2)};
+        String tied = "SELECT site FROM $W GROUP BY window_end, rack, site ORDER BY COUNT(*) LIMIT 1";
+        String byMean = "SELECT m FROM (SELECT window_end, AVG(level) AS m FROM $W GROUP BY window_end, site)"
+                + " GROUP BY window_end, m LIMIT 1";
+
+        assertThat(result(run(tied, readings), 101)).endsWith("[[\"z\"]]}");
+        assertThat(result(run(byMean, readings), 101)).endsWith("[[-2.0]]}");
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.surety.operators.queries;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.query.Json;
+import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,7 +15,9 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
 
 /** Random queries over random streams must agree with DuckDB. Set -Dqueries.seeds for a longer search. */
 class RandomQueriesTest {
@@ -24,8 +27,11 @@ class RandomQueriesTest {
     private static final long LAST = ORIGIN + 56;
     private static final List<String> SITES = List.of("a", "b", "cc", "q\"", "Zürich");
 
+    private static final ObjectReader EXACT =
+            Json.MAPPER.reader().with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+
     static LongStream seeds() {
-        return LongStream.rangeClosed(1, Long.getLong("queries.seeds", 6));
+        return LongStream.rangeClosed(1, Long.getLong("queries.seeds", 12));
     }
 
     @ParameterizedTest(name = "seed {0}")
@@ -42,8 +48,8 @@ class RandomQueriesTest {
                     withRows += expected.isEmpty() ? 0 : 1;
                     LocalRun run =
                             new LocalRun(Reading.plan(query.surety()), readings, random.nextInt(1, 5), ORIGIN, LAST);
-                    checkWholeResults(run, expected);
-                    checkChanges(run, expected, query.keyCount(), random);
+                    checkWholeResults(query, run, expected);
+                    checkChanges(query, run, expected, random);
                 } catch (RuntimeException | AssertionError | SQLException failure) {
                     throw new AssertionError("seed " + seed + ": " + failure + "\n" + query.surety(), failure);
                 }
@@ -52,20 +58,20 @@ class RandomQueriesTest {
         assertThat(withRows).as("queries that had rows").isGreaterThan(QUERIES_PER_SEED / 3);
     }
 
-    private static void checkWholeResults(LocalRun run, Map<Long, List<List<Object>>> expected) {
+    private static void checkWholeResults(RandomQuery query, LocalRun run, Map<Long, List<List<Object>>> expected) {
         LocalRun.Subscriber subscriber = run.new Subscriber(ORIGIN, List.of());
         for (long end : run.windowEnds()) {
             int count = subscriber.settle(end);
             List<List<Object>> rows =
-                    rows(Json.MAPPER.readTree(subscriber.write(false)).get("rows"));
-            assertSameRows(end, rows, expected);
+                    rows(EXACT.readTree(subscriber.write(false)).get("rows"));
+            assertSameRows(query, end, rows, expected);
             assertThat(count).isEqualTo(rows.size());
         }
     }
 
     /** A subscriber who joins late, and is told only some of the results, as changes. */
     private static void checkChanges(
-            LocalRun run, Map<Long, List<List<Object>>> expected, int keyCount, SplittableRandom random) {
+            RandomQuery query, LocalRun run, Map<Long, List<List<Object>>> expected, SplittableRandom random) {
         List<Long> ends = run.windowEnds();
         ends = ends.subList(random.nextInt(ends.size() / 2), ends.size());
         LocalRun.Subscriber subscriber = run.new Subscriber(ends.getFirst(), List.of());
@@ -73,34 +79,36 @@ class RandomQueriesTest {
         for (long end : ends) {
             subscriber.settle(end);
             if (random.nextInt(3) > 0) {
-                JsonNode line = Json.MAPPER.readTree(subscriber.write(true));
+                JsonNode line = EXACT.readTree(subscriber.write(true));
                 rows(line.get("removed"))
                         .forEach(key -> assertThat(known.remove(key)).isNotNull());
                 rows(line.get("rows"))
-                        .forEach(row -> assertThat(known.put(row.subList(0, keyCount), row))
+                        .forEach(row -> assertThat(known.put(row.subList(0, query.keyCount()), row))
                                 .isNotEqualTo(row));
-                assertSameRows(end, List.copyOf(known.values()), expected);
+                assertSameRows(query, end, List.copyOf(known.values()), expected);
             }
         }
     }
 
-    private static void assertSameRows(long end, List<List<Object>> rows, Map<Long, List<List<Object>>> all) {
+    private static void assertSameRows(
+            RandomQuery query, long end, List<List<Object>> rows, Map<Long, List<List<Object>>> all) {
         List<List<Object>> expected = all.getOrDefault(end, List.of());
         boolean same = rows.size() == expected.size()
-                && expected.stream().allMatch(wanted -> rows.stream().anyMatch(row -> agree(row, wanted)));
+                && expected.stream().allMatch(wanted -> rows.stream().anyMatch(row -> agree(query, row, wanted)));
         assertThat(same).as("at %d, got %s but wanted %s", end, rows, expected).isTrue();
     }
 
-    private static boolean agree(List<Object> row, List<Object> wanted) {
-        return IntStream.range(0, wanted.size()).allMatch(column -> agreeOn(row.get(column), wanted.get(column)));
+    private static boolean agree(RandomQuery query, List<Object> row, List<Object> wanted) {
+        return IntStream.range(0, wanted.size())
+                .allMatch(column -> Objects.equals(row.get(column), wanted.get(column))
+                        || (query.isRough(column) && isClose(row.get(column), wanted.get(column))));
     }
 
-    /** Allows for a quotient's six decimal places, where DuckDB gives a double. */
-    private static boolean agreeOn(Object value, Object wanted) {
-        if (value instanceof Double got && wanted instanceof Double number) {
-            return Math.abs(got - number) <= 6e-7;
-        }
-        return Objects.equals(value, wanted);
+    /** Allows for a quotient's six decimal places, where DuckDB gives a double, and for the last bits of a large sum. */
+    private static boolean isClose(Object value, Object wanted) {
+        return value instanceof BigDecimal got
+                && wanted instanceof BigDecimal number
+                && Math.abs(got.subtract(number).doubleValue()) <= Math.max(6e-7, 4 * Math.ulp(number.doubleValue()));
     }
 
     private static List<List<Object>> rows(JsonNode array) {
@@ -110,7 +118,7 @@ class RandomQueriesTest {
     }
 
     private static Object value(JsonNode cell) {
-        return cell.isNumber() ? Double.valueOf(cell.asDouble()) : Json.MAPPER.treeToValue(cell, Object.class);
+        return cell.isNumber() ? cell.decimalValue().stripTrailingZeros() : Json.MAPPER.treeToValue(cell, Object.class);
     }
 
     /** Busy, sparse and silent spells, with many ties. */

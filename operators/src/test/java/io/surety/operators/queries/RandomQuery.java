@@ -19,6 +19,9 @@ final class RandomQuery {
             List.of(
                     new Term("ts", Sort.TIME),
                     new Term("level", Sort.WHOLE),
+                    new Term(
+                            "CASE WHEN level < -1 THEN -9223372036854775808 ELSE 9223372036854775800 + level END",
+                            Sort.HUGE),
                     new Term("load", Sort.DECIMAL),
                     new Term("load", Sort.DECIMAL)));
     private static final String DIALECTS = "\\{([^{|}]*)\\|([^{|}]*)}";
@@ -33,6 +36,7 @@ final class RandomQuery {
     private final SplittableRandom random;
     private final RandomTerms terms;
     private final int slideSeconds;
+    private final int offsetSeconds;
     private final List<String> subqueries = new ArrayList<>();
     private final Table result;
     private int names;
@@ -41,6 +45,7 @@ final class RandomQuery {
         this.random = random;
         terms = new RandomTerms(random);
         slideSeconds = terms.pick(List.of(1, 1, 1, 2, 3));
+        offsetSeconds = terms.pick(List.of(0, 0, 1, -1, 5));
         Table table = window(someOf(KEYS));
         for (int step = random.nextInt(4); step > 0; step--) {
             table = switch (random.nextInt(table.keys.isEmpty() ? 3 : 7)) {
@@ -57,13 +62,17 @@ final class RandomQuery {
         return result.keys.size();
     }
 
+    boolean isRough(int column) {
+        return concat(result.keys, result.values).get(column).type() == Sort.ROUGH;
+    }
+
     String surety() {
-        return text().replaceAll(DIALECTS, "$1");
+        return text().replaceAll("«[^»]*»", "").replaceAll(DIALECTS, "$1");
     }
 
     /** Has one more column in front: window_end. */
     String duckDb() {
-        return text().replaceAll(DIALECTS, "$2");
+        return text().replaceAll("[«»]", "").replaceAll(DIALECTS, "$2");
     }
 
     private String text() {
@@ -73,11 +82,16 @@ final class RandomQuery {
 
     private Table window(List<Term> keys) {
         int size = slideSeconds + terms.pick(List.of(0, 1, 3, 6, 12));
+        String offset = offsetSeconds == 0 ? "" : ", INTERVAL '%d' SECOND".formatted(offsetSeconds);
         String function = size == slideSeconds
-                ? "TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '%d' SECOND)".formatted(size)
-                : "HOP(TABLE readings, DESCRIPTOR(ts), INTERVAL '%d' SECOND, INTERVAL '%d' SECOND)"
-                        .formatted(slideSeconds, size);
-        return group("{%s|windows(%d, %d)}".formatted(function, slideSeconds, size), READING, keys, List.of());
+                ? "TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '%d' SECOND%s)".formatted(size, offset)
+                : "HOP(TABLE readings, DESCRIPTOR(ts), INTERVAL '%d' SECOND, INTERVAL '%d' SECOND%s)"
+                        .formatted(slideSeconds, size, offset);
+        return group(
+                "{%s|windows(%d, %d, %d)}".formatted(function, slideSeconds, size, offsetSeconds),
+                READING,
+                keys,
+                List.of());
     }
 
     private Table regroup(Table input, List<Term> keys) {
@@ -136,15 +150,15 @@ final class RandomQuery {
         Term by = terms.pick(input.columns().stream()
                 .filter(term -> term.type() != Sort.ROUGH)
                 .toList());
-        String order = by.sql() + terms.pick(List.of("", " DESC", " DESC NULLS FIRST")) + ", " + list(input.keys);
+        String order = by.sql() + terms.pick(List.of("", " DESC", " DESC NULLS FIRST"));
         int limit = random.nextInt(1, 5);
         int offset = terms.pick(List.of(0, 0, 2));
         return add(
                 input.keys,
                 input.values,
                 input.name
-                        + " {ORDER BY %1$s LIMIT %2$d OFFSET %3$d|QUALIFY ROW_NUMBER() OVER (PARTITION BY window_end ORDER BY %1$s) BETWEEN %3$d + 1 AND %3$d + %2$d}"
-                                .formatted(order, limit, offset));
+                        + " {ORDER BY %1$s LIMIT %2$d OFFSET %3$d|QUALIFY ROW_NUMBER() OVER (PARTITION BY window_end ORDER BY %1$s, %4$s) BETWEEN %3$d + 1 AND %3$d + %2$d}"
+                                .formatted(order, limit, offset, list(input.keys)));
     }
 
     private Table add(List<Term> keys, List<Term> values, String rest) {

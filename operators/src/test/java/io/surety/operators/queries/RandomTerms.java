@@ -3,14 +3,18 @@ package io.surety.operators.queries;
 import java.util.List;
 import java.util.SplittableRandom;
 
-/** Random SQL expressions. Where the dialects differ, the text has both forms: {Surety's|DuckDB's}. */
+/** Random SQL expressions. Where the dialects differ, the text has both forms: {Surety's|DuckDB's}, or «DuckDB's alone». */
 final class RandomTerms {
-    /** ROUGH numbers agree between the engines only up to rounding, so nothing further is computed from them. */
+    /**
+     * ROUGH numbers agree between the engines only up to rounding, so nothing further is computed from them. HUGE ones are
+     * at the ends of 64 bits, and are only aggregated and sorted. All others must agree in every digit.
+     */
     enum Sort {
         WHOLE,
         DECIMAL,
         DOUBLE,
         ROUGH,
+        HUGE,
         TIME,
         TEXT,
         BOOLEAN
@@ -84,8 +88,10 @@ final class RandomTerms {
                         ? "%s %s window_end - INTERVAL '2' SECOND".formatted(column.sql, comparison)
                         : "%s %s TIMESTAMP '2027-01-15 08:00:01'".formatted(column.sql, comparison);
             case BOOLEAN -> column.sql;
-            case ROUGH -> column.sql + " IS NOT NULL";
-            case DOUBLE -> "%s %s %s".formatted(exact(columns, 0).sql, comparison, column.sql);
+            case ROUGH, HUGE -> column.sql + " IS NOT NULL";
+            case DOUBLE ->
+                "%s %s %s"
+                        .formatted((random.nextBoolean() ? constant() : exact(columns, 0)).sql, comparison, column.sql);
             case WHOLE, DECIMAL ->
                 switch (random.nextInt(8)) {
                     case 0 -> column.sql + pick(List.of(" BETWEEN -1 AND 2.5", " NOT IN (0, 2)", " IS NOT NULL"));
@@ -98,23 +104,33 @@ final class RandomTerms {
     Term aggregate(List<Term> columns) {
         String filter = random.nextInt(4) == 0 ? " FILTER (WHERE " + condition(columns, 1) + ")" : "";
         Term column = pick(columns);
-        Term value = column.type == Sort.DOUBLE || column.type == Sort.TIME ? column : exact(columns, 1);
+        Term value = List.of(Sort.DOUBLE, Sort.TIME, Sort.HUGE).contains(column.type) ? column : exact(columns, 1);
         boolean exact = value.isExact();
-        return switch (random.nextInt(value.type == Sort.TIME ? 4 : 9)) {
+        if (random.nextInt(8) == 0 && column.type != Sort.ROUGH) {
+            return term(Sort.WHOLE, "COUNT(DISTINCT %s)%s", pick(List.of(column.sql, column.sql, value.sql)), filter);
+        }
+        return switch (value.type == Sort.TIME ? pick(List.of(0, 1, 2, 3, 9)) : random.nextInt(10)) {
             case 0 -> term(Sort.WHOLE, "COUNT(%s)%s", pick(List.of("*", "*", column.sql, value.sql)), filter);
             case 1, 2 -> term(value.type, "%s(%s)%s", pick(List.of("MIN", "MAX")), value.sql, filter);
             case 3, 4 -> term(value.type, "{MEDIAN|QUANTILE_DISC}(%s{|, 0.5})%s", value.sql, filter);
-            case 5 -> term(exact ? value.type : Sort.ROUGH, "SUM(%s)%s", value.sql, filter);
-            case 6 ->
-                exact && random.nextBoolean()
+            case 5 ->
+                value.type == Sort.HUGE
+                        ? term(Sort.ROUGH, "SUM({CAST(|}%s{ AS DOUBLE)|})%s", value.sql, filter)
+                        : term(exact ? value.type : Sort.ROUGH, "SUM(%s)%s", value.sql, filter);
+            case 6, 7 -> {
+                if (!exact) {
+                    yield term(Sort.ROUGH, "AVG(%s)%s", value.sql, filter);
+                }
+                yield random.nextInt(4) == 0
                         ? term(Sort.DOUBLE, "(CAST(SUM(%1$s)%2$s AS DOUBLE) / COUNT(%1$s)%2$s)", value.sql, filter)
-                        : term(Sort.ROUGH, "AVG(%s)%s", value.sql, filter);
+                        : term(Sort.DOUBLE, "{AVG|mean(SUM}(%1$s)%2$s«, COUNT(%1$s)%2$s)»", value.sql, filter);
+            }
             default -> {
                 String fraction = pick(List.of("0.0", "0.25", "0.5", "0.9", "0.99", "1.0"));
                 // DuckDB ignores DESC at the fraction 0, and takes no constant as the order.
                 String order = (columns.stream().anyMatch(Term::isExact) || !exact ? "" : "0 + ")
                         + value.sql
-                        + (!fraction.equals("0.0") && value.type != Sort.TIME && random.nextInt(5) == 0 ? " DESC" : "");
+                        + (!fraction.equals("0.0") && random.nextInt(3) == 0 ? " DESC" : "");
                 yield term(value.type, "PERCENTILE_DISC(%s) WITHIN GROUP (ORDER BY %s)%s", fraction, order, filter);
             }
         };
@@ -125,7 +141,13 @@ final class RandomTerms {
             case 0, 1 -> term(Sort.BOOLEAN, "(%s)", condition(columns, 1));
             case 2 -> term(Sort.ROUGH, "(%s * 1.0 / NULLIF(%s, 0))", exact(columns, 0).sql, exact(columns, 0).sql);
             case 3, 4 -> exact(columns, 2);
-            default -> pick(columns);
+            default -> {
+                Term column = pick(columns);
+                // DuckDB rounds a double's binary value, and Surety the digits that it shows.
+                yield column.type == Sort.DOUBLE && random.nextBoolean()
+                        ? term(Sort.DECIMAL, "{ROUND|}(%s{, 2|::VARCHAR::DECIMAL(18,2)})", column.sql)
+                        : column;
+            }
         };
     }
 

@@ -82,6 +82,11 @@ public sealed interface Expression {
         return rule.apply(this);
     }
 
+    /** The type of a computed number that is held as this type is. */
+    static ColumnType widen(ColumnType type) {
+        return type.kind() == ColumnType.Kind.DECIMAL ? ColumnType.decimal(FULL_PRECISION, type.scale()) : type;
+    }
+
     /** The value where the filter is true, and null elsewhere. */
     static Expression when(@Nullable Expression filter, Expression value) {
         return filter == null

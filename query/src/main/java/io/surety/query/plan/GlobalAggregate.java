@@ -16,10 +16,11 @@ public record GlobalAggregate(
         return kind == Kind.QUANTILE && quantile.signum() > 0 && quantile.compareTo(BigDecimal.ONE) < 0;
     }
 
-    /** AVG is planned as SUM over COUNT. */
+    /** What the counts of values can answer. */
     public enum Kind {
         COUNT,
         SUM,
+        AVG,
         QUANTILE
     }
 }

@@ -1,16 +1,19 @@
 package io.surety.query.plan;
 
 /**
- * What a {@link Expression.Call} computes. Nulls behave as in SQL. A DOUBLE never meets an exact number: the planner
+ * What a {@link Expression.Call} computes. Nulls behave as in SQL. A DOUBLE operand never meets an exact one: the planner
  * casts first.
  */
 public enum Operator {
-    /** Operands have the result's scale, as for SUBTRACT and REMAINDER. */
+    /** The result has the scale of the finer operand, as for SUBTRACT and REMAINDER. */
     ADD,
     SUBTRACT,
     /** The result's scale is the sum of the operands'. */
     MULTIPLY,
-    /** A BIGINT result is truncated; a DECIMAL one is rounded half away from zero. */
+    /**
+     * A BIGINT result is truncated; a DECIMAL one is rounded half away from zero. A DOUBLE one may also come of an exact
+     * number and a count.
+     */
     DIVIDE,
     REMAINDER,
     ABS,

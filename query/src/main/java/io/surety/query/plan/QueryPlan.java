@@ -1,24 +1,52 @@
 package io.surety.query.plan;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.surety.protocol.Column;
 import io.surety.query.Json;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A planned query, as plain data that survives {@link Json}. It has a result at every multiple of {@code slideSeconds},
- * made in three steps: the globals, from value-range counts; then the keyed plan, at each partition; then the gather,
- * wherever the rows are read.
+ * A planned query, as plain data that survives {@link Json}. It has a result every {@code slideSeconds}, made in three
+ * steps: the globals, from value-range counts; then the keyed plan, at each partition; then the gather, wherever the rows
+ * are read.
  *
+ * @param version of the stored form. The first release's plans leave it out, and so have version 0.
+ * @param offsetSeconds how far past a multiple of the slide each window ends; less than the slide
  * @param keyed null if the rows follow from the globals alone
  * @param columns the result's columns
  */
 public record QueryPlan(
+        @JsonSetter(nulls = Nulls.AS_EMPTY) int version,
         long slideSeconds,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) long offsetSeconds,
         List<GlobalAggregate> globals,
         @Nullable KeyedPlan keyed,
         Gather gather,
         List<Column> columns) {
+    public static final int VERSION = 1;
+
+    /** A plan whose windows end at multiples of the slide. */
+    public QueryPlan(
+            long slideSeconds,
+            List<GlobalAggregate> globals,
+            @Nullable KeyedPlan keyed,
+            Gather gather,
+            List<Column> columns) {
+        this(VERSION, slideSeconds, 0, globals, keyed, gather, columns);
+    }
+
+    /** The last window_end at or before a slide. */
+    public long resultThrough(long slide) {
+        return slide - Math.floorMod(slide - offsetSeconds, slideSeconds);
+    }
+
+    /** The first window_end past a slide. */
+    public long resultAfter(long slide) {
+        return resultThrough(slide) + slideSeconds;
+    }
+
     /** Whether each row of a result is one partition's row, so that the others stay right when some are withheld. */
     public boolean rowsStandAlone() {
         return keyed != null

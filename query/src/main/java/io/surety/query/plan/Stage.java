@@ -1,10 +1,13 @@
 package io.surety.query.plan;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.surety.protocol.ColumnType;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A step from one slide's rows to other rows. */
@@ -32,8 +35,29 @@ public sealed interface Stage {
      *
      * @param weightColumn the column that says how many times a row counts, or -1 for once
      * @param type of the result
+     * @param argumentType of the values. Plans of version 0 leave it out.
+     * @param part as in {@link WindowAggregate}
+     * @param merges whether the rows hold the parts of states, from {@code column} on, in place of values
      */
-    record Aggregate(GlobalAggregate.Kind kind, int column, int weightColumn, BigDecimal quantile, ColumnType type) {}
+    record Aggregate(
+            WindowAggregate.Kind kind,
+            int column,
+            int weightColumn,
+            BigDecimal quantile,
+            ColumnType type,
+            ColumnType argumentType,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) int part,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) boolean merges) {
+        public Aggregate {
+            argumentType = Objects.requireNonNullElse(argumentType, type);
+        }
+
+        /** A finished aggregate of a column, whose type it has. */
+        public Aggregate(
+                WindowAggregate.Kind kind, int column, int weightColumn, BigDecimal quantile, ColumnType type) {
+            this(kind, column, weightColumn, quantile, type, type, 0, false);
+        }
+    }
 
     /** One column of an ordering. */
     record Order(int column, ColumnType type, boolean descending, boolean nullsFirst) {}

@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
  * row holds the key columns, then the value groups, then the aggregates.
  *
  * @param keyPositions the key columns to group by, as ascending positions in the stream's key; any subset of it
- * @param valueGroups exact numbers, perhaps null, that are taken from each reading and grouped by as well. Empty,
- *     except where a quantile's groups span partitions: each partition then publishes (key, value, count) rows, and
- *     there are no QUANTILE or QUANTILE_EXCEEDS aggregates.
+ * @param valueGroups exact numbers or texts, perhaps null, that are taken from each reading and grouped by as well. Empty,
+ *     except where the groups of a quantile or a distinct count span partitions: each partition then publishes its values,
+ *     and there are no QUANTILE or QUANTILE_EXCEEDS aggregates.
  */
 public record WindowAggregation(
         long windowSeconds,

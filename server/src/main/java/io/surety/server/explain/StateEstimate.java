@@ -62,11 +62,11 @@ final class StateEstimate {
         double groupBytes = GROUP_BYTES;
         for (WindowAggregate aggregate : window.aggregates()) {
             groupBytes += switch (aggregate.kind()) {
-                case COUNT, SUM -> Long.BYTES;
                 case QUANTILE -> BAND_BYTES_PER_GROUP;
                 case QUANTILE_EXCEEDS -> COMPARED_BYTES_PER_GROUP;
                 case MIN, MAX ->
                     2 * Math.sqrt((double) window.windowSeconds() / slideSeconds) * EXTREME_BYTES_PER_CANDIDATE;
+                default -> Long.BYTES;
             };
         }
         long selected = window.aggregates().stream()

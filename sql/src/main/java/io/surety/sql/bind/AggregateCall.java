@@ -1,9 +1,12 @@
 package io.surety.sql.bind;
 
 import io.surety.query.plan.Quantile;
+import io.surety.query.plan.WindowAggregate.Kind;
 import java.math.BigDecimal;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
@@ -21,12 +24,19 @@ import org.jspecify.annotations.Nullable;
  */
 record AggregateCall(
         String function,
+        Kind kind,
         @Nullable SqlNode argument,
         @Nullable SqlNode filter,
         BigDecimal quantile,
         boolean descending) {
-    private static final List<String> FUNCTIONS =
-            List.of("COUNT", "SUM", "AVG", "MIN", "MAX", "MEDIAN", "PERCENTILE_DISC");
+    /** The functions that SQL calls by the name of their kind. */
+    static final List<String> KINDS =
+            EnumSet.complementOf(EnumSet.of(Kind.COUNT_DISTINCT, Kind.QUANTILE, Kind.QUANTILE_EXCEEDS)).stream()
+                    .map(Kind::name)
+                    .toList();
+
+    private static final List<String> FUNCTIONS = Stream.concat(KINDS.stream(), Stream.of("MEDIAN", "PERCENTILE_DISC"))
+            .toList();
 
     static boolean isAggregate(SqlNode node) {
         return node instanceof SqlCall call
@@ -60,9 +70,10 @@ record AggregateCall(
         if (!FUNCTIONS.contains(function)) {
             throw new Refusal(function + " is not supported; the aggregates are " + String.join(", ", FUNCTIONS));
         }
-        if (call.getFunctionQuantifier() != null
-                && call.getFunctionQuantifier().getValue() == SqlSelectKeyword.DISTINCT) {
-            throw new Refusal("DISTINCT is not supported; group by the column first, then aggregate the groups");
+        boolean distinct = call.getFunctionQuantifier() != null
+                && call.getFunctionQuantifier().getValue() == SqlSelectKeyword.DISTINCT;
+        if (distinct && !function.equals("COUNT")) {
+            throw new Refusal("DISTINCT is supported only in COUNT");
         }
         if (function.equals("PERCENTILE_DISC")) {
             throw new Refusal("PERCENTILE_DISC needs WITHIN GROUP (ORDER BY value)");
@@ -71,8 +82,14 @@ record AggregateCall(
             throw new Refusal(function + " takes one argument");
         }
         SqlNode argument = call.operand(0) instanceof SqlIdentifier name && name.isStar() ? null : call.operand(0);
-        BigDecimal quantile = function.equals("MEDIAN") ? new BigDecimal("0.5") : BigDecimal.ZERO;
-        return new AggregateCall(function, argument, filter, quantile, false);
+        if (function.equals("MEDIAN")) {
+            return new AggregateCall(function, Kind.QUANTILE, argument, filter, new BigDecimal("0.5"), false);
+        }
+        if (distinct && argument == null) {
+            throw new Refusal("COUNT(DISTINCT x) needs a value, not *");
+        }
+        Kind kind = distinct ? Kind.COUNT_DISTINCT : Kind.valueOf(function);
+        return new AggregateCall(function, kind, argument, filter, BigDecimal.ZERO, false);
     }
 
     private static AggregateCall percentile(SqlCall call, @Nullable SqlNode filter) {
@@ -86,7 +103,7 @@ record AggregateCall(
                     "the fraction must be a constant from 0 to 1, with at most " + Quantile.MAX_SCALE + " places");
         }
         boolean descending = call.<SqlLiteral>operand(2).booleanValue();
-        return new AggregateCall("PERCENTILE_DISC", call.operand(0), filter, quantile, descending);
+        return new AggregateCall("PERCENTILE_DISC", Kind.QUANTILE, call.operand(0), filter, quantile, descending);
     }
 
     private static String name(SqlCall call) {

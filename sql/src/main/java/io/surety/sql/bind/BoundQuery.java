@@ -12,6 +12,7 @@ import java.util.List;
 public record BoundQuery(
         StreamDefinition stream,
         long slideSeconds,
+        long offsetSeconds,
         Relation result,
         List<GlobalValue> globals,
         List<Relation.Field> shown) {

@@ -1,6 +1,7 @@
 package io.surety.sql.bind;
 
 import io.surety.query.plan.Expression;
+import io.surety.query.plan.WindowAggregate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +11,15 @@ import org.jspecify.annotations.Nullable;
  */
 public record GlobalValue(Source.Groups groups, @Nullable Expression guard, int aggregate) {
     /** Whether value-range counts answer it. Otherwise it summarises rows, and only their reader knows it. */
-    public boolean overReadings() {
-        return groups.input() instanceof Source.Readings;
+    public boolean fromCounts() {
+        return groups.input() instanceof Source.Readings
+                && canBeCounted(groups.aggregates().get(aggregate));
+    }
+
+    static boolean canBeCounted(WindowAggregate aggregate) {
+        return switch (aggregate.kind()) {
+            case COUNT, SUM, AVG, MIN, MAX, QUANTILE -> true;
+            default -> false;
+        };
     }
 }

@@ -99,6 +99,7 @@ final class Grouping {
             Measure measure = aggregate.measure();
             if (overReadings
                     && aggregate.kind() != Kind.COUNT
+                    && GlobalValue.canBeCounted(aggregate)
                     && measure.filter() == null
                     && neverNull(measure.value())) {
                 return Terms.not(Terms.isNull(register(aggregate)));
@@ -135,14 +136,21 @@ final class Grouping {
         Expression value = call.argument() == null ? null : inputBinder.bind(call.argument());
         requireFixedForReading(filter, place);
         requireFixedForReading(value, place);
-        if (value == null || call.function().equals("COUNT")) {
+        if (value == null || call.kind() == Kind.COUNT) {
             return count(value, filter);
+        }
+        if (call.kind() == Kind.COUNT_DISTINCT) {
+            requireExactForReading(value);
+            return register(call, value, filter, ColumnType.BIGINT);
         }
         // Aggregating the exact numbers, and converting the answer, loses nothing and keeps expiry exact.
         if (value instanceof Call cast
                 && cast.operator() == Operator.CAST
                 && cast.type().equals(ColumnType.DOUBLE)) {
-            return Terms.cast(aggregate(call, cast.operands().getFirst(), filter), ColumnType.DOUBLE);
+            Expression exact = cast.operands().getFirst();
+            return call.kind() == Kind.SUM
+                    ? register(call, exact, filter, ColumnType.DOUBLE)
+                    : Terms.cast(aggregate(call, exact, filter), ColumnType.DOUBLE);
         }
         return aggregate(call, value, filter);
     }
@@ -152,28 +160,19 @@ final class Grouping {
         if (type.equals(ColumnType.VARCHAR) || type.equals(ColumnType.BOOLEAN)) {
             throw new Refusal(call.function() + " of " + type + " is not supported");
         }
-        if (overReadings && type.equals(ColumnType.DOUBLE)) {
+        requireExactForReading(value);
+        if (call.descending()) {
+            Expression mirrored = Terms.mirror(value);
+            return Terms.mirror(register(call, mirrored, filter, mirrored.type()));
+        }
+        return register(
+                call, value, filter, call.kind().resultType(call.kind().selects() ? type : Terms.numeric(type)));
+    }
+
+    private void requireExactForReading(Expression value) {
+        if (overReadings && value.type().equals(ColumnType.DOUBLE)) {
             throw new Refusal("readings are aggregated as exact numbers; CAST the argument to DECIMAL");
         }
-        if (call.descending() && type.equals(ColumnType.TIMESTAMP)) {
-            throw new Refusal("PERCENTILE_DISC with DESC needs a number; order timestamps upwards");
-        }
-        return switch (call.function()) {
-            case "SUM" -> register(Kind.SUM, value, filter, call, Terms.widen(Terms.numeric(type)));
-            case "AVG" ->
-                Terms.arithmetic(
-                        Operator.DIVIDE,
-                        Terms.cast(
-                                register(Kind.SUM, value, filter, call, Terms.widen(Terms.numeric(type))),
-                                ColumnType.DOUBLE),
-                        count(value, filter));
-            case "MIN" -> register(Kind.MIN, value, filter, call, type);
-            case "MAX" -> register(Kind.MAX, value, filter, call, type);
-            default ->
-                call.descending()
-                        ? Terms.negate(register(Kind.QUANTILE, Terms.negate(value), filter, call, Terms.widen(type)))
-                        : register(Kind.QUANTILE, value, filter, call, type);
-        };
     }
 
     private Expression count(@Nullable Expression value, @Nullable Expression filter) {
@@ -190,9 +189,8 @@ final class Grouping {
         return register(new WindowAggregate(Kind.COUNT, measure, BigDecimal.ZERO, null, ColumnType.BIGINT));
     }
 
-    private Expression register(
-            Kind kind, Expression value, @Nullable Expression filter, AggregateCall call, ColumnType type) {
-        return register(new WindowAggregate(kind, new Measure(value, filter), call.quantile(), null, type));
+    private Expression register(AggregateCall call, Expression value, @Nullable Expression filter, ColumnType type) {
+        return register(new WindowAggregate(call.kind(), new Measure(value, filter), call.quantile(), null, type));
     }
 
     private Expression register(WindowAggregate aggregate) {

@@ -50,7 +50,8 @@ final class QueryBinder {
         if (shown.isEmpty()) {
             show(result);
         }
-        return new BoundQuery(windows.stream(), windows.slideSeconds(), result, globals, shown);
+        return new BoundQuery(
+                windows.stream(), windows.slideSeconds(), windows.offsetSeconds(), result, globals, shown);
     }
 
     private Relation query(SqlNode node) {
@@ -184,7 +185,9 @@ final class QueryBinder {
             throw new Refusal(
                     select.getFetch(), "a subquery's ORDER BY does not order this LIMIT; give it its own ORDER BY");
         }
-        Source first = new Source.First(relation.source(), relation.filter(), order, offset, limit);
+        List<Source.SortKey> untied = new ArrayList<>(order);
+        relation.keys().forEach(key -> untied.add(new Source.SortKey(key.value(), false, false)));
+        Source first = new Source.First(relation.source(), relation.filter(), untied, offset, limit);
         return new Relation(first, null, relation.guard(), relation.keys(), relation.fields());
     }
 

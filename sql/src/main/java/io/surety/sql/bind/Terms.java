@@ -66,8 +66,11 @@ public final class Terms {
         ColumnType common = numeric(commonType(left, right));
         boolean rescales = operator == Operator.MULTIPLY || operator == Operator.DIVIDE;
         if (common.kind() != Kind.DECIMAL || !rescales) {
-            ColumnType type = widen(common);
-            return Call.of(operator, type, coerce(left, type), coerce(right, type));
+            ColumnType type = Expression.widen(common);
+            // Exact operands keep their scales: at the result's, one might overflow where the result does not.
+            return isExact(left.type()) && isExact(right.type())
+                    ? Call.of(operator, type, left, right)
+                    : Call.of(operator, type, coerce(left, type), coerce(right, type));
         }
         int scale = operator == Operator.MULTIPLY
                 ? left.type().scale() + right.type().scale()
@@ -77,6 +80,14 @@ public final class Terms {
 
     static Expression negate(Expression operand) {
         return arithmetic(Operator.SUBTRACT, Literal.of(0, ColumnType.BIGINT), operand);
+    }
+
+    /** Turns the order of values round, and is its own inverse. Unlike negation, it takes the lowest long. */
+    static Expression mirror(Expression value) {
+        ColumnType type = Expression.widen(value.type());
+        return type.equals(ColumnType.DOUBLE)
+                ? negate(value)
+                : Call.of(Operator.SUBTRACT, type, Literal.of(-1, type), value);
     }
 
     public static Expression choose(Expression condition, Expression then, Expression otherwise) {
@@ -123,10 +134,6 @@ public final class Terms {
                     + "; CAST to DOUBLE or to fewer places");
         }
         return ColumnType.decimal(Expression.FULL_PRECISION, scale);
-    }
-
-    static ColumnType widen(ColumnType type) {
-        return type.kind() == Kind.DECIMAL ? decimal(type.scale()) : type;
     }
 
     static ColumnType numeric(ColumnType type) {

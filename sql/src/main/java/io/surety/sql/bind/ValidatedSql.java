@@ -5,6 +5,7 @@ import io.surety.protocol.ColumnType;
 import io.surety.query.manifest.StreamDefinition;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.calcite.avatica.util.Casing;
 import org.apache.calcite.config.CalciteConnectionConfig;
 import org.apache.calcite.config.CalciteConnectionProperty;
@@ -61,10 +62,13 @@ final class ValidatedSql {
             .withTypeCoercionEnabled(false);
     private static final SqlOperatorTable OPERATORS = SqlOperatorTables.chain(
             SqlStdOperatorTable.instance(),
-            SqlOperatorTables.of(
-                    Respelling.PERCENTILE,
-                    SqlBasicAggFunction.create(
-                            "MEDIAN", SqlKind.OTHER_FUNCTION, ReturnTypes.ARG0_FORCE_NULLABLE, OperandTypes.ANY)));
+            SqlOperatorTables.of(Respelling.PERCENTILE),
+            SqlOperatorTables.of(Stream.concat(AggregateCall.KINDS.stream(), Stream.of("MEDIAN"))
+                    .filter(name -> SqlStdOperatorTable.instance().getOperatorList().stream()
+                            .noneMatch(standard -> standard.getName().equals(name)))
+                    .map(name -> SqlBasicAggFunction.create(
+                            name, SqlKind.OTHER_FUNCTION, ReturnTypes.ARG0_FORCE_NULLABLE, OperandTypes.ANY))
+                    .toList()));
 
     private final SqlValidator validator;
     private final SqlNode root;

@@ -22,6 +22,7 @@ final class Windows {
     private final List<StreamDefinition> streams;
     private @Nullable StreamDefinition stream;
     private long slideSeconds;
+    private long offsetSeconds;
 
     Windows(List<StreamDefinition> streams) {
         this.streams = streams;
@@ -33,6 +34,10 @@ final class Windows {
 
     long slideSeconds() {
         return slideSeconds;
+    }
+
+    long offsetSeconds() {
+        return offsetSeconds;
     }
 
     Relation read(SqlIdentifier name) {
@@ -54,15 +59,15 @@ final class Windows {
 
     /** Refuses table functions other than plain HOP and TUMBLE. */
     static void check(SqlCall call) {
-        boolean hop = call.getOperator().getName().equalsIgnoreCase("HOP");
-        if (!hop && !call.getOperator().getName().equalsIgnoreCase("TUMBLE")) {
+        if (!isHop(call) && !call.getOperator().getName().equalsIgnoreCase("TUMBLE")) {
             throw new Refusal(call, "the windows are HOP and TUMBLE");
         }
-        if (call.operandCount() != (hop ? 4 : 3) || call.operand(1).getKind() != SqlKind.DESCRIPTOR) {
+        int afterSize = call.operandCount() - 1 - sizeOperand(call);
+        if (afterSize < 0 || afterSize > 1 || call.operand(1).getKind() != SqlKind.DESCRIPTOR) {
             throw new Refusal(
                     call,
-                    "write HOP(TABLE stream, DESCRIPTOR(time), slide, size) or TUMBLE(TABLE stream, DESCRIPTOR(time),"
-                            + " size); offsets and named arguments are not supported");
+                    "write HOP(TABLE stream, DESCRIPTOR(time), slide, size [, offset]) or TUMBLE(TABLE stream,"
+                            + " DESCRIPTOR(time), size [, offset]); named arguments are not supported");
         }
     }
 
@@ -78,20 +83,42 @@ final class Windows {
             throw new Refusal(descriptor, "the descriptor must name the stream's time column");
         }
         long slide = seconds(call.operand(2));
-        long size = seconds(call.getOperandList().getLast());
+        long size = seconds(call.operand(sizeOperand(call)));
         if (slide > size) {
             throw new Refusal(call.operand(2), "the slide is longer than the window; HOP takes the slide first");
         }
         if (slideSeconds != 0 && slide != slideSeconds) {
             throw new Refusal(call.operand(2), "a task's windows share one slide, here " + slideSeconds + " s");
         }
+        SqlNode last = call.getOperandList().getLast();
+        long offset = call.operandCount() > sizeOperand(call) + 1 ? Math.floorMod(offset(last), slide) : 0;
+        if (slideSeconds != 0 && offset != offsetSeconds) {
+            throw new Refusal(last, "a task's windows share one offset, here " + offsetSeconds + " s");
+        }
         slideSeconds = slide;
+        offsetSeconds = offset;
         Expression end = new Expression.WindowEnd();
         Expression length = Expression.Literal.of(size * 1000, ColumnType.BIGINT);
         List<Field> fields = new ArrayList<>(readings.fields());
         fields.add(new Field("window_start", Expression.Call.of(Operator.SUBTRACT, end.type(), end, length)));
         fields.add(new Field("window_end", end));
         return new Relation(new Source.Readings(size), readings.filter(), readings.guard(), List.of(), fields);
+    }
+
+    private static boolean isHop(SqlCall call) {
+        return call.getOperator().getName().equalsIgnoreCase("HOP");
+    }
+
+    private static int sizeOperand(SqlCall call) {
+        return isHop(call) ? 3 : 2;
+    }
+
+    private static long offset(SqlNode interval) {
+        long millis = Literals.intervalMs(interval);
+        if (millis % 1000 != 0 || Math.abs(millis) > LONGEST.toMillis()) {
+            throw new Refusal(interval, "an offset is whole seconds, up to " + LONGEST.toDays() + " days either way");
+        }
+        return millis / 1000;
     }
 
     private static long seconds(SqlNode interval) {

@@ -65,13 +65,15 @@ final class FlowBuilder {
         List<Expression> keys = groups.keys().stream()
                 .sorted(Comparator.comparingInt(this::keyPosition))
                 .toList();
-        boolean local = keyPosition(keys.getFirst()) == 0;
+        boolean local = keys.stream().anyMatch(this::isPartitionKey);
         List<WindowAggregate> all = new ArrayList<>(groups.aggregates());
         Wanted wanted = local ? new QuantileComparisons(keys.size(), all, onlyAtReader).rewrite(asked) : asked;
         List<Expression> columns = new ArrayList<>();
         keys.forEach(key -> columns.add(new Input(groups.keys().indexOf(key), key.type())));
         List<WindowAggregate> used = used(all, wanted, columns);
-        Partials parts = local ? new Partials(List.of(), used, List.of()) : Partials.split(keys.size(), used);
+        Partials parts = local
+                ? new Partials(List.of(), used, List.of())
+                : Partials.split(keys.size(), used, this::isPartitionKey);
 
         WindowAggregation aggregation = new WindowAggregation(
                 readings.windowSeconds(),
@@ -116,7 +118,7 @@ final class FlowBuilder {
         if (!flow.atPartitions() || flow.partitionKeyAmong(keys) >= 0) {
             aggregate(flow, input.wanted().filter(), keys, aggregates);
         } else {
-            Partials parts = Partials.split(keyCount, aggregates);
+            Partials parts = Partials.split(keyCount, aggregates, value -> flow.partitionKeyAmong(List.of(value)) >= 0);
             aggregate(flow, input.wanted().filter(), concat(keys, parts.valueGroups()), parts.partial());
             flow.gather();
             flow.regroup(keyCount, parts.merge());
@@ -198,6 +200,10 @@ final class FlowBuilder {
         bound = new WindowAggregate.Bound(bound.value().rewrite(renumberGlobal), bound.inclusive());
         return new WindowAggregate(
                 aggregate.kind(), aggregate.measure(), aggregate.quantile(), bound, aggregate.type());
+    }
+
+    private boolean isPartitionKey(Expression overReadings) {
+        return overReadings instanceof Input && keyPosition(overReadings) == 0;
     }
 
     private int keyPosition(Expression key) {

@@ -39,7 +39,7 @@ public final class Planner {
                 query.stream().schema(),
                 this::renumber,
                 part -> part instanceof Expression.Global global
-                        && !query.globals().get(global.index()).overReadings());
+                        && !query.globals().get(global.index()).fromCounts());
     }
 
     public static QueryPlan plan(BoundQuery query) {
@@ -57,7 +57,9 @@ public final class Planner {
                 .toList();
         Gather.Branch rows = branch(result.source(), new Wanted(result.filter(), values), result.guard());
         return new QueryPlan(
+                QueryPlan.VERSION,
                 query.slideSeconds(),
+                query.offsetSeconds(),
                 IntStream.range(0, globals.size())
                         .mapToObj(index -> finish(index, shown))
                         .toList(),
@@ -82,13 +84,15 @@ public final class Planner {
             return part;
         }
         GlobalValue value = query.globals().get(global.index());
-        if (value.groups().input() instanceof Source.Readings(long windowSeconds)) {
+        if (value.fromCounts() && value.groups().input() instanceof Source.Readings(long windowSeconds)) {
             WindowAggregate aggregate = value.groups().aggregates().get(value.aggregate());
             Expression filter =
                     Terms.andThen(value.groups().filter(), aggregate.measure().filter());
             GlobalAggregate unnamed = new GlobalAggregate(
                     "",
-                    Partials.kind(aggregate),
+                    aggregate.kind().selects()
+                            ? GlobalAggregate.Kind.QUANTILE
+                            : GlobalAggregate.Kind.valueOf(aggregate.kind().name()),
                     new Measure(aggregate.measure().value(), filter),
                     windowSeconds,
                     Partials.quantile(aggregate),
@@ -102,13 +106,17 @@ public final class Planner {
     }
 
     private void summarise(Source.Groups groups, @Nullable Expression guard) {
-        List<Expression> all = new ArrayList<>();
-        groups.aggregates().forEach(aggregate -> all.add(new Expression.Input(all.size(), aggregate.type())));
-        Gather.Branch branch = branch(groups, new Wanted(null, all), guard);
-        summaries.add(new Gather.Summary(branch, all.size()));
-        for (int index = 0; index < all.size(); index++) {
-            summaryColumns.add(new GlobalValue(groups, guard, index));
-        }
+        List<GlobalValue> values = IntStream.range(0, groups.aggregates().size())
+                .mapToObj(index -> new GlobalValue(groups, guard, index))
+                .filter(value -> !value.fromCounts())
+                .toList();
+        List<Expression> columns = values.stream()
+                .<Expression>map(value -> new Expression.Input(
+                        value.aggregate(),
+                        groups.aggregates().get(value.aggregate()).type()))
+                .toList();
+        summaries.add(new Gather.Summary(branch(groups, new Wanted(null, columns), guard), columns.size()));
+        summaryColumns.addAll(values);
     }
 
     /** Names a global, and lets a COUNT(*) read the counts that are kept anyway for a column, which is never null. */

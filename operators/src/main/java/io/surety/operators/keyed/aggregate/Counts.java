@@ -6,7 +6,7 @@ import io.surety.protocol.bytes.PackedLongs;
 import java.util.Arrays;
 
 /** COUNT. */
-public final class Counts implements Restorable {
+public final class Counts implements Aggregator, Restorable {
     private long[] counts = new long[0];
 
     @Override
@@ -29,8 +29,39 @@ public final class Counts implements Restorable {
         return counts[group] == 0;
     }
 
-    public long count(int group) {
+    @Override
+    public void add(int group, long value, long copies) {
+        counts[group] += copies;
+    }
+
+    @Override
+    public void add(int group, String text, long copies) {
+        counts[group] += copies;
+    }
+
+    @Override
+    public long part(int group, int index) {
         return counts[group];
+    }
+
+    @Override
+    public void merge(int group, long[] parts, int sign) {
+        counts[group] += sign * parts[0];
+    }
+
+    @Override
+    public boolean isNull(int group) {
+        return false;
+    }
+
+    @Override
+    public long finish(int group) {
+        return counts[group];
+    }
+
+    @Override
+    public long bytes() {
+        return (long) Long.BYTES * counts.length;
     }
 
     /** Adds {@code delta} to the count of each group in groups[from, to). */

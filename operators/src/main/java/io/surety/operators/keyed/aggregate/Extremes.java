@@ -1,6 +1,7 @@
 package io.surety.operators.keyed.aggregate;
 
 import io.surety.operators.Slice;
+import io.surety.query.plan.QueryPlan;
 
 /**
  * MIN or MAX. One queue of candidates would hold every reading of a rising column, such as the time. So the window keeps
@@ -15,6 +16,7 @@ public final class Extremes implements Accumulator {
     private final WindowReadings window;
     private final long windowSeconds;
     private final long slideSeconds;
+    private final long offsetSeconds;
     private final long periodSeconds;
     // Inverting every bit reverses the order of values.
     private final long flip;
@@ -22,10 +24,11 @@ public final class Extremes implements Accumulator {
     private long rereadThrough = Long.MIN_VALUE;
     private long wantedThrough = Long.MIN_VALUE;
 
-    public Extremes(boolean greatest, WindowReadings window, long windowSeconds, long slideSeconds) {
+    public Extremes(boolean greatest, WindowReadings window, long windowSeconds, QueryPlan query) {
         this.window = window;
         this.windowSeconds = windowSeconds;
-        this.slideSeconds = slideSeconds;
+        this.slideSeconds = query.slideSeconds();
+        this.offsetSeconds = query.offsetSeconds();
         this.periodSeconds = slideSeconds * (long) Math.sqrt((double) Math.ceilDiv(windowSeconds, slideSeconds));
         this.flip = greatest ? -1 : 0;
     }
@@ -102,6 +105,6 @@ public final class Extremes implements Accumulator {
 
     /** Periods start where windows do. */
     private long startOfPeriod(long slide, long seconds) {
-        return slide - Math.floorMod(slide - 1 + windowSeconds, seconds);
+        return slide - Math.floorMod(slide - 1 + windowSeconds - offsetSeconds, seconds);
     }
 }

@@ -11,6 +11,7 @@ public final class GroupedValues {
     private final Supplier<long[]> values;
     private final IntToLongFunction valueByRow;
     private final boolean sorted;
+    private String[] texts = {};
 
     public GroupedValues(int size, int[] groups, long[] values, boolean sorted) {
         this(size, groups, () -> values, row -> values[row], sorted);
@@ -30,6 +31,12 @@ public final class GroupedValues {
         return new GroupedValues(block.size(), groups, () -> block.column(column), block.byRow(column), true);
     }
 
+    public static GroupedValues ofTexts(int size, int[] groups, String[] texts) {
+        GroupedValues readings = new GroupedValues(size, groups, new long[0], false);
+        readings.texts = texts;
+        return readings;
+    }
+
     public int size() {
         return size;
     }
@@ -46,6 +53,11 @@ public final class GroupedValues {
     /** Cheaper than {@link #values} where few are needed. */
     public long valueAt(int row) {
         return valueByRow.applyAsLong(row);
+    }
+
+    /** In place of the value, where that is text. */
+    public String textAt(int row) {
+        return texts[row];
     }
 
     /** Whether the values ascend. */

@@ -24,11 +24,7 @@ final class ValueGrouping implements Grouping {
         for (int i = 0; i < block.size(); i++) {
             Row key = columns.newRow(ids[i], columns.count() + values.size());
             for (int part = 0; part < values.size(); part++) {
-                if (values.get(part).hasValue(i)) {
-                    key.set(columns.count() + part, values.get(part).numbers()[i]);
-                } else {
-                    key.setNull(columns.count() + part);
-                }
+                key.set(columns.count() + part, values.get(part), i);
             }
             groups[i] = numbers.numberOf(key);
             numbers.hold(groups[i], delta);

@@ -1,0 +1,67 @@
+package io.surety.operators.keyed.aggregate;
+
+import io.surety.query.plan.WindowAggregate;
+
+/**
+ * One aggregate function's state for every group, over readings and over rows alike. Removing a value leaves no trace of
+ * it, not even a rounding error, so an emptied group's number can pass to another.
+ */
+public interface Aggregator extends Accumulator {
+    void add(int group, long value, long copies);
+
+    /** For the functions that take text. Negative copies remove it. */
+    default void add(int group, String text, long copies) {
+        throw new UnsupportedOperationException("this aggregate takes no text");
+    }
+
+    default void remove(int group, long value, long copies) {
+        add(group, value, -copies);
+    }
+
+    /** One of the {@link WindowAggregate.Kind#parts} of a group's state, counted from 0. */
+    default long part(int group, int index) {
+        throw new UnsupportedOperationException("this aggregate's state has no parts");
+    }
+
+    /** Adds the state that another partition has for a group, or removes it if {@code sign} is -1. */
+    default void merge(int group, long[] parts, int sign) {
+        throw new UnsupportedOperationException("this aggregate's state has no parts");
+    }
+
+    default boolean isNull(int group) {
+        return isEmpty(group);
+    }
+
+    default boolean overflows(int group) {
+        return false;
+    }
+
+    /** The result of a group that is not null and does not overflow. */
+    long finish(int group);
+
+    /** The heap that it takes. */
+    long bytes();
+
+    @Override
+    default long growingBytes() {
+        return bytes();
+    }
+
+    @Override
+    default void add(long slide, GroupedValues readings) {
+        int[] groups = readings.groups();
+        long[] values = readings.values();
+        for (int i = 0; i < readings.size(); i++) {
+            add(groups[i], values[i], 1);
+        }
+    }
+
+    @Override
+    default void remove(long slide, GroupedValues readings) {
+        int[] groups = readings.groups();
+        long[] values = readings.values();
+        for (int i = 0; i < readings.size(); i++) {
+            remove(groups[i], values[i], 1);
+        }
+    }
+}
