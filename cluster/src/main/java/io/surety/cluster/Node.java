@@ -36,7 +36,7 @@ public final class Node implements Gateway {
     private Node(Platform platform, NodeSettings settings) {
         this.platform = platform;
         this.loop = platform.mainLoop();
-        this.messenger = new Messenger(platform.network(), settings.address());
+        this.messenger = new Messenger(platform, settings.address());
         this.formation = new Formation(platform, messenger, settings.seeds());
         this.settings = settings;
     }

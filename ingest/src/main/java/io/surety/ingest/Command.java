@@ -24,7 +24,7 @@ sealed interface Command {
         };
     }
 
-    /** Does nothing, but gets the entry's clock, limits and floor committed. */
+    /** Does nothing, but gets the entry's clock, limits and floor committed. Yields the newest slide in use. */
     record Sync() implements Command {
         static final int TAG = 0;
 

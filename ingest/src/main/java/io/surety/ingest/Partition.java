@@ -95,9 +95,9 @@ public final class Partition {
         return withClock((reply, clockMs) -> intake.accept(batch, enteredMs, clockMs, reply));
     }
 
-    /** Completes once the context's present clock and rate limits are committed. */
-    public CompletableFuture<Void> sync() {
-        return commit(new Command.Sync()).thenAccept(_ -> {});
+    /** Commits the context's present clock and rate limits. Completes with the newest slide that earlier ones can have affected. */
+    public CompletableFuture<Long> sync() {
+        return commit(new Command.Sync()).thenApply(Long.class::cast);
     }
 
     /** Answers another partition's {@link PartitionContext#borrow}. */

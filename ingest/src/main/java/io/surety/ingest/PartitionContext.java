@@ -11,7 +11,7 @@ public interface PartitionContext {
     /** Whether the clock moves by itself. If not, {@link Partition#sync} is called when it has moved. */
     boolean wallClock();
 
-    /** In slide order. The list only ever grows, and only from a slide that no partition can have taken readings for. */
+    /** In slide order. The list only ever grows. A new limit may come after its first slide has taken readings. */
     List<RateLimit> rateLimits();
 
     /** Nothing needs the blocks up to this slide any more. */

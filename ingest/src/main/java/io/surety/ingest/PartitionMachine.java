@@ -177,13 +177,19 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
             case Command.Receive(LoanReply reply) -> allowances.receive(reply);
             case Command.AskedAll(List<Long> slides) -> slides.forEach(allowances::askedAll);
             case Command.Fence(long atLeast) -> {
-                return tenure.fence(Math.max(atLeast, Math.max(store.newestSlide(), allowances.newestDealings())));
+                return tenure.fence(Math.max(atLeast, newestInUse()));
             }
             case Command.Inherit(long parentFence) -> tenure.inherit(parentFence);
             case Command.Import(Extract extract) -> takeIn(extract);
-            case Command.Sync _ -> {}
+            case Command.Sync _ -> {
+                return newestInUse();
+            }
         }
         return command;
+    }
+
+    private long newestInUse() {
+        return Math.max(store.newestSlide(), allowances.newestDealings());
     }
 
     private void takeIn(Extract extract) {

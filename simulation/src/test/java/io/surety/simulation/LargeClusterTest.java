@@ -70,6 +70,7 @@ class LargeClusterTest {
         assertThat(live.simulation.await(gateway.status()).controller())
                 .isEqualTo(live.cluster.status(0).controller());
         assertThat(live.simulation.await(gateway.manifest()).tasks()).hasSize(1);
+        live.simulation.await(gateway.apply(live.simulation.await(gateway.manifest()), false));
     }
 
     @ParameterizedTest

@@ -18,10 +18,41 @@ public final class CatalogEdits {
     private static final int MAX_STREAMS = 64;
     private static final int MAX_TASKS = 256;
 
-    /** Covers the time for which a leader that has not heard of a change can go on saving. */
+    /** Time for the partitions to adopt a change. If one takes longer, the change only begins later. */
     private static final long NOTICE_SLIDES = 3;
 
     private CatalogEdits() {}
+
+    /** Applies a request's manifest, or if it has been applied already, says again what that did. */
+    public static Applied applyOnce(Draft draft, Manifest manifest, long requestId, long madeAfter) {
+        CatalogHistory.Receipt receipt =
+                draft.map().history().receiptOf(requestId, madeAfter).orElse(null);
+        if (receipt != null) {
+            return new Applied(
+                    recall(
+                            manifest.streams().stream().map(StreamDefinition::name),
+                            receipt.changes().streams()),
+                    recall(
+                            manifest.tasks().stream().map(TaskDefinition::name),
+                            receipt.changes().tasks()));
+        }
+        Applied applied = apply(draft, manifest);
+        draft.keep(new CatalogHistory.Receipt(
+                requestId, draft.version(), new Applied(changed(applied.streams()), changed(applied.tasks()))));
+        return applied;
+    }
+
+    /** Whether a manifest would give some stream or task another definition. */
+    public static boolean redefines(ClusterMap map, Manifest manifest) {
+        return manifest.streams().stream()
+                        .anyMatch(wanted -> map.stream(wanted.name())
+                                .filter(stream -> !stream.definition().equals(wanted))
+                                .isPresent())
+                || manifest.tasks().stream()
+                        .anyMatch(wanted -> map.task(wanted.name())
+                                .filter(task -> !task.definition().equals(wanted))
+                                .isPresent());
+    }
 
     public static Applied apply(Draft draft, Manifest manifest) {
         List<Applied.Change> streams = manifest.streams().stream()
@@ -35,6 +66,17 @@ public final class CatalogEdits {
                     "a cluster holds at most " + MAX_STREAMS + " streams and " + MAX_TASKS + " tasks");
         }
         return new Applied(streams, tasks);
+    }
+
+    /** Notes that every partition has committed a stream's first changes, before it used any slide past {@code inUse}. */
+    public static void recordAdoption(Draft draft, long streamId, int changes, long inUse) {
+        draft.map().stream(streamId).ifPresent(stream -> {
+            List<Long> slides = new ArrayList<>(stream.adoptedFrom());
+            while (slides.size() < changes) {
+                slides.add(Math.max(stream.rateLimits().get(slides.size() + 1).fromSlide(), inUse + 1));
+            }
+            draft.put(stream.withAdoptions(slides));
+        });
     }
 
     public static void advanceClock(Draft draft, long streamId, long nowMs) {
@@ -80,6 +122,24 @@ public final class CatalogEdits {
         });
     }
 
+    private static List<Applied.Change> changed(List<Applied.Change> all) {
+        return all.stream()
+                .filter(change -> !change.equals(unchanged(change.name())))
+                .toList();
+    }
+
+    private static List<Applied.Change> recall(Stream<String> names, List<Applied.Change> changed) {
+        return names.map(name -> changed.stream()
+                        .filter(change -> change.name().equals(name))
+                        .findFirst()
+                        .orElse(unchanged(name)))
+                .toList();
+    }
+
+    private static Applied.Change unchanged(String name) {
+        return new Applied.Change(name, "unchanged", null);
+    }
+
     private static Applied.Change applyStream(Draft draft, StreamDefinition wanted) {
         StreamEntry stream = draft.map().stream(wanted.name()).orElse(null);
         String action = stream == null ? "created" : "updated";
@@ -90,6 +150,7 @@ public final class CatalogEdits {
                     wanted,
                     null,
                     limitFromTheStart(wanted),
+                    List.of(),
                     Partitioning.initial(
                             draft,
                             wanted.partitions() > 0
@@ -98,7 +159,7 @@ public final class CatalogEdits {
                     List.of());
             draft.record("placed " + stream.partitions().size() + " partitions of " + wanted.name(), "new stream");
         } else if (stream.definition().equals(wanted)) {
-            return new Applied.Change(wanted.name(), "unchanged", null);
+            return unchanged(wanted.name());
         } else {
             checkChange(draft, stream, wanted);
             if (stream.start() == null) {
@@ -164,7 +225,7 @@ public final class CatalogEdits {
                     wanted.name(), "created", stream.start() == null ? null : Starts.startTask(draft, task));
         }
         if (task.definition().equals(wanted)) {
-            return new Applied.Change(wanted.name(), "unchanged", null);
+            return unchanged(wanted.name());
         }
         if (task.streamId() != stream.id() || !task.plan().equals(wanted.plan())) {
             throw conflict("the query of task " + wanted.name()

@@ -7,6 +7,7 @@ import io.surety.query.manifest.Manifest;
 import io.surety.query.plan.Measure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -33,8 +34,14 @@ public record ClusterMap(
         Placement control,
         List<StreamEntry> streams,
         List<TaskEntry> tasks,
+        CatalogHistory history,
         List<ClusterStatus.Decision> decisions) {
     private static final int NODES_TO_SPARE_CONTROL = 128;
+
+    /** A map that was stored in format 2 has no history. Every node has restarted since, and so knows all members. */
+    public ClusterMap {
+        history = Objects.requireNonNullElseGet(history, () -> CatalogHistory.empty(nodes.size()));
+    }
 
     public Optional<StreamEntry> stream(String name) {
         return streams.stream().filter(stream -> stream.name().equals(name)).findFirst();

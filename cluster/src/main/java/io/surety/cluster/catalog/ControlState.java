@@ -56,6 +56,7 @@ public record ControlState(
                 Placement.on(identity.foundingControllers()),
                 List.of(),
                 List.of(),
+                CatalogHistory.empty(identity.founders().size()),
                 List.of());
         return new ControlState(0, map, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
     }

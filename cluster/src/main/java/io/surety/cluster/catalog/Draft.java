@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -30,6 +31,7 @@ public final class Draft {
     private List<String> unreachable = List.of();
     private Overload overload;
     private Placement control;
+    private CatalogHistory history;
     private long lastId;
 
     public Draft(ControlState base, long clusterTimeMs) {
@@ -46,6 +48,7 @@ public final class Draft {
         draining = new ArrayList<>(map.draining());
         overload = map.overload();
         control = map.control();
+        history = map.history();
         lastId = map.lastId();
     }
 
@@ -86,11 +89,17 @@ public final class Draft {
     }
 
     public void put(StreamEntry stream) {
-        streams.put(stream.id(), stream);
+        StreamEntry before = streams.put(stream.id(), stream);
+        if (before == null || !before.definition().equals(stream.definition())) {
+            catalogChanged();
+        }
     }
 
     public void put(TaskEntry task) {
-        tasks.put(task.id(), task);
+        TaskEntry before = tasks.put(task.id(), task);
+        if (before == null || !before.definition().equals(task.definition())) {
+            catalogChanged();
+        }
     }
 
     public void placeControl(Placement placement) {
@@ -98,9 +107,23 @@ public final class Draft {
     }
 
     public void removeNode(String id) {
+        if (nodes.keySet().stream().limit(history.membersKnownToAll()).anyMatch(id::equals)) {
+            history = history.withMembersKnownToAll(history.membersKnownToAll() - 1);
+        }
         nodes.remove(id);
         removed.add(id);
         draining.remove(id);
+    }
+
+    /** Takes the nodes that have heard of every node among them. */
+    public void noteAcquainted(Set<String> nodeIds) {
+        if (nodeIds.containsAll(nodes.keySet())) {
+            history = history.withMembersKnownToAll(nodes.size());
+        }
+    }
+
+    void keep(CatalogHistory.Receipt receipt) {
+        history = history.with(receipt);
     }
 
     public void setDraining(String id, boolean drain) {
@@ -125,12 +148,14 @@ public final class Draft {
 
     public void removeStream(long id) {
         streams.remove(id);
+        catalogChanged();
         clocks.remove(id);
         dropUnusedMarks();
     }
 
     public void removeTask(long id) {
         tasks.remove(id);
+        catalogChanged();
         dropUnusedMarks();
     }
 
@@ -163,6 +188,10 @@ public final class Draft {
         }
     }
 
+    private void catalogChanged() {
+        history = history.changedAt(version());
+    }
+
     private void dropUnusedMarks() {
         marks.keySet().retainAll(map().feeds().stream().map(FeedId::family).collect(Collectors.toSet()));
     }
@@ -179,6 +208,7 @@ public final class Draft {
                 control,
                 List.copyOf(streams.values()),
                 List.copyOf(tasks.values()),
+                history,
                 List.copyOf(decisions));
     }
 }

@@ -11,12 +11,15 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A stream in the catalog.
  *
  * @param start null until its clock has started; only then do its partitions exist
+ * @param rateLimits the first, and then one for each change
+ * @param adoptedFrom for each change that every partition has committed, the slide from which all of them hold to it
  * @param partitions in the order of their numbers, which may have gaps
  */
 public record StreamEntry(
@@ -24,6 +27,7 @@ public record StreamEntry(
         StreamDefinition definition,
         @Nullable Start start,
         List<RateLimit> rateLimits,
+        List<Long> adoptedFrom,
         List<PartitionEntry> partitions,
         List<CountsEntry> counts) {
     /**
@@ -33,6 +37,11 @@ public record StreamEntry(
      * @param version the control state's version that started it
      */
     public record Start(long origin, long version) {}
+
+    /** A stream that was stored in format 2 has no adoptions, so its partitions are asked. */
+    public StreamEntry {
+        adoptedFrom = Objects.requireNonNullElse(adoptedFrom, List.of());
+    }
 
     public String name() {
         return definition.name();
@@ -100,20 +109,47 @@ public record StreamEntry(
         return counts.stream().filter(entry -> entry.measure().equals(measure)).findFirst();
     }
 
+    /** How many times the terms that its partitions judge by have changed. */
+    public int changes() {
+        return rateLimits.size() - 1;
+    }
+
+    /** How many of those changes every partition has committed. */
+    public int adopted() {
+        return adoptedFrom.size();
+    }
+
+    /** For an adopted change that was meant to begin at a slide, where it did. Any other slide is returned as it is. */
+    public long adoptedSlide(long intended) {
+        return IntStream.range(0, adopted())
+                .filter(change -> rateLimits.get(change + 1).fromSlide() == intended)
+                .mapToLong(adoptedFrom::get)
+                .findFirst()
+                .orElse(intended);
+    }
+
     /** The most readings that the slides (after, through] can ever hold; empty if ingest enforces no limit on some. */
     public OptionalLong maxReadings(long after, long through) {
         BigInteger readings = BigInteger.ZERO;
-        long end = through;
-        for (RateLimit limit : rateLimits.reversed()) {
-            long start = Math.max(Math.max(after, origin()) + 1, limit.fromSlide());
-            if (start <= end) {
-                if (limit.readingsPerSlide() == 0) {
-                    return OptionalLong.empty();
+        for (long slide = Math.max(after, origin()) + 1; slide <= through; ) {
+            long most = 0;
+            long end = through;
+            // A limit may be in use from its own first slide until the next one is adopted.
+            for (int index = 0; index < rateLimits.size(); index++) {
+                RateLimit limit = rateLimits.get(index);
+                long last = index < adopted() ? adoptedFrom.get(index) - 1 : Long.MAX_VALUE;
+                if (slide < limit.fromSlide()) {
+                    end = Math.min(end, limit.fromSlide() - 1);
+                } else if (slide <= last) {
+                    if (limit.readingsPerSlide() == 0) {
+                        return OptionalLong.empty();
+                    }
+                    most = Math.max(most, limit.readingsPerSlide());
+                    end = Math.min(end, last);
                 }
-                readings = readings.add(
-                        BigInteger.valueOf(end - start + 1).multiply(BigInteger.valueOf(limit.readingsPerSlide())));
-                end = start - 1;
             }
+            readings = readings.add(BigInteger.valueOf(end - slide + 1).multiply(BigInteger.valueOf(most)));
+            slide = end + 1;
         }
         // Far beyond any useful bound, and small enough to add to.
         return readings.bitLength() < 60 ? OptionalLong.of(readings.longValue()) : OptionalLong.empty();
@@ -125,14 +161,18 @@ public record StreamEntry(
     }
 
     public StreamEntry withDefinition(StreamDefinition newDefinition, List<RateLimit> newLimits) {
-        return new StreamEntry(id, newDefinition, start, newLimits, partitions, counts);
+        return new StreamEntry(id, newDefinition, start, newLimits, adoptedFrom, partitions, counts);
+    }
+
+    StreamEntry withAdoptions(List<Long> slides) {
+        return new StreamEntry(id, definition, start, rateLimits, slides, partitions, counts);
     }
 
     public StreamEntry withStart(Start newStart) {
-        return new StreamEntry(id, definition, newStart, rateLimits, partitions, counts);
+        return new StreamEntry(id, definition, newStart, rateLimits, adoptedFrom, partitions, counts);
     }
 
     public StreamEntry withLayout(List<PartitionEntry> newPartitions, List<CountsEntry> newCounts) {
-        return new StreamEntry(id, definition, start, rateLimits, newPartitions, newCounts);
+        return new StreamEntry(id, definition, start, rateLimits, adoptedFrom, newPartitions, newCounts);
     }
 }

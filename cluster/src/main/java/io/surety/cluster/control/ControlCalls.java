@@ -15,8 +15,13 @@ import java.util.SortedMap;
 public final class ControlCalls {
     public static final String GROUP = "control";
 
-    /** A manifest to apply, or only to try. */
-    public record Apply(Manifest manifest, boolean dryRun) {}
+    /**
+     * A manifest to apply, or only to try.
+     *
+     * @param id the same in every copy of this request, and in no other
+     * @param madeAfter a version that was committed before the request was made
+     */
+    public record Apply(Manifest manifest, boolean dryRun, long id, long madeAfter) {}
 
     /** What a manifest did, and the version that holds it. */
     public record Outcome(Applied applied, long version) {}

@@ -29,7 +29,11 @@ import java.util.stream.Stream;
  * command names the state that it follows, and is ignored otherwise, so whatever is decided is decided once.
  */
 public final class ControlMachine implements ReplicatedMachine<Boolean> {
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
+
+    /** Its maps lack some fields, for which they have defaults. */
+    private static final int OLDEST_FORMAT_VERSION = 2;
+
     private static final int UPDATE = 0;
     private static final int DECIDE = 1;
     static final Codec<ControlState.Update> UPDATE_CODEC = Codec.json(ControlState.Update.class);
@@ -221,7 +225,7 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
     private static ByteReader open(byte[] stored) {
         ByteReader in = new ByteReader(stored);
         int version = in.getByte();
-        if (version != FORMAT_VERSION) {
+        if (version < OLDEST_FORMAT_VERSION || version > FORMAT_VERSION) {
             throw new IllegalStateException(
                     "the control log has format version " + version + ", which this release cannot read");
         }

@@ -96,6 +96,9 @@ public final class ControlReplica {
 
     /** Commits the decisions unless others were taken first. Only a node in the majority may publish. */
     public CompletableFuture<Boolean> decide(List<ControlMachine.Decision> decisions) {
+        if (controller != null && controller.isRedefining()) {
+            return Async.unavailable("a stream or task is being changed");
+        }
         return links.peers().hasMajority()
                 ? group.propose(ControlMachine.decide(decisions))
                 : CompletableFuture.failedFuture(links.peers().cutOffError());

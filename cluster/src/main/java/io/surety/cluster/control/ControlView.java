@@ -7,6 +7,7 @@ import io.surety.cluster.feed.FeedDirectory;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.Mark;
 import io.surety.cluster.net.Async;
+import io.surety.cluster.net.CatalogLease;
 import io.surety.cluster.net.Formation;
 import io.surety.cluster.net.Identity;
 import io.surety.cluster.net.Links;
@@ -28,7 +29,11 @@ import org.slf4j.LoggerFactory;
 public final class ControlView implements FeedDirectory {
     private static final Logger LOG = LoggerFactory.getLogger(ControlView.class);
     public static final long PATIENCE_MS = 5_000;
-    private static final long SPREAD_PATIENCE_MS = 1_000;
+    private static final long CURRENT_PATIENCE_MS = 1_000;
+
+    /** How long the tree has to bring a state that a neighbour holds, before that neighbour is asked. */
+    private static final long TREE_PATIENCE_MS = 150;
+
     private static final long PEEK_PERIOD_MS = 1_000;
     private static final long PEEK_GAP_PER_NODE_MS = 50;
     private static final long JOIN_GAP_PER_NODE_MS = 3;
@@ -37,10 +42,13 @@ public final class ControlView implements FeedDirectory {
     private final Loop loop;
     private final Formation formation;
     private final Waiters waiters;
+    private final Waiters awaitingLease;
+    private final CatalogLease lease;
     private final StateTree tree;
     private final Uplink uplink;
     private final List<Runnable> listeners = new ArrayList<>();
     private long heardAtMs;
+    private boolean catchingUp;
     private volatile ControlState state;
     private volatile List<String> controllers;
     private volatile long joinVersion = Long.MAX_VALUE;
@@ -52,6 +60,8 @@ public final class ControlView implements FeedDirectory {
         this.loop = links.platform().mainLoop();
         this.formation = formation;
         this.waiters = new Waiters(loop);
+        this.awaitingLease = new Waiters(loop);
+        this.lease = links.peers().catalogLease();
         this.state = ControlState.founding(formation.identity());
         this.tree = new StateTree(links, state);
         this.controllers = formation.identity().controllers();
@@ -59,6 +69,7 @@ public final class ControlView implements FeedDirectory {
                 links,
                 this::toAsk,
                 () -> tree.parents(toAsk(), formation.identity().nodes()));
+        lease.onAnswer(this::compareWith);
         links.rpc().serve(ControlCalls.CATCH_UP, version -> reached(version).thenApply(_ -> true));
         links.rpc().serve(ControlCalls.PEEK, version -> CompletableFuture.completedFuture(state.since(version)));
         links.rpc().serve(ControlCalls.DECLARE_LOST, node -> {
@@ -146,20 +157,28 @@ public final class ControlView implements FeedDirectory {
         return edit(ControlCalls.BARRIER, true);
     }
 
-    /** Completes once every reachable node acts on a version, so that a client may turn to any of them next. */
-    public CompletableFuture<ControlState> spread(long version) {
-        return Async.then(
-                loop,
-                reached(version),
-                current -> links.relay()
-                        .askAll(
-                                current.map().nodes().stream()
-                                        .map(NodeAddress::id)
-                                        .toList(),
-                                SPREAD_PATIENCE_MS,
-                                ControlCalls.CATCH_UP,
-                                version)
-                        .thenApply(_ -> current));
+    /** The state, if this node may serve and no change to the catalog that it lacks can have been answered. */
+    public @Nullable ControlState currentOrNull() {
+        ControlState known = state;
+        return joined()
+                        && links.peers().hasMajority()
+                        && lease.covers(known.map().history().version())
+                ? known
+                : null;
+    }
+
+    /** Waits briefly for such a state. */
+    public CompletableFuture<ControlState> current() {
+        ControlState known = currentOrNull();
+        return known != null
+                ? CompletableFuture.completedFuture(known)
+                : Async.call(
+                        loop,
+                        () -> awaitingLease.await(
+                                CURRENT_PATIENCE_MS, "proof that this node's catalog is current", () -> {
+                                    links.peers().requireMajority();
+                                    return currentOrNull();
+                                }));
     }
 
     /** Waits for a state that passes a test. */
@@ -252,6 +271,29 @@ public final class ControlView implements FeedDirectory {
                 this::peekIfUnheard);
     }
 
+    /** So the state reaches every node that is in touch with any that has it, whichever links are cut. */
+    private void compareWith(String neighbour, long version) {
+        awaitingLease.wake();
+        if (version <= state.version() || catchingUp) {
+            return;
+        }
+        catchingUp = true;
+        loop.schedule(TREE_PATIENCE_MS, () -> {
+            if (version <= state.version()) {
+                catchingUp = false;
+                return;
+            }
+            Async.when(
+                    loop,
+                    tree.nextFrom(List.of(neighbour)),
+                    update -> {
+                        catchingUp = false;
+                        adopt(update);
+                    },
+                    _ -> catchingUp = false);
+        });
+    }
+
     private void adopt(ControlState.Update update) {
         if (update.version() > state.version()) {
             state = state.apply(update);
@@ -265,11 +307,14 @@ public final class ControlView implements FeedDirectory {
             ClusterMap map = map();
             controllers = map.control().hosts();
             loop.when(formation.update(formation.identity().with(map.nodes(), controllers, map.removed())), _ -> {});
+            lease.hold(state.version(), map.history().version(), true);
             listeners.forEach(Runnable::run);
             waiters.wake();
+            awaitingLease.wake();
         } else {
             // A node can call only those that it knows of, and it must call the controller to join.
             loop.when(formation.update(formation.identity().including(map().nodes(), map().removed())), _ -> {});
+            lease.hold(state.version(), map().history().version(), false);
         }
     }
 }

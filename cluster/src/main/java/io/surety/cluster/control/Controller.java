@@ -43,6 +43,7 @@ final class Controller {
     private final Loop loop;
     private final Splitter splitter;
     private final Edits edits;
+    private final Adoptions adoptions;
     private final Map<String, Long> unreachableSinceMs = new TreeMap<>();
     private final Steward steward = new Steward();
     private final Admissions admissions = new Admissions();
@@ -50,6 +51,9 @@ final class Controller {
     private final SharedCommits barriers;
     private @Nullable Survey survey;
     private long marksVersion;
+
+    /** The version that the last change of a definition was drafted for. */
+    private long redefinedAt = -1;
 
     private boolean stopped;
 
@@ -59,6 +63,7 @@ final class Controller {
         this.roots = roots;
         this.loop = replica.loop();
         this.edits = new Edits(replica, links.platform().subscriberLoop(0));
+        this.adoptions = new Adoptions(links, replica);
         this.joins = new SharedCommits(loop, this::editMembers);
         this.barriers = new SharedCommits(loop, this::edit);
         this.splitter = new Splitter(links, loop);
@@ -73,12 +78,19 @@ final class Controller {
     void stateChanged() {
         steer();
         roots.stateChanged();
+        adoptions.stateChanged();
     }
 
     void stop() {
         stopped = true;
         roots.stop();
         edits.stop();
+        adoptions.stop();
+    }
+
+    /** A result that was decided now would follow a change in the log, however late, and yet keep to the old terms. */
+    boolean isRedefining() {
+        return replica.state().version() < redefinedAt;
     }
 
     /** Commits a change, and completes with its version. */
@@ -107,7 +119,13 @@ final class Controller {
                     replica.state().version()));
         }
         List<Applied> applied = new ArrayList<>();
-        return edits.add(this::draft, draft -> () -> applied.add(CatalogEdits.apply(draft, request.manifest())))
+        return edits.add(this::draft, draft -> {
+                    if (CatalogEdits.redefines(draft.map(), request.manifest())) {
+                        redefinedAt = draft.version();
+                    }
+                    return () -> applied.add(
+                            CatalogEdits.applyOnce(draft, request.manifest(), request.id(), request.madeAfter()));
+                })
                 .thenApply(version -> new ControlCalls.Outcome(applied.getFirst(), version));
     }
 
@@ -206,6 +224,7 @@ final class Controller {
 
     private Runnable actOn(Survey taken, Draft draft) {
         long nowMs = links.platform().clock().monotonicMs();
+        draft.noteAcquainted(taken.loadsSince(0).keySet());
         Retention.advance(draft, taken, replica.machine());
         Shortfall shortfall = Strain.of(draft, replica.machine());
         splitter.advance(draft, taken, shortfall);

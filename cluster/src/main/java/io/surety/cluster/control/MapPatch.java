@@ -69,6 +69,7 @@ record MapPatch(
                         .map(stream -> stream.withLayout(partitionsByStream.apply(stream.id()), stream.counts()))
                         .toList(),
                 tasks,
+                map.history(),
                 decisions);
     }
 }

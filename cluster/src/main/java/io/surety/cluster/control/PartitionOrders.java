@@ -8,9 +8,8 @@ import io.surety.platform.Network;
 
 /** What the controller, and whoever has just changed its state, asks of a partition. */
 public final class PartitionOrders {
-    /** Replies once the partition judges by the given version of the control state. */
-    public static final Method<Long, Boolean> SYNC =
-            new Method<>("sync", Network.Lane.URGENT, Codec.LONG, Codec.BOOLEAN);
+    /** Once the partition judges by the given version of the control state, replies with the newest slide that it has used. */
+    public static final Method<Long, Long> SYNC = new Method<>("sync", Network.Lane.URGENT, Codec.LONG, Codec.LONG);
 
     /** Has a partition give up the slides past the given one, or a later one. It tells the controller which. */
     public static final Method<Long, Long> FENCE = new Method<>("fence", Network.Lane.URGENT, Codec.LONG, Codec.LONG);

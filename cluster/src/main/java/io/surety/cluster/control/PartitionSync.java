@@ -12,10 +12,14 @@ import io.surety.cluster.net.Method;
 import io.surety.platform.Loop;
 import io.surety.platform.Network;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 
 /** Has every partition of a stream judge by a version of the control state. Used on the main loop. */
 public final class PartitionSync {
@@ -24,34 +28,40 @@ public final class PartitionSync {
 
     private static final long RELAYING_MS = 2 * ControlView.PATIENCE_MS;
     private static final long ROUND_GAP_MS = 100;
-    private static final Codec<List<Integer>> NUMBERS =
-            new Codec<Integer>((out, number) -> out.putVarint(number), in -> in.getCount(Integer.MAX_VALUE)).list();
+    private static final Codec<Integer> NUMBER =
+            new Codec<>((out, number) -> out.putVarint(number), in -> in.getCount(Integer.MAX_VALUE));
+    private static final Codec<List<Integer>> NUMBERS = NUMBER.list();
 
-    /** Asked of every node: it syncs the partitions that it is first in line for, and names those that are done. */
-    private static final Method<Order, List<Integer>> SYNC_OWN = new Method<>(
+    /** Asked of every node: it syncs the partitions that it is first in line for, and passes on the replies of those that are done. */
+    private static final Method<Order, SortedMap<Integer, Long>> SYNC_OWN = new Method<>(
             "sync-own",
             Network.Lane.URGENT,
             new Codec<>(
                     (out, order) ->
                             NUMBERS.write(out.putVarint(order.streamId).putVarint(order.version), order.partitions),
                     in -> new Order(in.getVarint(), in.getVarint(), NUMBERS.read(in))),
-            NUMBERS);
+            NUMBER.mapTo(Codec.LONG));
 
     private record Order(long streamId, long version, List<Integer> partitions) {}
 
     private final Links links;
     private final Loop loop;
 
-    public PartitionSync(Links links, ControlView control) {
+    public PartitionSync(Links links) {
         this.links = links;
         this.loop = links.platform().mainLoop();
+    }
+
+    /** Lets other nodes pass their orders through this one. */
+    public void serve(ControlView control) {
         links.rpc()
                 .serve(
                         SYNC_OWN,
                         order -> Async.then(loop, control.reached(order.version), state -> syncOwn(state, order)));
     }
 
-    public CompletableFuture<ControlState> sync(ControlState state, long streamId) {
+    /** Completes with the newest slide that any partition may have judged by an earlier version. */
+    public CompletableFuture<Long> sync(ControlState state, long streamId) {
         return state.startedStream(streamId)
                 .map(started -> {
                     // One that ended below the floor has nothing left to judge, and may be deleted at any moment.
@@ -59,13 +69,14 @@ public final class PartitionSync {
                             .filter(partition ->
                                     partition.through() > started.blocks().floor())
                             .toList();
-                    return sync(state, started.entry(), judging, nowMs() + RELAYING_MS);
+                    return sync(
+                            state, started.entry(), judging, started.blocks().floor(), nowMs() + RELAYING_MS);
                 })
-                .orElseGet(() -> CompletableFuture.completedFuture(state));
+                .orElseGet(() -> CompletableFuture.completedFuture(Long.MIN_VALUE));
     }
 
-    private CompletableFuture<ControlState> sync(
-            ControlState state, StreamEntry stream, List<PartitionEntry> left, long deadlineMs) {
+    private CompletableFuture<Long> sync(
+            ControlState state, StreamEntry stream, List<PartitionEntry> left, long inUse, long deadlineMs) {
         int fewEnough = CALLS_PER_FAN_OUT * links.peers().fanOut();
         if (left.size() <= fewEnough || links.peers().size() <= fewEnough) {
             return Async.all(
@@ -73,7 +84,7 @@ public final class PartitionSync {
                             left.stream()
                                     .map(partition -> call(stream, partition, state.version()))
                                     .toList())
-                    .thenApply(_ -> state);
+                    .thenApply(slides -> slides.stream().reduce(inUse, Math::max));
         }
         if (nowMs() >= deadlineMs) {
             return Async.unavailable(left.size() + " partitions of " + stream.name() + " do not answer");
@@ -85,27 +96,34 @@ public final class PartitionSync {
         List<String> nodes = state.map().nodes().stream().map(NodeAddress::id).toList();
         CompletableFuture<Boolean> gap = Async.delay(loop, ROUND_GAP_MS);
         return Async.then(loop, links.relay().askAll(nodes, ControlView.PATIENCE_MS, SYNC_OWN, order), replies -> {
-            Set<Integer> done = replies.values().stream().flatMap(List::stream).collect(Collectors.toSet());
+            Map<Integer, Long> done = merge(replies.values());
+            long newest = done.values().stream().reduce(inUse, Math::max);
             List<PartitionEntry> rest = left.stream()
-                    .filter(partition -> !done.contains(partition.number()))
+                    .filter(partition -> !done.containsKey(partition.number()))
                     .toList();
             return rest.size() <= fewEnough
-                    ? sync(state, stream, rest, deadlineMs)
-                    : Async.then(loop, gap, _ -> sync(state, stream, rest, deadlineMs));
+                    ? sync(state, stream, rest, newest, deadlineMs)
+                    : Async.then(loop, gap, _ -> sync(state, stream, rest, newest, deadlineMs));
         });
     }
 
-    private CompletableFuture<List<Integer>> syncOwn(ControlState state, Order order) {
+    private CompletableFuture<SortedMap<Integer, Long>> syncOwn(ControlState state, Order order) {
         Set<Integer> wanted = Set.copyOf(order.partitions);
-        List<CompletableFuture<List<Integer>>> own = new ArrayList<>();
+        List<CompletableFuture<Map<Integer, Long>>> own = new ArrayList<>();
         state.map().stream(order.streamId)
                 .ifPresent(stream -> stream.partitions().stream()
                         .filter(partition -> wanted.contains(partition.number()) && isFirstInLine(partition))
                         .forEach(partition -> own.add(Async.orElse(
-                                call(stream, partition, order.version).thenApply(_ -> List.of(partition.number())),
-                                List.of()))));
-        return Async.all(loop, own)
-                .thenApply(done -> done.stream().flatMap(List::stream).toList());
+                                call(stream, partition, order.version)
+                                        .thenApply(slide -> Map.of(partition.number(), slide)),
+                                Map.of()))));
+        return Async.all(loop, own).thenApply(PartitionSync::merge);
+    }
+
+    private static NavigableMap<Integer, Long> merge(Collection<? extends Map<Integer, Long>> parts) {
+        NavigableMap<Integer, Long> all = new TreeMap<>();
+        parts.forEach(all::putAll);
+        return all;
     }
 
     private boolean isFirstInLine(PartitionEntry partition) {
@@ -115,14 +133,15 @@ public final class PartitionSync {
                 .anyMatch(links.self()::equals);
     }
 
-    private CompletableFuture<Leaders.Reply<Boolean>> call(StreamEntry stream, PartitionEntry partition, long version) {
+    private CompletableFuture<Long> call(StreamEntry stream, PartitionEntry partition, long version) {
         return links.leaders()
                 .call(
                         stream.groupOf(partition.number()),
                         partition.placement().replicas(),
                         ControlView.PATIENCE_MS,
                         PartitionOrders.SYNC,
-                        version);
+                        version)
+                .thenApply(Leaders.Reply::value);
     }
 
     private long nowMs() {

@@ -154,7 +154,7 @@ final class Splitter {
                         parent.after() + 1,
                         Objects.requireNonNull(children.getFirst().parent()).rowsAfter()));
         // There is no way back from the fence, so each child first proves that it can commit.
-        List<CompletableFuture<Leaders.Reply<Boolean>>> synced = children.stream()
+        List<CompletableFuture<Leaders.Reply<Long>>> synced = children.stream()
                 .map(child -> call(stream, child, PartitionOrders.SYNC, child.version()))
                 .toList();
         loop.when(

@@ -79,13 +79,14 @@ final class StateTree {
                     .askAny(controllers, FeedReader.PATIENCE_FOR_NEW_MS, ControlCalls.WATCH, state.version())
                     .thenApply(Answer::value);
         }
+        return nextFrom(parents(controllers, members));
+    }
+
+    /** The same, from any of some nodes. */
+    CompletableFuture<ControlState.Update> nextFrom(List<String> nodes) {
         ClusterMap known = state.map();
         return links.rpc()
-                .askAny(
-                        parents(controllers, members),
-                        FeedReader.PATIENCE_FOR_NEW_MS,
-                        FOLLOW,
-                        new Known(state.version(), known.version()))
+                .askAny(nodes, FeedReader.PATIENCE_FOR_NEW_MS, FOLLOW, new Known(state.version(), known.version()))
                 .thenApply(answer -> answer.value().after(known));
     }
 

@@ -9,6 +9,7 @@ import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
+import io.surety.cluster.control.Announcer;
 import io.surety.cluster.control.ControlCalls;
 import io.surety.cluster.control.ControlView;
 import io.surety.cluster.control.PartitionSync;
@@ -26,7 +27,9 @@ import io.surety.query.manifest.Manifest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Carries out clients' requests on a node that has joined its cluster. Used on the main loop. */
@@ -43,12 +46,15 @@ public final class ClientRequests {
     private final Subscriptions subscriptions;
     private final IngestRouter router;
     private final PartitionSync partitions;
+    private final Announcer announcer;
 
     public ClientRequests(NodeServices services) {
         this.links = services.links();
         this.loop = links.platform().mainLoop();
         this.control = services.control();
-        this.partitions = new PartitionSync(links, control);
+        this.partitions = new PartitionSync(links);
+        partitions.serve(control);
+        this.announcer = new Announcer(links, control);
         this.subscriptions = new Subscriptions(services);
         this.router = new IngestRouter(links, control);
     }
@@ -58,46 +64,46 @@ public final class ClientRequests {
     }
 
     public CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun) {
+        ControlCalls.Apply request = new ControlCalls.Apply(
+                manifest,
+                dryRun,
+                links.platform().random().nextLong(),
+                control.state().version());
         return Async.then(
                 loop,
-                control.ask(ControlCalls.APPLY, new ControlCalls.Apply(manifest, dryRun), ControlView.PATIENCE_MS),
-                outcome -> {
-                    if (dryRun) {
-                        return CompletableFuture.completedFuture(outcome.applied());
-                    }
-                    return Async.then(loop, control.spread(outcome.version()), state -> {
-                        List<CompletableFuture<ControlState>> synced = manifest.streams().stream()
-                                .flatMap(stream -> state.map().stream(stream.name()).stream())
-                                .map(stream -> partitions.sync(state, stream.id()))
-                                .toList();
-                        return Async.all(loop, synced).thenApply(_ -> outcome.applied());
-                    });
-                });
+                control.ask(ControlCalls.APPLY, request, ControlView.PATIENCE_MS),
+                outcome -> dryRun
+                        ? CompletableFuture.completedFuture(outcome.applied())
+                        : Async.then(loop, announcer.announce(outcome.version()), state -> {
+                            List<CompletableFuture<Applied.Change>> streams = outcome.applied().streams().stream()
+                                    .map(change -> inForce(state, change))
+                                    .toList();
+                            return Async.all(loop, streams)
+                                    .thenApply(all ->
+                                            new Applied(all, outcome.applied().tasks()));
+                        }));
     }
 
     public CompletableFuture<ControlState> drainNode(String id, boolean drain) {
         return Async.then(
                 loop,
                 control.ask(ControlCalls.DRAIN, new ControlCalls.Drain(id, drain), ControlView.PATIENCE_MS),
-                control::spread);
+                announcer::announce);
     }
 
     public CompletableFuture<ControlState> deleteTask(String name) {
-        return Async.then(loop, currentTask(name), task -> delete(ControlCalls.DELETE_TASK, task.id()));
+        return delete(
+                "task " + name, ControlCalls.DELETE_TASK, map -> map.task(name).map(TaskEntry::id));
     }
 
     public CompletableFuture<ControlState> deleteStream(String name) {
-        return Async.then(
-                loop,
-                control.refresh(),
-                state -> delete(
-                        ControlCalls.DELETE_STREAM,
-                        state.map().stream(name)
-                                .orElseThrow(() -> notFound("stream " + name))
-                                .id()));
+        return delete(
+                "stream " + name,
+                ControlCalls.DELETE_STREAM,
+                map -> map.stream(name).map(StreamEntry::id));
     }
 
-    public CompletableFuture<ControlState> advanceClock(String name, long nowMs) {
+    public CompletableFuture<Long> advanceClock(String name, long nowMs) {
         if (nowMs < EARLIEST_CLOCK_MS || nowMs > LATEST_CLOCK_MS) {
             throw new SuretyException(
                     ErrorCode.BAD_REQUEST, "now must be in epoch seconds, between the years 0 and 9999");
@@ -167,8 +173,42 @@ public final class ClientRequests {
         return router.ingest(stream, partition, batch);
     }
 
-    private CompletableFuture<ControlState> delete(Method<Long, Long> method, long id) {
-        return Async.then(loop, control.ask(method, id, ControlView.PATIENCE_MS), control::spread);
+    /** Completes once every partition judges by a stream's change, with the slide from which all of them do. */
+    private CompletableFuture<Applied.Change> inForce(ControlState state, Applied.Change change) {
+        StreamEntry stream = state.map().stream(change.name()).orElse(null);
+        if (stream == null) {
+            return CompletableFuture.completedFuture(change);
+        }
+        Function<ControlState, Optional<StreamEntry>> entry = later -> later.map().stream(stream.id());
+        CompletableFuture<ControlState> adopted = Async.then(
+                loop,
+                partitions.sync(state, stream.id()),
+                _ -> control.await(
+                        "the partitions of " + stream.name(),
+                        later -> entry.apply(later)
+                                .filter(found -> found.adopted() < stream.changes())
+                                .isEmpty()));
+        Long intended = change.fromSlide();
+        return adopted.thenApply(later -> intended == null
+                ? change
+                : new Applied.Change(
+                        change.name(),
+                        change.action(),
+                        entry.apply(later).orElse(stream).adoptedSlide(intended)));
+    }
+
+    /** An earlier try, which got no answer, may have deleted it. So "not found" too must hold at every node. */
+    private CompletableFuture<ControlState> delete(
+            String what, Method<Long, Long> method, Function<ClusterMap, Optional<Long>> findId) {
+        return Async.then(
+                loop,
+                control.refresh(),
+                state -> findId.apply(state.map())
+                        .map(id ->
+                                Async.then(loop, control.ask(method, id, ControlView.PATIENCE_MS), announcer::announce))
+                        .orElseGet(() -> Async.map(loop, announcer.announce(state.version()), _ -> {
+                            throw notFound(what);
+                        })));
     }
 
     /** A node that was away may still know a task that has been deleted, or an earlier one of the same name. */
@@ -179,12 +219,15 @@ public final class ClientRequests {
 
     /** Looks in this node's map, and before saying no, in the controller's. */
     private CompletableFuture<StreamEntry> findStream(String name) {
-        return control.map().stream(name)
-                .map(CompletableFuture::completedFuture)
-                .orElseGet(() -> Async.map(
-                        loop,
-                        control.refresh(),
-                        state -> state.map().stream(name).orElseThrow(() -> notFound("stream " + name))));
+        return Async.then(
+                loop,
+                control.current(),
+                current -> current.map().stream(name)
+                        .map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> Async.map(
+                                loop,
+                                control.refresh(),
+                                state -> state.map().stream(name).orElseThrow(() -> notFound("stream " + name)))));
     }
 
     private static SuretyException notFound(String what) {

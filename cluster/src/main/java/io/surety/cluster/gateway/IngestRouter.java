@@ -57,11 +57,16 @@ final class IngestRouter {
                 : Async.call(delivery.loop, () -> delivery.shareOut(delivery.decode(batch), clockMs));
         CompletableFuture<Verdicts> verdicts =
                 receipt.thenCompose(first -> delivery.settle(first, () -> delivery.decode(batch)));
-        return verdicts.thenApply(answer -> {
-            // A slow disk or worker can hold a batch for longer than a node that is cut off may go on answering.
-            links.peers().requireMajority();
+        // Checked last, since a slow disk or worker can hold a batch for longer than a lease.
+        return verdicts.thenCompose(answer -> control.current().thenApply(state -> {
+            var _ = find(state, stream.id());
             return answer;
-        });
+        }));
+    }
+
+    private static StreamEntry find(ControlState state, long streamId) {
+        return state.map().stream(streamId)
+                .orElseThrow(() -> new SuretyException(ErrorCode.NOT_FOUND, "the stream was deleted"));
     }
 
     /** Only a guess at what saves work, since a partition hands back any row that is not its own. */
@@ -124,8 +129,7 @@ final class IngestRouter {
         }
 
         CompletableFuture<Receipt> shareOut(ReadingBatch batch, long clockMs) {
-            StreamEntry latest = control.map().stream(stream.id())
-                    .orElseThrow(() -> new SuretyException(ErrorCode.NOT_FOUND, "the stream was deleted"));
+            StreamEntry latest = find(control.state(), stream.id());
             List<ReadingBatch.Part> parts = split(latest, batch);
             List<CompletableFuture<Receipt>> answers = parts.stream()
                     .map(part -> send(

@@ -1,6 +1,7 @@
 package io.surety.cluster.net;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -20,6 +21,9 @@ final class Hearsay {
     private final long[] vouchedAtMs;
     private final boolean[] firstHandOnly;
 
+    /** The members that had yet to join when they were last heard of. */
+    private final BitSet starting = new BitSet();
+
     Hearsay(String self, Roster roster) {
         this.self = self;
         this.roster = roster;
@@ -38,6 +42,7 @@ final class Hearsay {
             if (there >= 0) {
                 carried.heardAtMs[there] = heardAtMs[number];
                 carried.vouchedAtMs[there] = vouchedAtMs[number];
+                carried.starting.set(there, starting.get(number));
             }
         }
         return carried;
@@ -59,10 +64,10 @@ final class Hearsay {
     }
 
     /** Notes a member's own answer. */
-    void note(String node, long askedAtMs) {
+    void note(String node, long askedAtMs, boolean joined) {
         int number = roster.numberOf(node);
         if (number >= 0) {
-            heardAtMs[number] = Math.max(heardAtMs[number], askedAtMs);
+            hear(number, askedAtMs, joined);
         }
     }
 
@@ -75,8 +80,13 @@ final class Hearsay {
         return ages;
     }
 
+    /** A bit for each member. Nearly always there are no bytes. */
+    byte[] starting() {
+        return starting.toByteArray();
+    }
+
     /** Notes the ages with which a member answered, in the order of its own roster. */
-    void note(Roster theirs, byte[] ages, long askedAtMs) {
+    void note(Roster theirs, byte[] ages, BitSet theirStarting, long askedAtMs) {
         boolean sameRoster = theirs.fingerprint() == roster.fingerprint();
         for (int index = 0; index < ages.length; index++) {
             int number = sameRoster ? index : roster.numberOf(theirs.ids().get(index));
@@ -84,7 +94,7 @@ final class Hearsay {
             if (age != TOO_OLD && number >= 0) {
                 vouchedAtMs[number] = Math.max(vouchedAtMs[number], askedAtMs - age * AGE_UNIT_MS);
                 if (!firstHandOnly[number]) {
-                    heardAtMs[number] = Math.max(heardAtMs[number], askedAtMs - age * AGE_UNIT_MS);
+                    hear(number, askedAtMs - age * AGE_UNIT_MS, !theirStarting.get(index));
                 }
             }
         }
@@ -106,9 +116,26 @@ final class Hearsay {
 
     /** The latest time since which so many others have been heard of that they make a majority with this node. */
     long majorityHeardAtMs() {
-        long[] sorted = heardAtMs.clone();
-        Arrays.sort(sorted);
-        return others() == 0 ? NEVER : sorted[sorted.length - (others() + 1) / 2];
+        return majorityOf(heardAtMs.clone());
+    }
+
+    /** The same, of members that had joined. */
+    long joinedMajorityHeardAtMs() {
+        long[] timesMs = heardAtMs.clone();
+        starting.stream().forEach(number -> timesMs[number] = NEVER);
+        return majorityOf(timesMs);
+    }
+
+    private long majorityOf(long[] timesMs) {
+        Arrays.sort(timesMs);
+        return others() == 0 ? NEVER : timesMs[timesMs.length - (others() + 1) / 2];
+    }
+
+    private void hear(int number, long atMs, boolean joined) {
+        if (atMs > heardAtMs[number]) {
+            heardAtMs[number] = atMs;
+            starting.set(number, !joined);
+        }
     }
 
     private void acceptOnlyFirstHand(String node) {

@@ -18,12 +18,19 @@ import org.jspecify.annotations.Nullable;
 public final class Leaders {
     private static final long RETRY_DELAY_MS = 15;
     private static final long DEPOSED_CHECK_MS = 500;
+
+    /** A group that has not answered for this long is no longer just electing a leader. */
+    private static final long DETOUR_AFTER_MS = 600;
+
+    private static final Codec<List<String>> IDS = Codec.STRING.list();
     private static final Codec<Envelope> ENVELOPE = new Codec<>(
-            (out, envelope) -> out.putString(envelope.group)
-                    .putString(envelope.method)
-                    .putBoolean(envelope.mayForward)
-                    .putBytes(envelope.request),
-            in -> new Envelope(in.getString(), in.getString(), in.getBoolean(), in.getBytes()));
+            (out, envelope) -> IDS.write(
+                    out.putString(envelope.group)
+                            .putString(envelope.method)
+                            .putBoolean(envelope.mayForward)
+                            .putBytes(envelope.request),
+                    envelope.passTo),
+            in -> new Envelope(in.getString(), in.getString(), in.getBoolean(), in.getBytes(), IDS.read(in)));
     private static final Method<Envelope, byte[]> URGENT =
             new Method<>("leader", Network.Lane.URGENT, ENVELOPE, Codec.BYTES);
     private static final Method<Envelope, byte[]> BULK =
@@ -36,7 +43,15 @@ public final class Leaders {
     private final Map<String, Office> offices = new ConcurrentHashMap<>();
     private final Map<String, String> lastAnsweredBy = new ConcurrentHashMap<>();
 
-    private record Envelope(String group, String method, boolean mayForward, byte[] request) {}
+    /** By group, the node that last got a request through when this one could not. */
+    private final Map<String, String> detours = new ConcurrentHashMap<>();
+
+    /** @param passTo empty, or the replicas that the sender cannot reach, if the receiver is only to pass the request to one */
+    private record Envelope(String group, String method, boolean mayForward, byte[] request, List<String> passTo) {
+        Envelope onward(boolean forward, List<String> replicas) {
+            return new Envelope(group, method, forward, request, replicas);
+        }
+    }
 
     /** A reply, and whether an earlier attempt with an unknown outcome may also have run, or may yet. */
     public record Reply<A>(A value, boolean resent) {}
@@ -98,7 +113,7 @@ public final class Leaders {
         if (known != null && peers.reachable(known)) {
             return known;
         }
-        return replicas.stream().filter(peers::reachable).findFirst().orElse(replicas.getFirst());
+        return firstReachable(replicas);
     }
 
     /** Tries until the request gets an answer or a refusal, or until {@code patienceMs} has passed. */
@@ -111,15 +126,22 @@ public final class Leaders {
     public <Q, A> CompletableFuture<Reply<A>> call(
             String group, List<String> replicas, long patienceMs, long gapMs, Method<Q, A> method, Q request) {
         Envelope envelope =
-                new Envelope(group, method.name(), true, method.request().encode(request));
+                new Envelope(group, method.name(), true, method.request().encode(request), List.of());
         long deadlineMs = platform.clock().monotonicMs() + patienceMs;
         Delivery<A> delivery = new Delivery<>(envelope, replicas, deadlineMs, Math.max(RETRY_DELAY_MS, gapMs), method);
         delivery.attempt();
         return delivery.result;
     }
 
+    private String firstReachable(List<String> nodes) {
+        return nodes.stream().filter(peers::reachable).findFirst().orElse(nodes.getFirst());
+    }
+
     private CompletableFuture<byte[]> receive(Method<Envelope, byte[]> carrier, Envelope envelope) {
         peers.requireMajority();
+        if (!envelope.passTo.isEmpty()) {
+            return rpc.call(firstReachable(envelope.passTo), carrier, envelope.onward(true, List.of()));
+        }
         Office office = offices.get(envelope.group);
         if (office != null) {
             Function<byte[], CompletableFuture<byte[]>> handler = office.handlers.get(envelope.method);
@@ -133,8 +155,7 @@ public final class Leaders {
             // One more hop reaches a leader that the caller does not know, or cannot reach itself.
             String leader = office.group.status().leader();
             if (envelope.mayForward && leader != null && !leader.equals(peers.self())) {
-                return rpc.call(
-                        leader, carrier, new Envelope(envelope.group, envelope.method, false, envelope.request));
+                return rpc.call(leader, carrier, envelope.onward(false, List.of()));
             }
         }
         return Async.unavailable(envelope.group + " has no leader just now");
@@ -165,6 +186,7 @@ public final class Leaders {
         private final long gapMs;
         private final Method<?, A> method;
         private final CompletableFuture<Reply<A>> result = new CompletableFuture<>();
+        private final long startMs = platform.clock().monotonicMs();
         private int failures;
 
         Delivery(Envelope envelope, List<String> replicas, long deadlineMs, long gapMs, Method<?, A> method) {
@@ -176,15 +198,47 @@ public final class Leaders {
         }
 
         void attempt() {
+            List<String> silent =
+                    replicas.stream().filter(node -> !peers.reachable(node)).toList();
+            String detour = detour(silent);
+            if (detour != null) {
+                send(detour, envelope.onward(true, silent), detours);
+                return;
+            }
             // Every other retry goes round the replicas, in case this node's idea of the leader is stale.
             String node = failures % 2 == 0 || failures == 1
                     ? guess(envelope.group, replicas)
                     : replicas.get(failures / 2 % replicas.size());
+            send(node, envelope, lastAnsweredBy);
+        }
+
+        /** A node outside the group to send through, if cut links may be what keeps this one from the leader. */
+        private @Nullable String detour(List<String> silent) {
+            if (silent.isEmpty()) {
+                detours.remove(envelope.group);
+                return null;
+            }
+            if (failures == 0) {
+                return detours.get(envelope.group);
+            }
+            boolean stuck =
+                    2 * silent.size() > replicas.size() || platform.clock().monotonicMs() - startMs > DETOUR_AFTER_MS;
+            // The other attempts find a new leader, and have the silent replicas watched.
+            if (!stuck || failures % 3 != 1) {
+                return null;
+            }
+            List<String> others = peers.nearby().stream()
+                    .filter(node -> !replicas.contains(node))
+                    .toList();
+            return others.isEmpty() ? null : others.get(failures / 3 % others.size());
+        }
+
+        private void send(String node, Envelope sent, Map<String, String> answeredBy) {
             Async.when(
                     loop,
-                    rpc.call(node, method.lane() == Network.Lane.BULK ? BULK : URGENT, envelope),
+                    rpc.call(node, method.lane() == Network.Lane.BULK ? BULK : URGENT, sent),
                     reply -> {
-                        lastAnsweredBy.put(envelope.group, node);
+                        answeredBy.put(envelope.group, node);
                         result.complete(new Reply<>(method.reply().decode(reply), failures > 0));
                     },
                     this::retry);
@@ -193,6 +247,7 @@ public final class Leaders {
         private void retry(SuretyException failure) {
             failures++;
             lastAnsweredBy.remove(envelope.group);
+            detours.remove(envelope.group);
             if (failure.code() == ErrorCode.UNAVAILABLE
                     && platform.clock().monotonicMs() < deadlineMs
                     && !peers.cutOff()) {

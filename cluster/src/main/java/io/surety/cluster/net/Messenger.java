@@ -1,7 +1,9 @@
 package io.surety.cluster.net;
 
 import io.surety.cluster.api.NodeAddress;
+import io.surety.platform.Clock;
 import io.surety.platform.Network;
+import io.surety.platform.Platform;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.ByteReader;
@@ -18,7 +20,11 @@ import org.slf4j.LoggerFactory;
 /** Addresses messages by node id, and drops those meant for another node or cluster. Used on the main loop. */
 public final class Messenger {
     private static final Logger LOG = LoggerFactory.getLogger(Messenger.class);
-    private static final int WIRE_VERSION = 2;
+
+    /** In every version, a message begins with this, its kind, its cluster's id and its sender's id. */
+    private static final int WIRE_VERSION = 3;
+
+    private static final long VERSION_WARNING_GAP_MS = 10_000;
 
     /** Who handles a message. */
     public enum Kind {
@@ -40,14 +46,17 @@ public final class Messenger {
     private static final Kind[] KINDS = Kind.values();
 
     private final Network network;
+    private final Clock clock;
     private final NodeAddress self;
     private final Map<Kind, Handler> handlers = new TreeMap<>();
     private final Map<String, String> addresses = new HashMap<>();
     private @Nullable Identity identity;
     private Consumer<ByteReader> onInvitation = _ -> {};
+    private long nextVersionWarningMs = Long.MIN_VALUE;
 
-    public Messenger(Network network, NodeAddress self) {
-        this.network = network;
+    public Messenger(Platform platform, NodeAddress self) {
+        this.network = platform.network();
+        this.clock = platform.clock();
         this.self = self;
     }
 
@@ -131,7 +140,12 @@ public final class Messenger {
     }
 
     private void dispatch(ByteReader in) {
-        if (in.remaining() < 2 || in.getByte() != WIRE_VERSION) {
+        if (in.remaining() < 2) {
+            return;
+        }
+        int version = in.getByte();
+        if (version != WIRE_VERSION) {
+            warnOfVersion(version, in);
             return;
         }
         Kind kind = KINDS[in.getCount(KINDS.length - 1)];
@@ -144,6 +158,20 @@ public final class Messenger {
             onInvitation.accept(in);
         } else if (handler != null && (forming || (forThisNode && isMember(clusterId, from)))) {
             handler.handle(from, in);
+        }
+    }
+
+    private void warnOfVersion(int version, ByteReader rest) {
+        long nowMs = clock.monotonicMs();
+        if (nowMs >= nextVersionWarningMs) {
+            nextVersionWarningMs = nowMs + VERSION_WARNING_GAP_MS;
+            var _ = rest.getRaw(1 + Long.BYTES);
+            LOG.error(
+                    "node {} sends messages of version {}, but this node's are of version {}, so it is ignored;"
+                            + " run the same release on every node",
+                    rest.getString(),
+                    version,
+                    WIRE_VERSION);
         }
     }
 

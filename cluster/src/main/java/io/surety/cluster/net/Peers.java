@@ -33,7 +33,7 @@ public final class Peers {
     private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
     private static final long PING_PERIOD_MS = 75;
     private static final long REACHABLE_MS = 300;
-    private static final long MAJORITY_LEASE_MS = 1_200;
+    static final long MAJORITY_LEASE_MS = 1_200;
 
     /** Hearsay of a healthy member is younger than this, even among a thousand. */
     private static final long STALE_MS = MAJORITY_LEASE_MS / 2;
@@ -59,6 +59,7 @@ public final class Peers {
     private final ClusterClock clusterClock;
     private final Pings pings;
     private final OpenLinks links;
+    private final CatalogLease catalogLease;
     private final int fanOut;
     private final List<Consumer<String>> unreachableListeners = new ArrayList<>();
     private final List<Runnable> cutOffListeners = new ArrayList<>();
@@ -70,7 +71,7 @@ public final class Peers {
     private final Map<String, Long> silentAtMs = new TreeMap<>();
 
     private Hearsay hearsay;
-    private List<String> candidates = List.of();
+    private volatile List<String> candidates = List.of();
     private Collection<String> standby = List.of();
     private Supplier<Stream<String>> awaited = Stream::of;
     private BiConsumer<String, String> onStranger = (_, _) -> {};
@@ -86,6 +87,7 @@ public final class Peers {
         this.clusterClock = clusterClock;
         this.fanOut = fanOut;
         this.links = new OpenLinks(platform.clock());
+        this.catalogLease = new CatalogLease(platform.clock());
         this.pings = new Pings(platform, messenger);
         this.hearsay = new Hearsay(messenger.self().id(), new Roster(List.of()));
         messenger.handle(Messenger.Kind.PING, this::onPing);
@@ -128,9 +130,18 @@ public final class Peers {
         return answering.contains(node) || node.equals(self());
     }
 
+    /** The neighbours and spares that answer. Safe on any loop. */
+    List<String> nearby() {
+        return candidates.stream().filter(this::reachable).toList();
+    }
+
     /** Whether this node was lately in touch with a majority of all nodes. Safe on any loop. */
     public boolean hasMajority() {
         return platform.clock().monotonicMs() < leaseEndMs;
+    }
+
+    public CatalogLease catalogLease() {
+        return catalogLease;
     }
 
     public void requireMajority() {
@@ -271,7 +282,7 @@ public final class Peers {
             // All those that had it as a neighbour may be gone.
             probe(from);
         }
-        pings.answer(from, ping, hearsay);
+        pings.answer(from, ping, hearsay, catalogLease.own());
     }
 
     private void onPong(String from, ByteReader message) {
@@ -284,15 +295,19 @@ public final class Peers {
         long answeredAtMs = links.excuses(from) ? platform.clock().monotonicMs() : pong.askedAtMs();
         silentAtMs.computeIfPresent(from, (_, atMs) -> Math.max(atMs, answeredAtMs + REACHABLE_MS));
         links.answered(from);
+        catalogLease.hear(pong.versions());
         if (showsContact(from, pong.askedAtMs())) {
             probeUntilMs.remove(from);
-            hearsay.note(from, pong.askedAtMs());
-            hearsay.note(pong.roster(), pong.ages(), pong.askedAtMs());
+            hearsay.note(from, pong.askedAtMs(), pong.versions().joined());
+            hearsay.note(pong.roster(), pong.ages(), pong.starting(), pong.askedAtMs());
         }
         clusterClock.observe(from, pong.wallMs(), pong.askedAtMs());
         if (!reachable(from) || !hasMajority()) {
             review(platform.clock().monotonicMs());
+        } else if (!catalogLease.isHeld()) {
+            catalogLease.renew(hearsay);
         }
+        catalogLease.answered(from, pong.versions());
         if (cutOff() && hasMajority()) {
             // Even a lease that ends before the next ping admits subscribers, who must hear of the next cut.
             setPingsWithoutMajority(0);
@@ -324,6 +339,7 @@ public final class Peers {
         leaseEndMs = 2 * shunning(nowMs) > candidates.size()
                 ? Hearsay.NEVER
                 : hearsay.majorityHeardAtMs() + MAJORITY_LEASE_MS;
+        catalogLease.renew(hearsay);
         Roster roster = hearsay.roster();
         boolean[] recent = new boolean[roster.size()];
         for (int number = 0; number < recent.length; number++) {

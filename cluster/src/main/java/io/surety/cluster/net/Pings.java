@@ -4,6 +4,7 @@ import io.surety.platform.Network;
 import io.surety.platform.Platform;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,8 @@ final class Pings {
     private final Map<String, Roster> otherRosters = new HashMap<>();
 
     /** An answer to the ping that was sent at {@code askedAtMs}. It has no ages unless they were asked for. */
-    record Pong(long askedAtMs, long wallMs, Roster roster, byte[] ages) {}
+    record Pong(
+            long askedAtMs, long wallMs, CatalogLease.Versions versions, Roster roster, byte[] ages, BitSet starting) {}
 
     Pings(Platform platform, Messenger messenger) {
         this.platform = platform;
@@ -49,11 +51,14 @@ final class Pings {
         });
     }
 
-    void answer(String from, ByteReader ping, Hearsay hearsay) {
+    void answer(String from, ByteReader ping, Hearsay hearsay, CatalogLease.Versions versions) {
         messenger.send(from, Network.Lane.URGENT, Messenger.Kind.PONG, out -> {
             out.putLong(ping.getLong())
                     .putSigned(ping.getSigned())
-                    .putSigned(platform.clock().wallMs());
+                    .putSigned(platform.clock().wallMs())
+                    .putVarint(versions.held())
+                    .putVarint(versions.catalog())
+                    .putBoolean(versions.joined());
             if (ping.getBoolean()) {
                 writeAges(out, hearsay, ping.getLong());
             }
@@ -66,7 +71,13 @@ final class Pings {
         if (pong.getLong() != run) {
             return null;
         }
-        Pong bare = new Pong(pong.getSigned(), pong.getSigned(), own, new byte[0]);
+        Pong bare = new Pong(
+                pong.getSigned(),
+                pong.getSigned(),
+                new CatalogLease.Versions(pong.getVarint(), pong.getVarint(), pong.getBoolean()),
+                own,
+                new byte[0],
+                new BitSet());
         if (pong.remaining() == 0) {
             return bare;
         }
@@ -79,7 +90,13 @@ final class Pings {
         }
         Roster theirs = otherRosters.getOrDefault(from, own);
         return theirs.fingerprint() == fingerprint
-                ? new Pong(bare.askedAtMs, bare.wallMs, theirs, pong.getBytes())
+                ? new Pong(
+                        bare.askedAtMs,
+                        bare.wallMs,
+                        bare.versions,
+                        theirs,
+                        pong.getBytes(),
+                        BitSet.valueOf(pong.getBytes()))
                 : bare;
     }
 
@@ -87,6 +104,6 @@ final class Pings {
         Roster roster = hearsay.roster();
         out.putLong(roster.fingerprint());
         IDS.write(out, roster.fingerprint() == expectedFingerprint ? List.of() : roster.ids());
-        out.putBytes(hearsay.ages(platform.clock().monotonicMs()));
+        out.putBytes(hearsay.ages(platform.clock().monotonicMs())).putBytes(hearsay.starting());
     }
 }

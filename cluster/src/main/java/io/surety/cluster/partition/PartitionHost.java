@@ -88,9 +88,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
                 PartitionOrders.SYNC,
                 version -> Async.then(loop, services.control().reached(version), state -> {
                     context.update(state);
-                    return deleted
-                            ? Async.unavailable(groupName + " has left this node")
-                            : partition.sync().thenApply(_ -> true);
+                    return deleted ? Async.unavailable(groupName + " has left this node") : partition.sync();
                 }));
     }
 

@@ -136,12 +136,16 @@ final class ResultSubscription implements Subscription {
 
     /** Writes what is ready, or arranges to be called again. Returns true after the last result. */
     private boolean writeResults(ByteWriter out) {
-        ControlState state = services.control().state();
+        ControlState state = services.control().currentOrNull();
+        if (state == null) {
+            pollSoon();
+            return false;
+        }
         TaskEntry task = state.map()
                 .task(taskId)
                 .orElseThrow(() -> new SuretyException(ErrorCode.NOT_FOUND, "the task was deleted"));
         ControlState.StartedTask started = state.startedTask(taskId).orElse(null);
-        if (started == null || !services.links().peers().hasMajority()) {
+        if (started == null) {
             pollSoon();
             return false;
         }

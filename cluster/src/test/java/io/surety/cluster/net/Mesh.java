@@ -71,7 +71,7 @@ final class Mesh {
     }
 
     private Node start(Platform platform, NodeAddress self) {
-        Messenger messenger = new Messenger(platform.network(), self);
+        Messenger messenger = new Messenger(platform, self);
         messenger.identify(Identity.founding(1, false, addresses));
         messenger.listen();
         ClusterClock clock = new ClusterClock(platform.clock());
