@@ -16,6 +16,7 @@ import io.surety.cluster.gateway.ClientRequests;
 import io.surety.cluster.gateway.StatusReport;
 import io.surety.cluster.hosting.ReplicaHealth;
 import io.surety.cluster.hosting.Replicas;
+import io.surety.cluster.load.BackgroundPace;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Formation;
 import io.surety.cluster.net.Links;
@@ -52,16 +53,17 @@ final class Member {
         this.address = messenger.self();
         Links links = Links.open(platform, messenger, formation, settings);
         ControlView control = new ControlView(links, formation);
-        FeedStore feeds = new FeedStore(links, control, settings.fileSizes().feeds());
+        BackgroundPace pace =
+                new BackgroundPace(platform.clock(), platform.cpu().cores());
+        FeedStore feeds = new FeedStore(links, control, settings.fileSizes().feeds(), pace);
         FanIn fanIn = new FanIn(links, control, feeds.reader(), new CombiningTree(settings.fanIn()));
-        this.services = new NodeServices(links, control, feeds, fanIn, new StateBudget(platform.heapBytes()));
+        this.services = new NodeServices(links, control, feeds, fanIn, pace, new StateBudget(platform.heapBytes()));
         this.replicas = new Replicas(services);
         this.requests = new ClientRequests(services);
-        links.rpc()
-                .serve(
-                        NodeReport.ASK,
-                        _ -> NodeReport.make(
-                                platform.mainLoop(), replicas.health().load(controlReplica), services.feeds()));
+        links.rpc().serve(NodeReport.ASK, ceilingNear -> {
+            pace.setCeilingNear(ceilingNear);
+            return NodeReport.make(platform.mainLoop(), replicas.health().load(controlReplica), feeds);
+        });
         control.onChange(this::followController);
         links.consensus().onWanted(this::answerFor);
         placeControlReplica();

@@ -6,6 +6,7 @@ import io.surety.platform.Loop;
 import io.surety.storage.Coverage.Extent;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -190,6 +191,18 @@ public final class SlideLog implements AutoCloseable {
     /** Those of its loop. */
     public Buffers buffers() {
         return loop.buffers();
+    }
+
+    /** The size of the held values in (after, through]. Reads no file. */
+    public long valueBytes(long after, long through) {
+        long bytes = 0;
+        for (long slide = nextItem(after); slide <= through; slide = nextItem(slide)) {
+            SegmentIndex index = Objects.requireNonNull(coverage.following(slide - 1))
+                    .segment()
+                    .index();
+            bytes += index.length(index.countThrough(slide) - 1);
+        }
+        return bytes;
     }
 
     public long diskBytes() {

@@ -207,19 +207,27 @@ final class Controller {
             return;
         }
         long dueMs = links.platform().clock().monotonicMs() + SURVEY_PERIOD_MS;
-        loop.when(Survey.take(links, replica.state().map()), taken -> {
-            survey = taken;
-            Runnable again = () -> loop.schedule(
-                    Math.max(
-                            LEAST_SURVEY_GAP_MS,
-                            dueMs - links.platform().clock().monotonicMs()),
-                    this::survey);
-            Async.when(
-                    loop,
-                    Async.call(loop, () -> edits.add(this::draft, draft -> actOn(taken, draft))),
-                    _ -> again.run(),
-                    _ -> again.run());
-        });
+        loop.when(
+                Survey.take(
+                        links,
+                        replica.state().map(),
+                        Strain.nearsCeiling(
+                                replica.state().map(),
+                                replica.machine(),
+                                links.clock().nowMs())),
+                taken -> {
+                    survey = taken;
+                    Runnable again = () -> loop.schedule(
+                            Math.max(
+                                    LEAST_SURVEY_GAP_MS,
+                                    dueMs - links.platform().clock().monotonicMs()),
+                            this::survey);
+                    Async.when(
+                            loop,
+                            Async.call(loop, () -> edits.add(this::draft, draft -> actOn(taken, draft))),
+                            _ -> again.run(),
+                            _ -> again.run());
+                });
     }
 
     private Runnable actOn(Survey taken, Draft draft) {

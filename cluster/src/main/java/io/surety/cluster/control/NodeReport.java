@@ -29,6 +29,7 @@ public record NodeReport(NodeLoad load, @Nullable List<Holding> holdings) {
                     in -> new Holding(FeedId.read(in), in.getSigned(), in.getBoolean()))
             .list();
 
+    /** The request says whether results are near a ceiling. */
     public static final Method<Boolean, NodeReport> ASK = new Method<>(
             "survey",
             Network.Lane.URGENT,

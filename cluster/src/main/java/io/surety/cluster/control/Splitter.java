@@ -37,8 +37,8 @@ final class Splitter {
     private static final long LOOK_PERIOD_MS = 10_000;
     private static final long QUIET_AFTER_SPLIT_MS = 30_000;
     private static final int LOOKS = 2;
-    /** A split costs CPU and holds up moves, so it lets those go first. But it may be the only cure, so not for ever. */
-    private static final int LOOKS_WHILE_UNSETTLED = 9;
+    /** A split costs CPU and holds up moves, so an overload tries those first. But it may be the only cure. */
+    private static final int LOOKS_IN_OVERLOAD = 9;
 
     private static final long PATIENCE_MS = 1_000;
     /** Under the wall clock the fence lies ahead, so that every node has heard of it before readings pass it. */
@@ -93,13 +93,14 @@ final class Splitter {
     private Optional<SplitPlan> planForLoad(
             ClusterMap map, Survey survey, Shortfall shortfall, StreamEntry stream, Watch watch) {
         // Unless an overload keeps results late already, a split that would make them so is not worth it.
-        if (!isOverloaded(map, shortfall) && !Crowding.leavesRoom(survey.busy(), survey.cores())) {
+        boolean unsettled = Part.anyMoving(map) || !survey.missingReplicas(map).isEmpty();
+        if (!isOverloaded(map, shortfall) && (unsettled || !Crowding.leavesRoom(survey.busy(), survey.cores()))) {
             watch.looksInFavour = 0;
             return Optional.empty();
         }
         List<PartitionEntry> current = stream.currentPartitions();
         List<Integer> numbers = current.stream().map(PartitionEntry::number).toList();
-        if (watch.looksInFavour >= (isOverloaded(map, shortfall) || Part.anyMoving(map) ? LOOKS_WHILE_UNSETTLED : LOOKS)
+        if (watch.looksInFavour >= (isOverloaded(map, shortfall) ? LOOKS_IN_OVERLOAD : LOOKS)
                 && numbers.equals(watch.partitions)) {
             watch.looksInFavour = 0;
             return Optional.ofNullable(watch.plan);

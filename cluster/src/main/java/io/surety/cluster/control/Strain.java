@@ -2,12 +2,13 @@ package io.surety.cluster.control;
 
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.Draft;
-import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.net.ClusterClock;
 import io.surety.cluster.planning.Shortfall;
 import io.surety.storage.MissingSlidesException;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Finds the live tasks whose results come after their ceiling, or so near it that they are about to degrade. */
@@ -22,7 +23,30 @@ public final class Strain {
     /** A result that is less overdue than this often comes together with the next, which is then on time. */
     private static final long BEHIND_MS = 1_000;
 
+    /** Background work stops well before any task would give way. */
+    private static final double NEAR_MARGIN = 0.6;
+
+    /** As many as a survey's period holds, and one more. */
+    private static final int RECENT_RESULTS = 3;
+
     private Strain() {}
+
+    /**
+     * Whether results are still coming, but late enough that background work should stop. A task that has stalled may
+     * be waiting for that very work, and under an overload it is what brings added nodes into use.
+     */
+    static boolean nearsCeiling(ClusterMap map, ControlMachine machine, long nowMs) {
+        return nowMs != ClusterClock.UNKNOWN
+                && !map.overload().declared()
+                && liveTasks(map).filter(task -> slackMs(map, task) > 0).anyMatch(task -> {
+                    long limitMs = limitMs(NEAR_MARGIN, map, task);
+                    long decided = machine.decidedThrough(FeedId.results(task.id()));
+                    return LongStream.range(0, RECENT_RESULTS)
+                            .map(back -> decided - back)
+                            .anyMatch(slide -> decidedAtMs(machine, task, slide)
+                                    > Math.max(slide * 1000 + limitMs, nowMs - RECENT_RESULTS * 1000L));
+                });
+    }
 
     static Shortfall of(Draft draft, ControlMachine machine) {
         ClusterMap map = draft.map();
@@ -66,24 +90,31 @@ public final class Strain {
     }
 
     private static boolean isWithin(double margin, ClusterMap map, TaskEntry task, ControlMachine machine, long nowMs) {
-        StreamEntry stream = map.stream(task.streamId()).orElseThrow();
-        long ceilingMs = task.definition().contract().ceilingMs();
-        long slackMs = Math.clamp(ceilingMs - stream.schema().latenessMs(), 0, FULL_SLACK_MS);
-        long limitMs = ceilingMs - Math.round(margin * slackMs);
-        FeedId results = FeedId.results(task.id());
-        long decided = machine.decidedThrough(results);
-        if (nowMs > task.resultAfter(decided) * 1000 + limitMs) {
-            return true;
+        long limitMs = limitMs(margin, map, task);
+        long decided = machine.decidedThrough(FeedId.results(task.id()));
+        return nowMs > task.resultAfter(decided) * 1000 + limitMs
+                || decidedAtMs(machine, task, decided) > decided * 1000 + limitMs;
+    }
+
+    private static long slackMs(ClusterMap map, TaskEntry task) {
+        long latenessMs = map.stream(task.streamId()).orElseThrow().schema().latenessMs();
+        return Math.clamp(task.definition().contract().ceilingMs() - latenessMs, 0, FULL_SLACK_MS);
+    }
+
+    private static long limitMs(double margin, ClusterMap map, TaskEntry task) {
+        return task.definition().contract().ceilingMs() - Math.round(margin * (double) slackMs(map, task));
+    }
+
+    /** Long.MIN_VALUE if no result's header stands at the slide. A header between two results says nothing of either. */
+    private static long decidedAtMs(ControlMachine machine, TaskEntry task, long slide) {
+        if (task.first() == null || slide <= task.start() || task.resultThrough(slide) != slide) {
+            return Long.MIN_VALUE;
         }
         try {
-            byte[] header =
-                    decided == task.start() ? null : machine.feed(results).log().get(decided);
-            // A header between two results says nothing of either.
-            return header != null
-                    && task.resultThrough(decided) == decided
-                    && ResultHeader.decode(header).decidedAtMs() > decided * 1000 + limitMs;
+            byte[] header = machine.feed(FeedId.results(task.id())).log().get(slide);
+            return header == null ? Long.MIN_VALUE : ResultHeader.decode(header).decidedAtMs();
         } catch (MissingSlidesException underRepair) {
-            return false;
+            return Long.MIN_VALUE;
         }
     }
 }

@@ -40,9 +40,10 @@ final class Survey {
         reports.forEach(this::note);
     }
 
-    static CompletableFuture<Survey> take(Links links, ClusterMap map) {
+    /** Also tells the nodes whether results are near a ceiling, in which case they stop their background work. */
+    static CompletableFuture<Survey> take(Links links, ClusterMap map, boolean ceilingNear) {
         return links.relay()
-                .askAll(map.nodes().stream().map(NodeAddress::id).toList(), PATIENCE_MS, NodeReport.ASK, true)
+                .askAll(map.nodes().stream().map(NodeAddress::id).toList(), PATIENCE_MS, NodeReport.ASK, ceilingNear)
                 .thenApply(reports -> new Survey(map, reports));
     }
 

@@ -1,6 +1,7 @@
 package io.surety.cluster.dataflow;
 
 import io.surety.cluster.catalog.ControlState;
+import io.surety.cluster.load.Weight;
 import io.surety.platform.Loop;
 import java.util.List;
 
@@ -13,6 +14,11 @@ public interface Hosted {
 
     /** Why it is not yet a full, current copy. */
     List<String> waitingFor();
+
+    /** Safe on any loop. */
+    default Weight weight() {
+        return Weight.NONE;
+    }
 
     /** The committed members of its consensus group, if it has one. Safe on any loop. */
     default List<String> voters() {

@@ -16,12 +16,18 @@ final class Copying {
     /** Some slides, or if {@code valueBytes} is positive, one slide with only the start of its value. */
     record Start(Span span, int valueBytes) {}
 
-    record Rest(FeedId feed, long slide, int offset) {}
+    /** @param awaited whether a commit or a result may be waiting for it, so that it must not be held back */
+    record First(FeedReader.Request slides, boolean awaited) {}
 
-    static final Method<FeedReader.Request, Start> FIRST = new Method<>(
+    record Rest(FeedId feed, long slide, int offset, boolean awaited) {}
+
+    static final Method<First, Start> FIRST = new Method<>(
             "feed.copy",
             Network.Lane.BULK,
-            FeedReader.REQUEST,
+            new Codec<>((out, first) -> FeedReader.REQUEST.write(out.putBoolean(first.awaited), first.slides), in -> {
+                boolean awaited = in.getBoolean();
+                return new First(FeedReader.REQUEST.read(in), awaited);
+            }),
             new Codec<>(
                     (out, start) -> {
                         start.span.write(out);
@@ -35,6 +41,10 @@ final class Copying {
     private static final int PIECE_BYTES = 4 << 20;
 
     private Copying() {}
+
+    static long bytesIn(Span span) {
+        return span.items().stream().mapToLong(item -> item.value().length).sum();
+    }
 
     static Start first(SlideLog log, FeedReader.Request request) {
         Span span = log.read(request.after(), request.through(), SPAN_BYTES);
@@ -55,7 +65,7 @@ final class Copying {
     }
 
     /** At least one whole slide, from the first of the nodes that has it. */
-    static CompletableFuture<Span> fetch(Links links, List<String> nodes, FeedReader.Request request) {
+    static CompletableFuture<Span> fetch(Links links, List<String> nodes, First request) {
         return Async.then(
                 links.platform().mainLoop(),
                 links.rpc().askAny(nodes, FeedReader.PATIENCE_FOR_NEW_MS, FIRST, request),
@@ -69,7 +79,7 @@ final class Copying {
                     return fill(
                                     links,
                                     answer.node(),
-                                    new Rest(request.feed(), item.slide(), item.value().length),
+                                    new Rest(request.slides.feed(), item.slide(), item.value().length, request.awaited),
                                     value)
                             .thenApply(_ -> new Span(
                                     start.span.after(), item.slide(), List.of(new Span.Item(item.slide(), value))));
@@ -85,7 +95,7 @@ final class Copying {
                 return Async.unavailable(node + "'s copy of " + rest.feed + " changed while it was being read");
             }
             System.arraycopy(piece, 0, value, rest.offset, piece.length);
-            return fill(links, node, new Rest(rest.feed, rest.slide, rest.offset + piece.length), value);
+            return fill(links, node, new Rest(rest.feed, rest.slide, rest.offset + piece.length, rest.awaited), value);
         });
     }
 }

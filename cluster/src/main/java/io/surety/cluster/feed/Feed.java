@@ -200,7 +200,7 @@ public final class Feed {
         long through = Math.min(log().holeEnd(after), dueThrough());
         if (through > after) {
             repairing = true;
-            Async.when(loop, store.reader().copy(id, List.of(), after, through), this::fill, refusal -> {
+            Async.when(loop, store.reader().copy(id, List.of(), after, through, false), this::fill, refusal -> {
                 repairing = false;
                 LOG.debug("no peer could supply {} after slide {}: {}", id, after, refusal.detail());
             });

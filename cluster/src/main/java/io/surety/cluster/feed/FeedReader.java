@@ -1,5 +1,6 @@
 package io.surety.cluster.feed;
 
+import io.surety.cluster.load.BackgroundPace;
 import io.surety.cluster.net.Answer;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Codec;
@@ -40,8 +41,10 @@ public final class FeedReader {
     private final AtomicLong lastCopyTurnMs = new AtomicLong(Long.MIN_VALUE);
     private final Links links;
     private final FeedDirectory directory;
+    private final BackgroundPace pace;
 
-    public FeedReader(Links links, FeedDirectory directory) {
+    FeedReader(Links links, FeedDirectory directory, BackgroundPace pace) {
+        this.pace = pace;
         this.links = links;
         this.directory = directory;
     }
@@ -58,15 +61,28 @@ public final class FeedReader {
         return links.rpc().call(node, READ, new Request(feed, after, Long.MAX_VALUE));
     }
 
-    /** History from another node, for filling a hole here. During a move, the extra host may have the only copy. */
-    CompletableFuture<Span> copy(FeedId feed, List<String> otherHosts, long after, long through) {
-        List<String> others = Stream.concat(directory.hosts(feed).stream(), otherHosts.stream())
+    /**
+     * History from another node, for filling a hole here. During a move, the extra host may have the only copy. The
+     * sender paces a long copy, and so does this node if nothing relies on its replica yet.
+     *
+     * @param awaited whether commits may be waiting for it
+     */
+    CompletableFuture<Span> copy(FeedId feed, List<String> otherHosts, long after, long through, boolean awaited) {
+        // The first replica leads and is read first, so it is the last to be asked.
+        List<String> others = Stream.of(directory.replicas(feed).reversed(), directory.hosts(feed), otherHosts)
+                .flatMap(List::stream)
                 .distinct()
                 .filter(node -> !node.equals(links.self()))
                 .toList();
         Loop loop = links.platform().mainLoop();
-        CompletableFuture<Boolean> turn = Async.delay(loop, through - after > SHORT_HOLE_SLIDES ? takeCopyTurn() : 0);
-        return Async.then(loop, turn, _ -> Copying.fetch(links, others, new Request(feed, after, through)));
+        boolean brief = through - after <= SHORT_HOLE_SLIDES;
+        var first = new Copying.First(new Request(feed, after, through), awaited || brief);
+        CompletableFuture<Span> copy = Async.then(
+                loop, Async.delay(loop, brief ? 0 : takeCopyTurn()), _ -> Copying.fetch(links, others, first));
+        if (first.awaited() || directory.replicas(feed).contains(links.self())) {
+            return copy;
+        }
+        return Async.then(loop, copy, span -> Async.after(loop, pace.restAfterCopying(Copying.bytesIn(span)), span));
     }
 
     /** How long to wait for a turn. Each feed has one copy under way at most, which bounds the wait. */

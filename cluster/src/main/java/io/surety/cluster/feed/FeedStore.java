@@ -1,5 +1,6 @@
 package io.surety.cluster.feed;
 
+import io.surety.cluster.load.BackgroundPace;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Links;
 import io.surety.platform.Disk;
@@ -17,6 +18,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +27,11 @@ public final class FeedStore {
     private static final String DIRECTORY = "feeds";
     private static final long MAINTENANCE_PERIOD_MS = 500;
 
+    /** An asker turns to another replica soon after this, so a later reply would be wasted. */
+    private static final long MAX_COPY_BACKLOG_MS = 1_000;
+
     private final Links links;
+    private final BackgroundPace pace;
     private final Platform platform;
     private final FeedDirectory directory;
     private final SegmentLimits limits;
@@ -33,25 +39,16 @@ public final class FeedStore {
     private final Map<String, Feed> feeds = new ConcurrentHashMap<>();
     private final Set<String> awaitingMaintenance = ConcurrentHashMap.newKeySet();
 
-    public FeedStore(Links links, FeedDirectory directory, SegmentLimits limits) {
+    public FeedStore(Links links, FeedDirectory directory, SegmentLimits limits, BackgroundPace pace) {
+        this.pace = pace;
         this.limits = limits;
         this.links = links;
         this.platform = links.platform();
         this.directory = directory;
-        this.reader = new FeedReader(links, directory);
+        this.reader = new FeedReader(links, directory, pace);
         links.rpc().serve(FeedReader.READ, request -> read(request));
-        links.rpc()
-                .serve(
-                        Copying.FIRST,
-                        request -> onFeed(
-                                request.feed(),
-                                feed -> feed.whenPast(request.after(), _ -> Copying.first(feed.log(), request))));
-        links.rpc()
-                .serve(
-                        Copying.REST,
-                        rest -> onFeed(
-                                rest.feed(),
-                                feed -> feed.whenPast(rest.slide() - 1, _ -> Copying.rest(feed.log(), rest))));
+        links.rpc().serve(Copying.FIRST, this::copyFirst);
+        links.rpc().serve(Copying.REST, this::copyRest);
 
         links.rpc()
                 .serve(
@@ -115,6 +112,34 @@ public final class FeedStore {
 
     private CompletableFuture<Span> read(FeedReader.Request request) {
         return onFeed(request.feed(), feed -> feed.read(request.after(), request.through()));
+    }
+
+    private CompletableFuture<Copying.Start> copyFirst(Copying.First first) {
+        if (!first.awaited() && pace.backlogMs() > MAX_COPY_BACKLOG_MS) {
+            return Async.unavailable(links.self() + " has no time to spare for copies");
+        }
+        FeedReader.Request slides = first.slides();
+        return paced(
+                onFeed(slides.feed(), feed -> feed.whenPast(slides.after(), _ -> Copying.first(feed.log(), slides))),
+                first.awaited(),
+                start -> Copying.bytesIn(start.span()));
+    }
+
+    private CompletableFuture<byte[]> copyRest(Copying.Rest rest) {
+        return paced(
+                onFeed(rest.feed(), feed -> feed.whenPast(rest.slide() - 1, _ -> Copying.rest(feed.log(), rest))),
+                rest.awaited(),
+                piece -> piece.length);
+    }
+
+    private <T> CompletableFuture<T> paced(CompletableFuture<T> reply, boolean awaited, ToLongFunction<T> bytes) {
+        Loop loop = platform.mainLoop();
+        return awaited
+                ? reply
+                : Async.then(
+                        loop,
+                        reply,
+                        value -> Async.after(loop, pace.restAfterCopying(bytes.applyAsLong(value)), value));
     }
 
     private <T> CompletableFuture<T> onFeed(FeedId id, Function<Feed, CompletableFuture<T>> step) {

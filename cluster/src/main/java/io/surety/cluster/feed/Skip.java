@@ -156,7 +156,7 @@ final class Skip {
         copying = true;
         Async.when(
                 loop,
-                reader.copy(feed.id(), peers, position, Math.min(feed.log().holeEnd(position), through)),
+                reader.copy(feed.id(), peers, position, Math.min(feed.log().holeEnd(position), through), true),
                 span -> {
                     copying = false;
                     if (!feed.isDeleted()) {

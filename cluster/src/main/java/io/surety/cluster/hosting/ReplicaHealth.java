@@ -6,6 +6,7 @@ import io.surety.cluster.dataflow.Hosted;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.load.LoadMeter;
 import io.surety.cluster.load.NodeLoad;
+import io.surety.cluster.load.Weight;
 import io.surety.cluster.net.Async;
 import io.surety.platform.Loop;
 import java.util.ArrayList;
@@ -59,7 +60,7 @@ public final class ReplicaHealth {
         hosted.forEach((name, host) -> noted.add(Async.map(
                 main,
                 ask(main, name, host.loop(), host::waitingFor),
-                reasons -> note(load, name, usage.partCores().getOrDefault(name, 0.0), reasons, host.voters()))));
+                reasons -> note(load, name, host.weight(), reasons, host.voters()))));
         if (control != null) {
             noted.add(Async.map(
                     main,
@@ -67,15 +68,15 @@ public final class ReplicaHealth {
                     reasons -> note(
                             load,
                             Part.CONTROL,
-                            0,
+                            Weight.NONE,
                             reasons,
                             control.group().status().members())));
         }
         return Async.all(main, noted).thenApply(_ -> load);
     }
 
-    private static boolean note(NodeLoad load, String part, double cores, List<String> reasons, List<String> voters) {
-        load.replicas().put(part, new NodeLoad.Replica(cores, reasons.isEmpty(), voters));
+    private static boolean note(NodeLoad load, String part, Weight weight, List<String> reasons, List<String> voters) {
+        load.replicas().put(part, new NodeLoad.Replica(weight, reasons.isEmpty(), voters));
         return true;
     }
 

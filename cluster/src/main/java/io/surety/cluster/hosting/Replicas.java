@@ -35,7 +35,7 @@ public final class Replicas {
 
     public Replicas(NodeServices services) {
         this.services = services;
-        this.meter = new LoadMeter(services.links().platform());
+        this.meter = new LoadMeter(services.links().platform(), services.pace());
         this.combiners = new Combiners(services, meter);
         this.health = new ReplicaHealth(services, meter, hosted, inTransit);
         new ReplicaCalls(meter, hosted).serve(services.links().rpc());

@@ -25,18 +25,19 @@ public final class LoadMeter {
     private static final long MAX_LAG_FOR_ESTIMATES_MS = 250;
 
     private final Platform platform;
+    private final BackgroundPace pace;
     private final List<Worker> workers = new ArrayList<>();
     private final Map<String, PartLoop> loops = new TreeMap<>();
     private final Map<Long, Long> nanosByTask = new ConcurrentHashMap<>();
     private long readAtMs;
     private long processNanos;
     private @Nullable Usage last;
-    private volatile double lastBusy = 1;
 
-    /** What was used between two readings. Cores are by the name of the part, and by the id of the task. */
-    public record Usage(double busy, Map<String, Double> partCores, SortedMap<Long, Double> taskCores) {}
+    /** What was used between two readings. Cores are by the id of the task. */
+    public record Usage(double busy, SortedMap<Long, Double> taskCores) {}
 
-    public LoadMeter(Platform platform) {
+    public LoadMeter(Platform platform, BackgroundPace pace) {
+        this.pace = pace;
         this.platform = platform;
         this.readAtMs = platform.clock().monotonicMs();
         this.processNanos = platform.cpu().processNanos();
@@ -58,7 +59,7 @@ public final class LoadMeter {
                 .mapToObj(turn -> workerOf(platform.workerLoop(loops.size() + turn)))
                 .min(Comparator.comparingInt(candidate -> Collections.frequency(taken, candidate)))
                 .orElseThrow();
-        return loops.computeIfAbsent(part, _ -> new PartLoop(platform, worker, nanosByTask, () -> lastBusy));
+        return loops.computeIfAbsent(part, _ -> new PartLoop(platform, worker, nanosByTask, pace));
     }
 
     /**
@@ -79,17 +80,17 @@ public final class LoadMeter {
         long usedNanos = platform.cpu().processNanos() - processNanos;
         readAtMs = nowMs;
         processNanos += usedNanos;
+        pace.measured(usedNanos / NANOS_PER_MS, elapsedMs);
         double busy = usedNanos / NANOS_PER_MS / elapsedMs / platform.cpu().cores();
         for (Worker worker : workers) {
             busy = Math.max(busy, worker.busyMs().getAndSet(0) / elapsedMs);
         }
-        Usage usage = new Usage(Math.min(1, busy), new TreeMap<>(), new TreeMap<>());
-        loops.forEach((part, loop) -> usage.partCores.put(part, loop.takeNanos() / NANOS_PER_MS / elapsedMs));
+        Usage usage = new Usage(Math.min(1, busy), new TreeMap<>());
         for (long task : List.copyOf(nanosByTask.keySet())) {
             usage.taskCores.put(task, Objects.requireNonNull(nanosByTask.remove(task)) / NANOS_PER_MS / elapsedMs);
         }
         last = usage;
-        lastBusy = usage.busy;
+
         return usage;
     }
 

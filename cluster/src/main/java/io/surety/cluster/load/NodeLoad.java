@@ -16,11 +16,13 @@ public record NodeLoad(
         long version, int cores, double busy, SortedMap<String, Replica> replicas, SortedMap<Long, Double> taskCores) {
     private static final Codec<SortedMap<String, Replica>> REPLICAS = Codec.STRING.mapTo(new Codec<>(
             (out, replica) -> {
-                Codec.DOUBLE.write(out, replica.cores);
+                out.putVarint(replica.weight.work()).putVarint(replica.weight.historySeconds());
                 Codec.STRING.list().write(out.putBoolean(replica.ready), replica.voters);
             },
             in -> new Replica(
-                    Codec.DOUBLE.read(in), in.getBoolean(), Codec.STRING.list().read(in))));
+                    new Weight(in.getVarint(), in.getVarint()),
+                    in.getBoolean(),
+                    Codec.STRING.list().read(in))));
     private static final Codec<SortedMap<Long, Double>> TASKS = Codec.LONG.mapTo(Codec.DOUBLE);
 
     public static final Codec<NodeLoad> CODEC = new Codec<>(
@@ -39,9 +41,8 @@ public record NodeLoad(
     /**
      * One replica.
      *
-     * @param cores the CPU that it uses
      * @param ready whether it is a full, current copy: it votes, holds its feeds whole and has its operators loaded
      * @param voters its group's committed members; none where there is no group
      */
-    public record Replica(double cores, boolean ready, List<String> voters) {}
+    public record Replica(Weight weight, boolean ready, List<String> voters) {}
 }

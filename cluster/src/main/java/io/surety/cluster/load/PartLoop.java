@@ -4,21 +4,20 @@ import io.surety.platform.Buffers;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.DoubleSupplier;
 
-/** One replica's view of its worker loop, which charges it for every task that it runs there. */
+/** One replica's view of its worker loop, which times every task that it runs there. */
 public final class PartLoop implements Loop {
     private final Platform platform;
     private final Worker worker;
     private final Map<Long, Long> nanosByTask;
-    private final DoubleSupplier nodeBusy;
-    private final AtomicLong nanos = new AtomicLong();
+    private final BackgroundPace pace;
+    private long restsUntilMs;
 
-    PartLoop(Platform platform, Worker worker, Map<Long, Long> nanosByTask, DoubleSupplier nodeBusy) {
+    PartLoop(Platform platform, Worker worker, Map<Long, Long> nanosByTask, BackgroundPace pace) {
         this.platform = platform;
         this.worker = worker;
-        this.nodeBusy = nodeBusy;
+        this.pace = pace;
+        this.restsUntilMs = platform.clock().monotonicMs();
         this.nanosByTask = nanosByTask;
     }
 
@@ -48,24 +47,25 @@ public final class PartLoop implements Loop {
         });
     }
 
-    /** How busy the whole node was at the last survey, from 0 to 1. */
-    public double nodeBusy() {
-        return nodeBusy.getAsDouble();
+    /** Runs a slice that no result waits for, last of all and at the node's pace for such work. Called on this loop. */
+    public void executeInBackground(Runnable slice) {
+        long restMs = restsUntilMs - platform.clock().monotonicMs();
+        Runnable submit = () -> worker.submit(Integer.MIN_VALUE, Urgency.LOADING, () -> {
+            long nextRestMs = pace.restAfterComputing(charge(slice, true) / 1e6);
+            restsUntilMs = platform.clock().monotonicMs() + nextRestMs;
+        });
+        worker.loop().schedule(Math.max(0, restMs), submit);
     }
 
     Worker worker() {
         return worker;
     }
 
-    long takeNanos() {
-        return nanos.getAndSet(0);
-    }
-
     /** Returns how long the task held the worker, which is more than its CPU time where cores are contended. */
     private long charge(Runnable task, boolean heavy) {
         long startMs = platform.clock().monotonicMs();
         long taskNanos = platform.cpu().timeNanos(task, heavy);
-        nanos.addAndGet(taskNanos);
+
         long heldMs = platform.clock().monotonicMs() - startMs;
         worker.busyMs().addAndGet(heldMs);
         return Math.max(taskNanos, heldMs * 1_000_000);

@@ -78,8 +78,13 @@ public final class Async {
 
     /** Completes on a loop after a delay. */
     public static CompletableFuture<Boolean> delay(Loop loop, long delayMs) {
-        CompletableFuture<Boolean> elapsed = new CompletableFuture<>();
-        loop.schedule(delayMs, () -> elapsed.complete(true));
+        return after(loop, delayMs, true);
+    }
+
+    /** Gives a value on a loop after a delay. */
+    public static <T> CompletableFuture<T> after(Loop loop, long delayMs, T value) {
+        CompletableFuture<T> elapsed = new CompletableFuture<>();
+        loop.schedule(delayMs, () -> elapsed.complete(value));
         return elapsed;
     }
 

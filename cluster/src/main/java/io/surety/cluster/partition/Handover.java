@@ -6,7 +6,7 @@ import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.dataflow.PartitionCalls;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.FeedReader;
-import io.surety.cluster.load.ImportPace;
+import io.surety.cluster.load.BackgroundPace;
 import io.surety.cluster.load.PartLoop;
 import io.surety.cluster.net.Answer;
 import io.surety.cluster.net.Async;
@@ -25,6 +25,19 @@ import java.util.function.Supplier;
 final class Handover {
     private static final long POLL_MS = 25;
 
+    /** A split's children are all made at once, and a first step runs cold code, so they take turns to begin. */
+    private static final int START_TURNS = 16;
+
+    private static final long START_GAP_MS = 300;
+
+    /** With the child's rest and the parent's both this long, an import still gains on the live slides. */
+    private static final long MAX_REST_MS_PER_SLIDE = 350;
+
+    private static final long MAX_REST_MS = 1_000;
+
+    /** A node leads a third of its children, and takes in as much for the others. */
+    private static final int REPLICAS_PER_LEADER = 3;
+
     private enum Step {
         IMPORT,
         INHERIT,
@@ -36,7 +49,7 @@ final class Handover {
     private final long streamId;
     private final Partition partition;
     private final Set<Step> running = new HashSet<>();
-    private final ImportPace pace = new ImportPace();
+
     private final long firstImportAtMs;
     private PartitionEntry entry;
     private boolean polling;
@@ -48,7 +61,7 @@ final class Handover {
         this.streamId = streamId;
         this.entry = entry;
         this.partition = partition;
-        this.firstImportAtMs = nowMs() + ImportPace.firstRestMs(entry.number());
+        this.firstImportAtMs = nowMs() + START_GAP_MS * (1 + entry.number() % START_TURNS);
     }
 
     void update(PartitionEntry newer) {
@@ -61,6 +74,17 @@ final class Handover {
             wake();
             return slide;
         });
+    }
+
+    /** A parent's slides for one of its children. */
+    CompletableFuture<Extract> extract(BlockCounter blocks, PartitionCalls.ExtractRequest request) {
+        return blocks.whenClosedPast(request.after(), through -> {
+                    long startedMs = nowMs();
+                    Extract extract =
+                            Extract.of(partition.blocks(), request.keys(), request.after(), request.skipped(), through);
+                    return Async.after(loop, restMs(extract, nowMs() - startedMs), extract);
+                })
+                .thenCompose(rested -> rested);
     }
 
     /** Looks soon at what there is to do, and keeps looking until nothing is left, since this replica may come to lead. */
@@ -128,7 +152,6 @@ final class Handover {
     private CompletableFuture<?> importNext() {
         FeedId parent =
                 FeedId.blocks(streamId, Objects.requireNonNull(entry.parent()).number());
-        long startedMs = nowMs();
         CompletableFuture<Answer<Extract>> asked = services.links()
                 .rpc()
                 .askAny(
@@ -143,31 +166,23 @@ final class Handover {
         return Async.then(loop, asked, answer -> {
             DiskSpace.requireRoom(services.links().platform());
             Extract extract = answer.value();
-            long askedMs = nowMs() - startedMs;
-            return Async.then(loop, partition.takeIn(extract), _ -> {
-                var step = new ImportPace.Step(extract.through() - extract.after(), nowMs() - startedMs, askedMs);
-                return Async.delay(loop, extract.more() ? restMs(step, parent.part()) : 0);
-            });
+            long startedMs = nowMs();
+            return Async.then(
+                    loop,
+                    partition.takeIn(extract),
+                    _ -> Async.delay(loop, restMs(extract, REPLICAS_PER_LEADER * (nowMs() - startedMs))));
         });
     }
 
-    private long restMs(ImportPace.Step step, int parent) {
-        pace.observe(loop.nodeBusy(), nowMs());
-        int siblings = services.control().map().stream(streamId)
-                .map(stream -> stream.childrenOf(parent).size())
-                .orElse(1);
-        return pace.restMs(step, importsHere(), siblings);
-    }
-
-    /** The children that are being prepared on this node, which share one allowance of its time. */
-    private long importsHere() {
-        return services.control().map().streams().stream()
-                .flatMap(stream -> stream.partitions().stream())
-                .filter(child -> child.pending()
-                        && child.placement()
-                                .replicas()
-                                .contains(services.links().self()))
-                .count();
+    /** Only a backlog is background work. A child that has caught up must stay so, or the fence would never come. */
+    private long restMs(Extract extract, long workMs) {
+        if (!extract.more()) {
+            return 0;
+        }
+        long mostMs = Math.min(MAX_REST_MS, MAX_REST_MS_PER_SLIDE * (extract.through() - extract.after()));
+        // A rest that is cut short is not charged, or the debt would grow without end.
+        BackgroundPace pace = services.pace();
+        return pace.backlogMs() > mostMs ? mostMs : Math.min(mostMs, pace.restAfter((double) workMs));
     }
 
     private long nowMs() {

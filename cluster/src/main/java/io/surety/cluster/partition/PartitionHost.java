@@ -13,6 +13,7 @@ import io.surety.cluster.dataflow.PartitionCalls;
 import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.load.PartLoop;
+import io.surety.cluster.load.Weight;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Leaders;
 import io.surety.cluster.net.Links;
@@ -35,6 +36,9 @@ import java.util.stream.Stream;
 
 /** A partition's replica with the operators that read its blocks: its counter, and each task's keyed operators. */
 public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
+    /** Long enough to even out fleets that report once a minute. */
+    private static final int WEIGHED_SLIDES = 60;
+
     private final NodeServices services;
     private final PartLoop loop;
     private final int index;
@@ -46,6 +50,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
     private final HeadStart headStart;
     private final Handover handover;
     private final Map<Long, RowProducer> producers = new TreeMap<>();
+    private volatile Weight weight = Weight.NONE;
     private boolean hasCaughtUp;
     private boolean deleted;
 
@@ -156,9 +161,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
     }
 
     public CompletableFuture<Extract> extract(PartitionCalls.ExtractRequest request) {
-        return counter.whenClosedPast(
-                request.after(),
-                through -> Extract.of(partition.blocks(), request.keys(), request.after(), request.skipped(), through));
+        return handover.extract(counter, request);
     }
 
     public CompletableFuture<Traffic> traffic() {
@@ -191,6 +194,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         headStart.plan();
         handover.wake();
         producers.values().forEach(RowProducer::wake);
+        weigh();
     }
 
     @Override
@@ -235,6 +239,17 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
                         producers.values().stream().map(RowProducer::waitingFor))
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    private void weigh() {
+        long newest = partition.closedThrough();
+        long bytes = blocks.log().valueBytes(newest - WEIGHED_SLIDES, newest) / WEIGHED_SLIDES;
+        weight = new Weight(bytes + bytes * producers.size() / 2, blocks.log().diskBytes() / Math.max(1, bytes));
+    }
+
+    @Override
+    public Weight weight() {
+        return weight;
     }
 
     @Override

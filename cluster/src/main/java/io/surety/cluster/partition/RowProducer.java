@@ -65,6 +65,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
 
     /** The operators between two restarts. Replies to an earlier run are ignored. */
     private static final class Run {
+        final long from;
         long position;
 
         @Nullable
@@ -76,6 +77,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         boolean ignoresCheckpoint;
 
         Run(long position) {
+            this.from = position;
             this.position = position;
             this.globals = Span.empty(position, position);
         }
@@ -233,9 +235,15 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         rows.delete();
     }
 
-    /** No result waits for a child that is being prepared, or for a replica that an overload had left idle. */
+    /** No result waits for a child that is being prepared, a replica in transit, or one that an overload had left idle. */
     private void queue(Runnable slice) {
-        boolean spare = entry.pending() || (restoring && !run.caughtUp);
+        boolean inTransit = entry.placement().inTransitAt(services.links().self());
+        boolean spare = entry.pending() || ((restoring || inTransit) && !run.caughtUp);
+        // Only the window's load is paced. The slides that follow must be taken faster than they come.
+        if (spare && run.position == run.from) {
+            loop.executeInBackground(slice);
+            return;
+        }
         Urgency urgency = spare || !run.caughtUp ? Urgency.LOADING : standsBy() ? Urgency.STANDBY : Urgency.AWAITED;
         loop.executeSlice(task.id(), spare ? Integer.MIN_VALUE : priority, urgency, slice);
     }

@@ -3,6 +3,7 @@ package io.surety.cluster.planning;
 import io.surety.cluster.catalog.Part;
 import io.surety.cluster.catalog.Placement;
 import io.surety.cluster.load.NodeLoad;
+import io.surety.cluster.load.Weight;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,20 +11,31 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Evens out the nodes' load by moving replicas, and then leaders. A part weighs the same wherever it is, and a change
- * must leave its two nodes clearly closer than they were, so under steady load the changes come to an end.
+ * Evens out the nodes' load by moving replicas, and then leaders. A part's {@link Weight} comes from its readings, and a
+ * change must leave its two nodes clearly closer than they were, so a steady load causes none, however noisy the machines.
  */
 final class Balancer {
-    /** What a part weighs even when idle, in cores, so that an idle cluster balances by count. */
-    private static final double LEAST_CORES = 0.002;
+    /** What a part weighs even when idle, so that an idle cluster balances by count: about 10,000 readings a second. */
+    private static final double UPKEEP = 40_000;
 
-    private static final double SMOOTHING = 0.2;
+    /** Copying and loading a second of history costs about what this share of a second's imbalance does. */
+    private static final double COST_OF_HISTORY = 1 / 20.0;
+
+    /** The history of a partition that has fallen silent would otherwise seem endless. */
+    private static final long MOST_HISTORY_SECONDS = 7_200;
+
+    /** A replica that stays unready for longer is stuck, and not recovering. */
+    private static final long LONGEST_RECOVERY_MS = 600_000;
+
+    /** An overload moves only partitions, from loaded nodes to one with under this share of the mean, such as a new one. */
+    private static final double UNUSED = 0.75;
     /** Two nodes must differ by this share of the mean load, and by this many times what would move. */
     private static final double GAP_OF_MEAN = 0.25;
 
@@ -39,44 +51,54 @@ final class Balancer {
     private static final long NO_RETURN_MS = 600_000;
     private static final long LEADER_REST_MS = 60_000;
 
-    private final Map<String, Double> coresByPart = new HashMap<>();
+    private final Map<String, Weight> weights = new HashMap<>();
+    private final Map<String, Long> lightSinceMs = new HashMap<>();
+    private long wholeAtMs;
     private final Map<String, Long> barredUntilMs = new HashMap<>();
     private int surveys;
 
-    /** Takes in a survey. A replica that is still loading says nothing of the steady cost. */
+    /** Takes in a survey. A replica that is still filling knows only some of its readings. */
     void observe(List<Part> parts, Loads loads, long nowMs) {
+        wholeAtMs = surveys == 0 ? nowMs : wholeAtMs;
         surveys = Math.min(SURVEYS_BEFORE_BALANCING, surveys + 1);
         barredUntilMs.values().removeIf(untilMs -> untilMs <= nowMs);
-        coresByPart.keySet().retainAll(parts.stream().map(Part::name).collect(Collectors.toSet()));
+        weights.keySet().retainAll(parts.stream().map(Part::name).collect(Collectors.toSet()));
         for (Part part : parts) {
             part.placement().replicas().stream()
                     .flatMap(node -> Stream.ofNullable(loads.replica(part, node)))
                     .filter(NodeLoad.Replica::ready)
-                    .mapToDouble(NodeLoad.Replica::cores)
-                    .average()
-                    .ifPresent(cores ->
-                            coresByPart.merge(part.name(), cores, (old, _) -> old + SMOOTHING * (cores - old)));
+                    .map(NodeLoad.Replica::weight)
+                    .findFirst()
+                    .ifPresent(weight -> weights.put(part.name(), weight));
         }
     }
 
     double weight(Part part) {
-        return part.kind() == Part.Kind.CONTROL ? 0 : LEAST_CORES + coresByPart.getOrDefault(part.name(), 0.0);
+        return part.kind() == Part.Kind.CONTROL
+                ? 0
+                : UPKEEP
+                        + (double)
+                                weights.getOrDefault(part.name(), Weight.NONE).work();
     }
 
-    void balance(Layout layout, long nowMs) {
-        // An overload can unseat each controller before its weights have settled.
-        if (surveys < SURVEYS_BEFORE_BALANCING && !layout.overloaded()) {
+    /** @param nodeAway whether some node is unreachable, but not yet for so long that its copies are rebuilt */
+    void balance(Layout layout, boolean nodeAway, long nowMs) {
+        // An overload can unseat each controller before it has seen enough, and leaves replicas too busy to answer.
+        if (!layout.overloaded() && (isRecovering(layout, nodeAway, nowMs) || surveys < SURVEYS_BEFORE_BALANCING)) {
+            lightSinceMs.clear();
             return;
         }
         List<Part> movable = new ArrayList<>(layout.parts().stream()
                 .filter(part ->
                         part.kind() != Part.Kind.CONTROL && part.placement().move() == null)
+                .filter(part -> part.kind() == Part.Kind.PARTITION || !layout.overloaded())
                 .filter(part -> !part.started()
                         || layout.loads().ready(part, part.placement().replicas()))
                 .sorted(Comparator.comparingDouble(this::weight).reversed())
                 .toList());
-        double leastGap = GAP_OF_MEAN
-                * layout.usable().stream().mapToDouble(layout::load).average().orElse(0);
+        double mean =
+                layout.usable().stream().mapToDouble(layout::load).average().orElse(0);
+        lightSinceMs.keySet().retainAll(layout.usable());
         long mayStart = MAX_MOVING
                 - layout.parts().stream()
                         .filter(part -> part.placement().move() != null)
@@ -89,9 +111,10 @@ final class Balancer {
             if (atRest - movable.size() < mayStart
                     && !layout.receiving(to)
                     && layout.loads().busy(to) < Loads.SHORT
+                    && (!layout.overloaded() || layout.load(to) < UNUSED * mean)
                     && missesByZone.getOrDefault(layout.zoneOf(to), 0) < MISSES_PER_ZONE) {
                 int before = movable.size();
-                fill(layout, movable, to, leastGap, nowMs);
+                fill(layout, movable, to, mean, nowMs);
                 missesByZone.merge(layout.zoneOf(to), movable.size() < before ? 0 : 1, Integer::sum);
             }
         }
@@ -102,19 +125,43 @@ final class Balancer {
         }
     }
 
+    /** A lost copy is rebuilt before any is moved for balance. */
+    private boolean isRecovering(Layout layout, boolean nodeAway, long nowMs) {
+        boolean whole = layout.parts().stream()
+                .filter(Part::started)
+                .allMatch(part -> layout.loads().ready(part, part.placement().replicas()));
+        wholeAtMs = whole ? nowMs : wholeAtMs;
+        return nodeAway || (!whole && nowMs - wholeAtMs < LONGEST_RECOVERY_MS);
+    }
+
+    /**
+     * Whether an imbalance has lasted for as long as the move would cost. Nobody knows how long it will go on, so this is
+     * the rule of renting until the rent adds up to the price: a passing one moves nothing, and a wide one soon does.
+     */
+    private boolean repays(Layout layout, Part part, String from, String to, long nowMs) {
+        double partsApart =
+                (layout.load(from) - layout.load(to)) * layout.loads().cores(to) / weight(part);
+        long history = Math.min(
+                MOST_HISTORY_SECONDS,
+                weights.getOrDefault(part.name(), Weight.NONE).historySeconds());
+        double lastedSeconds = (double) (nowMs - lightSinceMs.computeIfAbsent(to, _ -> nowMs)) / 1000;
+        return layout.overloaded() || lastedSeconds * (partsApart - 1) >= COST_OF_HISTORY * (double) history;
+    }
+
     /**
      * Takes the heaviest part that fits from the most loaded node that has one. Replicas that compute rows for their
      * peers go before all others, since that work goes with them.
      */
-    private void fill(Layout layout, List<Part> movable, String to, double leastGap, long nowMs) {
+    private void fill(Layout layout, List<Part> movable, String to, double mean, long nowMs) {
         record Choice(Part part, String from) {}
-        movable.stream()
+        Optional<Choice> best = movable.stream()
                 .filter(part -> !part.placement().replicas().contains(to)
                         && !barredUntilMs.containsKey(part.name() + " on " + to))
                 .flatMap(part -> part.placement().replicas().stream()
+                        .filter(from -> !layout.overloaded() || layout.load(from) > mean)
                         .filter(from -> layout.load(from) - layout.load(to)
                                 > Math.max(
-                                        leastGap,
+                                        GAP_OF_MEAN * mean,
                                         GAP_IN_PARTS
                                                 * weight(part)
                                                 / layout.loads().cores(to)))
@@ -122,7 +169,11 @@ final class Balancer {
                                 >= layout.zones(part.placement().replicas()))
                         .map(from -> new Choice(part, from)))
                 .max(Comparator.comparing((Choice choice) -> layout.computesAlone(choice.part, choice.from))
-                        .thenComparingDouble(choice -> layout.load(choice.from)))
+                        .thenComparingDouble(choice -> layout.load(choice.from)));
+        if (best.isEmpty()) {
+            lightSinceMs.remove(to);
+        }
+        best.filter(choice -> repays(layout, choice.part, choice.from, to, nowMs))
                 .ifPresent(choice -> {
                     movable.remove(choice.part);
                     barredUntilMs.put(choice.part.name() + " on " + choice.from, nowMs + NO_RETURN_MS);
@@ -132,23 +183,22 @@ final class Balancer {
                             to,
                             String.format(
                                     Locale.ROOT,
-                                    "replicas use %.1f%% of the CPU on %s and %.1f%% on %s",
-                                    100 * layout.load(choice.from),
-                                    choice.from,
-                                    100 * layout.load(to),
-                                    to));
+                                    "%s holds %.0f%% of the load that %s does",
+                                    to,
+                                    100 * layout.load(to) / layout.load(choice.from),
+                                    choice.from));
                 });
     }
 
     private void moveLeader(Layout layout, List<Part> movable, long nowMs) {
         record Choice(Part part, String to, double gap) {}
         Set<String> usable = new HashSet<>(layout.usable());
-        Map<String, Double> coresLed = new HashMap<>();
+        Map<String, Double> weightLed = new HashMap<>();
         layout.parts().stream()
                 .filter(part -> part.kind() == Part.Kind.PARTITION)
-                .forEach(part -> coresLed.merge(leaderOf(part), weight(part), Double::sum));
+                .forEach(part -> weightLed.merge(leaderOf(part), weight(part), Double::sum));
         ToDoubleFunction<String> led =
-                node -> coresLed.getOrDefault(node, 0.0) / layout.loads().cores(node);
+                node -> weightLed.getOrDefault(node, 0.0) / layout.loads().cores(node);
         double leastGap = GAP_OF_MEAN
                 * layout.usable().stream().mapToDouble(led).average().orElse(0);
         movable.stream()

@@ -88,7 +88,7 @@ final class Layout {
         return weights.applyAsDouble(part);
     }
 
-    /** The share of its cores that a node's replicas will use. */
+    /** The weight that a node's replicas will have, for each of its cores. */
     double load(String node) {
         return carried.getOrDefault(node, 0.0) / loads.cores(node);
     }

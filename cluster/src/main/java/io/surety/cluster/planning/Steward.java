@@ -15,7 +15,7 @@ public final class Steward {
         Moves.advance(layout);
         // During a split the same readings are worked on twice, so the loads say little about what will last.
         if (draft.map().streams().stream().noneMatch(StreamEntry::splitting)) {
-            balancer.balance(layout, nowMs);
+            balancer.balance(layout, !draft.unreachable().stream().allMatch(loads.absent()::contains), nowMs);
         }
         layout.save();
         relief.plan(draft, loads, shortfall, nowMs);

@@ -1,0 +1,73 @@
+package io.surety.cluster.load;
+
+import io.surety.platform.Clock;
+
+/**
+ * A node's one allowance for work that no result waits for: copies of history, imports and the loading of new replicas.
+ * Each such job reports its steps and rests as it is told, so together they use only what live work leaves. Safe on any
+ * loop.
+ */
+public final class BackgroundPace {
+    /** Live and background work together stay under this share of the cores. The kernel and neighbours need the rest. */
+    private static final double MOST_BUSY = 0.6;
+
+    /** Even on a full node a lost copy must be rebuilt in the end. */
+    private static final double LEAST_SHARE = 0.05;
+
+    /** Results that stay slow for this long with no background work are slow for another reason. */
+    private static final long LONGEST_STOP_MS = 30_000;
+
+    /** Reading or writing, checking, and the network. Most of it is the kernel's, so it cannot be timed here. */
+    private static final double COPY_MS_PER_BYTE = 12.0 / (1 << 20);
+
+    private final Clock clock;
+    private final int cores;
+    private double spareShare = MOST_BUSY / 2;
+    private double computedMs;
+    private double paidUpAtMs = Double.NEGATIVE_INFINITY;
+    private long stopEndsAtMs = Long.MIN_VALUE;
+    private boolean ceilingNear;
+
+    public BackgroundPace(Clock clock, int cores) {
+        this.clock = clock;
+        this.cores = cores;
+    }
+
+    /** Takes in the CPU time that the whole process has used in a period, background work included. */
+    synchronized void measured(double processMs, double periodMs) {
+        spareShare = MOST_BUSY - Math.max(0, processMs - computedMs) / periodMs / cores;
+        computedMs = 0;
+    }
+
+    /** Takes in whether some task's results are coming near their ceiling. */
+    public synchronized void setCeilingNear(boolean near) {
+        if (near && !ceilingNear) {
+            stopEndsAtMs = clock.monotonicMs() + LONGEST_STOP_MS;
+        }
+        ceilingNear = near;
+    }
+
+    /** How long to rest after computing for so long. */
+    public synchronized long restAfterComputing(double cpuMs) {
+        computedMs += cpuMs;
+        return restAfter(cpuMs);
+    }
+
+    /** How long to rest after sending or receiving so much history. */
+    public long restAfterCopying(long bytes) {
+        return restAfter(COPY_MS_PER_BYTE * (double) bytes);
+    }
+
+    /** How long to rest after a step of which only the duration is known. */
+    public synchronized long restAfter(double workMs) {
+        long nowMs = clock.monotonicMs();
+        double share = ceilingNear && nowMs < stopEndsAtMs ? LEAST_SHARE : Math.max(LEAST_SHARE, spareShare);
+        paidUpAtMs = Math.max(paidUpAtMs, nowMs - workMs) + workMs / (share * cores);
+        return backlogMs();
+    }
+
+    /** How long the work done so far has yet to be rested for. */
+    public synchronized long backlogMs() {
+        return (long) Math.max(0, paidUpAtMs - clock.monotonicMs());
+    }
+}

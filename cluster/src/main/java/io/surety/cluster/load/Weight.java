@@ -1,0 +1,13 @@
+package io.surety.cluster.load;
+
+/**
+ * What a replica asks of a node, in quantities that are the same on any machine at any moment. Measured CPU is not: it
+ * varies with the neighbours, and rises with the very moves that it would be used to choose.
+ *
+ * @param work for each second, in bytes of stored readings, each counted once more for every two keyed tasks
+ * @param historySeconds how many seconds of its readings a move would have to copy and load
+ */
+public record Weight(long work, long historySeconds) {
+    /** A value range, whose load is evened out by moving boundaries, or an idle partition. */
+    public static final Weight NONE = new Weight(0, 0);
+}
