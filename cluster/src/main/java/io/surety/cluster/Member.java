@@ -3,7 +3,9 @@ package io.surety.cluster;
 import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.api.NodeSettings;
+import io.surety.cluster.api.Refusals;
 import io.surety.cluster.catalog.ControlState;
+import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.control.ControlCalls;
 import io.surety.cluster.control.ControlReplica;
 import io.surety.cluster.control.ControlView;
@@ -29,6 +31,7 @@ import io.surety.protocol.SuretyException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +51,7 @@ final class Member {
     private long standbyVersion = -1;
     private boolean sweptDisk;
 
-    Member(Platform platform, Messenger messenger, Formation formation, NodeSettings settings) {
+    Member(Platform platform, Messenger messenger, Formation formation, NodeSettings settings, Refusals refusals) {
         this.formation = formation;
         this.address = messenger.self();
         Links links = Links.open(platform, messenger, formation, settings);
@@ -64,6 +67,8 @@ final class Member {
             pace.setCeilingNear(ceilingNear);
             return NodeReport.make(platform.mainLoop(), replicas.health().load(controlReplica), feeds);
         });
+        control.onChange(() -> refusals.setStreams(
+                control.map().streams().stream().collect(Collectors.toMap(StreamEntry::id, StreamEntry::name))));
         control.onChange(this::followController);
         links.consensus().onWanted(this::answerFor);
         placeControlReplica();

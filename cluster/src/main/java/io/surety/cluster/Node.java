@@ -5,6 +5,7 @@ import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.api.NodeSettings;
+import io.surety.cluster.api.Refusals;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.api.Subscription;
 import io.surety.cluster.gateway.ClientRequests;
@@ -31,6 +32,7 @@ public final class Node implements Gateway {
     private final Messenger messenger;
     private final Formation formation;
     private final NodeSettings settings;
+    private final Refusals refusals = new Refusals();
     private @Nullable Member member;
 
     private Node(Platform platform, NodeSettings settings) {
@@ -110,6 +112,11 @@ public final class Node implements Gateway {
     }
 
     @Override
+    public Refusals refusals() {
+        return refusals;
+    }
+
+    @Override
     public CompletableFuture<ClusterStatus> status() {
         return Async.call(
                 loop,
@@ -121,7 +128,7 @@ public final class Node implements Gateway {
 
     private void becomeMember() {
         if (member == null) {
-            member = new Member(platform, messenger, formation, settings);
+            member = new Member(platform, messenger, formation, settings, refusals);
         }
     }
 

@@ -14,6 +14,7 @@ import io.surety.server.mqtt.MqttPort;
 import io.surety.server.request.MemoryBudget;
 import io.surety.server.request.Merger;
 import io.surety.server.watch.MeteredGateway;
+import io.surety.server.watch.RefusalLog;
 import io.surety.server.watch.StatusLog;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -110,6 +111,7 @@ public final class Server implements AutoCloseable {
             throw e;
         }
         StatusLog.start(gateway, server.statusLog);
+        RefusalLog.start(gateway.refusals(), server.statusLog);
         return server;
     }
 

@@ -7,6 +7,7 @@ import io.surety.cluster.api.Applied;
 import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.NodeAddress;
+import io.surety.cluster.api.Refusals;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.api.ResultsGoneException;
 import io.surety.cluster.api.Subscription;
@@ -50,6 +51,7 @@ final class FakeGateway implements Gateway {
 
     final Map<List<Long>, Long> saved;
     final HeapBudget heap = new HeapBudget(4L << 30);
+    final Refusals refusals = new Refusals();
     final AtomicInteger batches = new AtomicInteger();
     final AtomicInteger resultsRead = new AtomicInteger();
     final List<String> calls = new CopyOnWriteArrayList<>();
@@ -72,6 +74,7 @@ final class FakeGateway implements Gateway {
 
     FakeGateway(Map<List<Long>, Long> saved) {
         this.saved = saved;
+        refusals.setStreams(Map.of(7L, "readings"));
     }
 
     @Override
@@ -143,6 +146,11 @@ final class FakeGateway implements Gateway {
     @Override
     public HeapBudget heap() {
         return heap;
+    }
+
+    @Override
+    public Refusals refusals() {
+        return refusals;
     }
 
     @Override

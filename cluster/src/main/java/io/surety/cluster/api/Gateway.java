@@ -44,6 +44,9 @@ public interface Gateway {
     /** The budget to which requests and replies are charged. */
     HeapBudget heap();
 
+    /** Where servers count what they refuse to save. */
+    Refusals refusals();
+
     /** Never fails. */
     CompletableFuture<ClusterStatus> status();
 }

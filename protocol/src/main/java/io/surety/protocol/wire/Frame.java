@@ -9,6 +9,7 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.MalformedBytesException;
 import java.nio.ByteBuffer;
+import java.util.OptionalLong;
 
 /**
  * One message on a connection: a big-endian 32-bit length, then the version, the request's id, a kind and its fields.
@@ -92,6 +93,13 @@ public record Frame(long requestId, Message message) {
             default -> throw new MalformedBytesException("unknown kind of message " + kind);
         };
         return new Frame(requestId, message);
+    }
+
+    /** The stream that a frame brings readings for, if it does. Its first bytes are enough. */
+    public static OptionalLong readIngestedStream(byte[] head) {
+        ByteReader in = new ByteReader(head);
+        readRequestId(in);
+        return in.getByte() == INGEST ? OptionalLong.of(in.getVarint()) : OptionalLong.empty();
     }
 
     /** Reads a frame only as far as its id, which is enough to refuse it. */

@@ -19,6 +19,7 @@ import io.surety.server.request.Failures;
 import io.surety.server.request.MemoryBudget;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -112,6 +113,7 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
 
     private void serve(ChannelHandlerContext context) {
         MemoryBudget.Lease held = lease;
+        OptionalLong stream = Frame.readIngestedStream(frame);
         if (held == null) {
             if (frame.length == length && Frame.decode(frame).message() instanceof Message.Hello(String token)) {
                 admit(token);
@@ -122,7 +124,7 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
                     requestId,
                     requestId == Frame.NO_REQUEST
                             ? new Message.Pong()
-                            : failure(Objects.requireNonNullElseGet(refusal, MemoryBudget::exhausted)));
+                            : failure(stream, Objects.requireNonNullElseGet(refusal, MemoryBudget::exhausted)));
             return;
         }
         Frame request = Frame.decode(frame);
@@ -131,7 +133,10 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
                 .whenCompleteAsync(
                         (answer, thrown) -> {
                             held.release();
-                            reply(context, requestId, thrown == null ? answer : failure(Failures.explain(thrown)));
+                            reply(
+                                    context,
+                                    requestId,
+                                    thrown == null ? answer : failure(stream, Failures.explain(thrown)));
                         },
                         context.executor());
     }
@@ -153,7 +158,8 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
                 .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     }
 
-    private static Message failure(SuretyException failure) {
+    private Message failure(OptionalLong stream, SuretyException failure) {
+        stream.ifPresent(id -> gateway.refusals().countRequest(id, failure));
         return new Message.Failure(failure.code(), failure.detail());
     }
 

@@ -5,9 +5,12 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.ResultQuery;
+import io.surety.protocol.SuretyException;
 import io.surety.server.access.Role;
 import io.surety.server.request.Merger;
 import io.surety.server.watch.MeteredGateway;
@@ -18,7 +21,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The table of HTTP calls. */
 public final class Endpoints {
@@ -26,6 +31,8 @@ public final class Endpoints {
     private static final long MAX_READINGS_BYTES = 64 << 20;
     /** Further than any clock goes, and small enough to be added up and turned into milliseconds. */
     private static final long MAX_SECONDS = 1_000_000_000_000_000L;
+
+    private static final Pattern READINGS_PATH = path("/v1/streams/NAME/readings");
 
     private final Gateway gateway;
     private final List<Endpoint> table;
@@ -42,7 +49,7 @@ public final class Endpoints {
         table = List.of(
                 new Endpoint(
                         POST,
-                        path("/v1/streams/NAME/readings"),
+                        READINGS_PATH,
                         Set.of(Role.INGEST),
                         ReadingsCall.PARAMETERS,
                         MAX_READINGS_BYTES,
@@ -88,6 +95,17 @@ public final class Endpoints {
         return table.stream()
                 .filter(endpoint -> endpoint.path().matcher(rawPath).matches())
                 .toList();
+    }
+
+    /** The reply to a request that failed. One that brought readings is counted as a refusal. */
+    Reply.Whole failed(@Nullable HttpRequest head, SuretyException failure) {
+        if (head != null && head.method().equals(POST)) {
+            Matcher path = READINGS_PATH.matcher(new QueryStringDecoder(head.uri()).rawPath());
+            if (path.matches()) {
+                gateway.refusals().countRequest(path.group(1), failure);
+            }
+        }
+        return Reply.error(failure);
     }
 
     private CompletableFuture<Reply> results(Request request) {

@@ -70,7 +70,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                     read(channel, message);
                 }
             } catch (SuretyException e) {
-                refuse(channel, response(Reply.error(e)));
+                HttpRequest head = message instanceof HttpRequest first
+                        ? first
+                        : arriving == null ? null : arriving.request().head();
+                refuse(channel, response(port.endpoints.failed(head, e)));
             } finally {
                 ReferenceCountUtil.release(message);
             }
@@ -93,7 +96,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 arriving = null;
                 answering = true;
                 var _ = Failures.attempt(() -> call.endpoint().handler().apply(call.request()))
-                        .exceptionally(thrown -> Reply.error(Failures.explain(thrown)))
+                        .exceptionally(
+                                thrown -> port.endpoints.failed(call.request().head(), Failures.explain(thrown)))
                         .thenAcceptAsync(reply -> answer(channel, call.request(), reply), channel.eventLoop());
             }
         }

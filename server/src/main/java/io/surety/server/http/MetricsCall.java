@@ -5,6 +5,7 @@ import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.Gateway;
+import io.surety.server.watch.RefusalMetrics;
 import io.surety.server.watch.StatusMetrics;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -35,6 +36,7 @@ final class MetricsCall {
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         try {
             writer.write(text, registry.scrape());
+            writer.write(text, RefusalMetrics.of(gateway.refusals()));
             writer.write(text, StatusMetrics.of(status));
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -5,6 +5,7 @@ import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.protocol.wire.Frame;
 import io.surety.server.request.Failures;
@@ -33,6 +34,7 @@ final class Upload {
     private final Verdicts.Builder verdicts = new Verdicts.Builder();
     private int rows;
     private int invalidRows;
+    private String invalidDetail = "";
 
     Upload(Chunk first, TextReader reader, StreamRoute route, MemoryBudget.Lease lease) throws IOException {
         streamId = route.id();
@@ -44,6 +46,9 @@ final class Upload {
             }
             addInvalid(chunk.invalid(), lease);
             invalidRows += chunk.invalid().size();
+            invalidDetail = chunk.invalid().isEmpty()
+                    ? invalidDetail
+                    : chunk.invalid().getFirst().detail();
             for (ReadingBatch.Part part : route.split(chunk.readings())) {
                 int[] requestRows = part.sourceRows();
                 for (int i = 0; i < requestRows.length; i++) {
@@ -78,7 +83,11 @@ final class Upload {
                                 verdicts.scatter(
                                         answers.get(i).join(), batches.get(i).requestRows());
                             }
-                            gateway.countInvalid(invalidRows);
+                            if (invalidRows > 0) {
+                                gateway.countInvalid(
+                                        streamId,
+                                        List.of(new Verdicts.Run(0, invalidRows - 1, Verdict.INVALID, invalidDetail)));
+                            }
                             return verdicts.build(rows);
                         },
                         worker);

@@ -8,6 +8,7 @@ import io.surety.cluster.api.Applied;
 import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.NodeAddress;
+import io.surety.cluster.api.Refusals;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.api.Subscription;
 import io.surety.platform.HeapBudget;
@@ -53,23 +54,25 @@ public final class MeteredGateway implements Gateway {
     }
 
     /** Rows of text that could not be read, and so never reached a partition. */
-    public void countInvalid(int rows) {
-        readings.labelValues(Verdict.INVALID.wireName()).inc(rows);
+    public void countInvalid(long streamId, List<Verdicts.Run> runs) {
+        readings.labelValues(Verdict.INVALID.wireName())
+                .inc(runs.stream().mapToLong(Verdicts.Run::size).sum());
+        node.refusals().countReadings(streamId, runs);
     }
 
     @Override
     public CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] batch) {
         long startedNs = System.nanoTime();
-        CompletableFuture<Verdicts> answer = node.ingest(streamId, partition, batch);
-        var _ = answer.whenComplete((verdicts, _) -> count(verdicts, startedNs));
-        return answer;
+        return node.ingest(streamId, partition, batch)
+                .whenComplete((verdicts, _) -> count(streamId, verdicts, startedNs));
     }
 
-    private void count(@Nullable Verdicts verdicts, long startedNs) {
+    private void count(long streamId, @Nullable Verdicts verdicts, long startedNs) {
         if (verdicts == null) {
             unanswered.inc();
             return;
         }
+        node.refusals().countReadings(streamId, verdicts.runs());
         acknowledgement.observe(Unit.nanosToSeconds(System.nanoTime() - startedNs));
         for (Verdict verdict : Verdict.values()) {
             int count = verdicts.count(verdict);
@@ -132,6 +135,11 @@ public final class MeteredGateway implements Gateway {
     @Override
     public HeapBudget heap() {
         return node.heap();
+    }
+
+    @Override
+    public Refusals refusals() {
+        return node.refusals();
     }
 
     @Override
