@@ -267,7 +267,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
 
     /** Drops the state if it is too large, which delays one task. Keeping it would end every replica's node. */
     private boolean staysWithinHeap() {
-        long bytes = run.operators == null ? 0 : run.operators.growingBytes();
+        long bytes = run.operators == null ? 0 : run.operators.heapBytes();
         if (!heap.hold(bytes, entry.pending() ? Integer.MIN_VALUE : priority)) {
             LOG.warn("Stopped {}: {}", rows.id(), heapShortage());
             startRun(run.position);

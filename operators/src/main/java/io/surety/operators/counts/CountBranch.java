@@ -1,6 +1,7 @@
 package io.surety.operators.counts;
 
 import io.surety.protocol.bytes.ByteWriter;
+import io.surety.storage.HeapSize;
 import org.jspecify.annotations.Nullable;
 
 /** Splits values that are too many for a sorted leaf, and too far apart for a dense one, into equal parts. */
@@ -9,6 +10,7 @@ final class CountBranch extends CountNode {
 
     private final int childBits;
     private final @Nullable CountNode[] children;
+    private long childBytes;
 
     CountBranch(long base, int bits) {
         super(base, bits);
@@ -26,6 +28,8 @@ final class CountBranch extends CountNode {
             CountNode before = children[index];
             if (before == null) {
                 before = new SortedLeaf(childBase, childBits);
+            } else {
+                childBytes -= before.heapBytes();
             }
             total -= before.total;
             distinct -= before.distinct;
@@ -33,10 +37,16 @@ final class CountBranch extends CountNode {
             if (after != null) {
                 total += after.total;
                 distinct += after.distinct;
+                childBytes += after.heapBytes();
             }
             children[index] = after;
             start = end;
         }
+    }
+
+    @Override
+    public long heapBytes() {
+        return OBJECT_BYTES + HeapSize.ofArray(children.length, HeapSize.REFERENCE) + childBytes;
     }
 
     private int indexOf(long offset) {

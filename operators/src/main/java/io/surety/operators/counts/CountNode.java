@@ -11,6 +11,8 @@ abstract sealed class CountNode permits SortedLeaf, DenseLeaf, CountBranch {
     static final int MAX_DENSE_BITS = 12;
     private static final int MAX_SORTED_PAIRS = 256;
 
+    static final int OBJECT_BYTES = 56;
+
     /** The lowest offset covered. */
     final long base;
 
@@ -52,6 +54,9 @@ abstract sealed class CountNode permits SortedLeaf, DenseLeaf, CountBranch {
 
     /** Changes the counts, {@link #total} and {@link #distinct}, keeping this form. */
     abstract void apply(Pairs pairs, int from, int to, int sign);
+
+    /** With all that is below it. */
+    abstract long heapBytes();
 
     /** For a rank from 1 to {@link #total}. */
     abstract long offsetAtRank(long rank);

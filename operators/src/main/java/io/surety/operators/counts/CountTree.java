@@ -4,6 +4,7 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.MalformedBytesException;
 import io.surety.protocol.bytes.PackedLongs;
+import io.surety.storage.HeapSize;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ final class CountTree {
     private final BucketTotals totals = new BucketTotals();
     private final @Nullable CountNode[] roots = new CountNode[Buckets.COUNT];
     private final Pairs scratch = new Pairs();
+    private long nodeBytes;
 
     /**
      * Adds a slide, or subtracts it if {@code sign} is -1. If that would make a count negative it throws, and the tree
@@ -43,11 +45,18 @@ final class CountTree {
         CountNode before = roots[bucket];
         if (before == null) {
             before = new SortedLeaf(0, Buckets.widthBits(bucket));
+        } else {
+            nodeBytes -= before.heapBytes();
         }
         long totalBefore = before.total;
         CountNode after = before.update(scratch, 0, scratch.size, sign);
         roots[bucket] = after;
+        nodeBytes += after == null ? 0 : after.heapBytes();
         totals.add(bucket, (after == null ? 0 : after.total) - totalBefore);
+    }
+
+    long heapBytes() {
+        return nodeBytes + scratch.heapBytes() + HeapSize.ofArray(Buckets.COUNT, HeapSize.REFERENCE + Long.BYTES);
     }
 
     long total() {

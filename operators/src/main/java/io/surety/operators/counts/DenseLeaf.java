@@ -2,6 +2,7 @@ package io.surety.operators.counts;
 
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
+import io.surety.storage.HeapSize;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +77,11 @@ final class DenseLeaf extends CountNode {
             wide = counts;
         }
         return wide;
+    }
+
+    @Override
+    public long heapBytes() {
+        return OBJECT_BYTES + HeapSize.ofArray(1L << bits, wide == null ? Character.BYTES : Long.BYTES);
     }
 
     private long count(int slot) {

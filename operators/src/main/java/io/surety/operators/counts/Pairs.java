@@ -3,10 +3,13 @@ package io.surety.operators.counts;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
+import io.surety.storage.HeapSize;
 import java.util.Arrays;
 
 /** A reusable buffer of one bucket's pairs. A value is held as its offset from the bucket's lowest. */
 final class Pairs {
+    private static final int OBJECT_BYTES = 24;
+
     /** Below this many pairs, varints are smaller and quicker than packed columns. */
     static final int LEAST_PACKED = 8;
 
@@ -133,5 +136,9 @@ final class Pairs {
             }
         }
         size = end;
+    }
+
+    long heapBytes() {
+        return OBJECT_BYTES + 2 * HeapSize.of(offsets);
     }
 }

@@ -156,6 +156,11 @@ public final class RangeWindow {
         damaged = false;
     }
 
+    /** About how much heap its tree takes. */
+    public long heapBytes() {
+        return tree == null ? 0 : tree.heapBytes();
+    }
+
     public boolean keepsRanks() {
         return tree != null;
     }

@@ -41,6 +41,11 @@ final class SortedLeaf extends CountNode {
         }
     }
 
+    @Override
+    public long heapBytes() {
+        return OBJECT_BYTES + held.heapBytes();
+    }
+
     private void shiftTail(int from, int by) {
         System.arraycopy(held.offsets, from, held.offsets, from + by, held.size - from);
         System.arraycopy(held.counts, from, held.counts, from + by, held.size - from);

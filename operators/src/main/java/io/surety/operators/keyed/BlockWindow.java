@@ -25,6 +25,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,7 @@ final class BlockWindow {
     private final long origin;
     private final Grouping grouping;
     private final GroupSet touched;
+    private final LongConsumer beforeGrowth;
     private final int sortColumn;
     private final Map<Measure, List<Accumulator>> accumulatorsByMeasure = new LinkedHashMap<>();
     private final List<Accumulator> accumulators = new ArrayList<>();
@@ -54,8 +56,18 @@ final class BlockWindow {
     private long enteredThrough;
     private int groupCapacity;
 
-    /** @param touched told of the groups whose readings enter or expire */
-    BlockWindow(WindowAggregation plan, BlockSource blocks, long origin, Grouping grouping, GroupSet touched) {
+    /**
+     * @param touched told of the groups whose readings enter or expire
+     * @param beforeGrowth told of the bytes that room for more groups is about to take
+     */
+    BlockWindow(
+            WindowAggregation plan,
+            BlockSource blocks,
+            long origin,
+            Grouping grouping,
+            GroupSet touched,
+            LongConsumer beforeGrowth) {
+        this.beforeGrowth = beforeGrowth;
         this.plan = plan;
         this.blocks = blocks;
         this.origin = origin;
@@ -78,6 +90,14 @@ final class BlockWindow {
     /** Accumulators have room for the groups below this. */
     int groupCapacity() {
         return groupCapacity;
+    }
+
+    long heapBytes() {
+        return grouping.heapBytes()
+                + (long) groupCapacity * GroupSet.BYTES_PER_GROUP
+                + accumulators.stream()
+                        .mapToLong(each -> each.heapBytes(groupCapacity))
+                        .sum();
     }
 
     boolean isEmpty() {
@@ -223,10 +243,17 @@ final class BlockWindow {
 
     private void makeRoom(int groupLimit) {
         if (groupLimit > groupCapacity) {
-            groupCapacity = Math.max(groupLimit, groupCapacity + groupCapacity / 8);
+            int capacity = Math.max(groupLimit, groupCapacity + groupCapacity / 8);
+            beforeGrowth.accept((capacity - groupCapacity) * bytesPerGroup());
+            groupCapacity = capacity;
             touched.grow(groupCapacity);
             accumulators.forEach(accumulator -> accumulator.grow(groupCapacity));
         }
+    }
+
+    private long bytesPerGroup() {
+        return GroupSet.BYTES_PER_GROUP
+                + accumulators.stream().mapToLong(Accumulator::bytesPerGroup).sum();
     }
 
     /** Leaves the plain sort column undecoded, since most of its users need little of it. */

@@ -4,13 +4,13 @@ import io.surety.operators.Globals;
 import io.surety.operators.Slice;
 import io.surety.operators.expression.Failure;
 import io.surety.operators.expression.Scalars;
-import io.surety.operators.keyed.aggregate.Accumulator;
 import io.surety.operators.keyed.threshold.BandLimits;
 import io.surety.operators.rows.PartitionRows;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.query.plan.KeyedPlan;
 import io.surety.query.plan.QueryPlan;
+import io.surety.storage.HeapSize;
 import io.surety.storage.MissingSlidesException;
 import io.surety.storage.Span;
 import io.surety.storage.block.BlockSource;
@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,7 @@ public final class KeyedOperators {
     private final Globals ofEmptyWindows;
     private final List<WindowRows> windows;
     private final PartitionRows rows;
+    private LongPredicate mayHold = _ -> true;
     private long position;
     // The one target that is not past the position is the first: the rows that readers already have.
     private @Nullable Target target;
@@ -77,7 +79,7 @@ public final class KeyedOperators {
         this.sliceReadings = sliceReadings;
         ofEmptyWindows = Globals.ofEmptyWindows(plan);
         windows = keyed.windows().stream()
-                .map(window -> new WindowRows(window, plan, blocks, origin, limits))
+                .map(window -> new WindowRows(window, plan, blocks, origin, limits, this::requireRoom))
                 .toList();
         rows = new PartitionRows(keyed);
         if (position >= this.firstResult) {
@@ -138,12 +140,21 @@ public final class KeyedOperators {
         return changesAtBase;
     }
 
-    /** About how much heap they take beyond a small amount for each key. */
-    public long growingBytes() {
-        return windows.stream()
-                .flatMap(each -> each.window().accumulators().stream())
-                .mapToLong(Accumulator::growingBytes)
-                .sum();
+    /** About how much heap they take. The texts of keys are the key table's. */
+    public long heapBytes() {
+        return windows.stream().mapToLong(WindowRows::heapBytes).sum()
+                + rows.heapBytes()
+                + changesAtBase.items().stream()
+                        .mapToLong(item -> HeapSize.of(item.value()))
+                        .sum();
+    }
+
+    /**
+     * Room for new groups is taken at once, and can be far more than a slice's other growth. So they first ask whether
+     * they may hold their new size, and throw {@link OutOfRoomException} if not.
+     */
+    public void growOnlyIf(LongPredicate mayHoldBytes) {
+        mayHold = mayHoldBytes;
     }
 
     /** Whether the operators stand at a result, with a window that can be saved. */
@@ -202,6 +213,12 @@ public final class KeyedOperators {
     public static long readsAfter(QueryPlan plan, long position) {
         return plan.resultThrough(position)
                 - Objects.requireNonNull(plan.keyed()).longestWindowSeconds();
+    }
+
+    private void requireRoom(long moreBytes) {
+        if (!mayHold.test(heapBytes() + moreBytes)) {
+            throw new OutOfRoomException();
+        }
     }
 
     private void step(Span globals, Slice slice, List<Span.Item> items) {

@@ -13,11 +13,13 @@ import io.surety.operators.stage.Row;
 import io.surety.operators.stage.RowSlots;
 import io.surety.query.plan.QueryPlan;
 import io.surety.query.plan.WindowAggregation;
+import io.surety.storage.HeapSize;
 import io.surety.storage.block.BlockSource;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One window aggregation's rows, brought from one result to the next. */
@@ -39,10 +41,16 @@ final class WindowRows {
     private int rowCount;
     private int nextChanged = NOT_PUBLISHING;
 
-    WindowRows(WindowAggregation plan, QueryPlan query, BlockSource blocks, long origin, BandLimits limits) {
+    WindowRows(
+            WindowAggregation plan,
+            QueryPlan query,
+            BlockSource blocks,
+            long origin,
+            BandLimits limits,
+            LongConsumer beforeGrowth) {
         keyCount = plan.keyPositions().size() + plan.valueGroups().size();
         grouping = Grouping.of(plan, blocks);
-        window = new BlockWindow(plan, blocks, origin, grouping, touched);
+        window = new BlockWindow(plan, blocks, origin, grouping, touched, beforeGrowth);
         aggregates = new AggregateColumns(plan, query, window, touched, limits);
         nulls = new boolean[plan.aggregates().size()];
         values = new long[nulls.length];
@@ -55,6 +63,13 @@ final class WindowRows {
 
     BlockWindow window() {
         return window;
+    }
+
+    long heapBytes() {
+        return window.heapBytes()
+                + (long) window.groupCapacity() * GroupSet.BYTES_PER_GROUP
+                + rows.heapBytes()
+                + HeapSize.ofHashTable(overflowing.size(), Integer.BYTES);
     }
 
     long nextToEnter(long windowEnd) {

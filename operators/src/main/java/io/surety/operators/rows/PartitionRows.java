@@ -100,6 +100,11 @@ public final class PartitionRows {
         return tables.stream().mapToInt(RowTable::size).sum();
     }
 
+    public long heapBytes() {
+        return pipelines.stream().mapToLong(Pipeline::heapBytes).sum()
+                + tables.stream().mapToLong(RowTable::heapBytes).sum();
+    }
+
     private @Nullable String stageFailure() {
         for (Pipeline pipeline : pipelines) {
             Failure failure = pipeline.failure();

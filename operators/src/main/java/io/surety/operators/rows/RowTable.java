@@ -15,6 +15,9 @@ final class RowTable {
     /** A row as the last take saw it. */
     private record Taken(int number, Row row) {}
 
+    /** A row's places in the lists and bit sets that hold it while it is written out. */
+    private static final int LISTED_BYTES = 16;
+
     private final int keyCount;
     // Also holds the rows that have left since the last take.
     private final RowMap rows;
@@ -24,6 +27,7 @@ final class RowTable {
     // The rows that have changed or left since, in that order, which tends to be that of their numbers and their keys.
     private List<Taken> taken = new ArrayList<>();
     private int size;
+    private long rowBytes;
 
     RowTable(int keyCount) {
         this.keyCount = keyCount;
@@ -34,7 +38,13 @@ final class RowTable {
         return size;
     }
 
+    /** With room for all its rows as objects, which they are whenever they are written out. */
+    long heapBytes() {
+        return rows.heapBytes() + Math.max(size, taken.size()) * (rowBytes + LISTED_BYTES);
+    }
+
     void apply(Changes changes, Predicate<Row> wanted) {
+        rowBytes = Math.max(rowBytes, changes.rowBytes());
         for (int index = 0; index < changes.size(); index++) {
             Row row = changes.row(index);
             if (wanted.test(row)) {

@@ -42,4 +42,9 @@ public final class Changes {
     public int sign(int index) {
         return leaving.get(index) ? -1 : 1;
     }
+
+    /** The heap that each of its rows takes, or 0 if it has none. */
+    public long rowBytes() {
+        return rows.isEmpty() ? 0 : rows.getFirst().heapBytes();
+    }
 }

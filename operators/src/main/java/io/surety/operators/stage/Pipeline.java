@@ -64,6 +64,10 @@ public final class Pipeline {
         return changes;
     }
 
+    public long heapBytes() {
+        return steps.stream().mapToLong(Step::heapBytes).sum();
+    }
+
     /** Why some row is missing from the output, if one is. */
     public @Nullable Failure failure() {
         return failures.first();

@@ -5,6 +5,7 @@ import io.surety.operators.expression.Scalars;
 import io.surety.operators.keyed.aggregate.Aggregator;
 import io.surety.operators.keyed.aggregate.Aggregators;
 import io.surety.query.plan.Stage;
+import io.surety.storage.HeapSize;
 import it.unimi.dsi.fastutil.booleans.BooleanArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -67,6 +68,16 @@ final class RegroupStep implements Step {
             }
         }
         return output;
+    }
+
+    @Override
+    public long heapBytes() {
+        return groups.heapBytes()
+                + HeapSize.of(rowCounts)
+                + isTouched.length
+                + Arrays.stream(aggregators)
+                        .mapToLong(each -> each.heapBytes(rowCounts.length))
+                        .sum();
     }
 
     private void grow() {

@@ -2,6 +2,7 @@ package io.surety.operators.stage;
 
 import io.surety.operators.expression.Vector;
 import io.surety.query.plan.Stage;
+import io.surety.storage.HeapSize;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.StringJoiner;
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * handed on. Rows sort by their columns in turn, nulls last.
  */
 public final class Row implements Comparable<Row> {
+    private static final int OBJECT_BYTES = 32;
+
     private final long[] numbers;
     private @Nullable String @Nullable [] texts;
     private long nulls;
@@ -81,6 +84,13 @@ public final class Row implements Comparable<Row> {
 
     public Row key(int keyCount) {
         return prefix(keyCount, keyCount);
+    }
+
+    /** Without its texts, which it shares with whatever it was made from. */
+    public long heapBytes() {
+        return OBJECT_BYTES
+                + HeapSize.of(numbers)
+                + (texts == null ? 0 : HeapSize.ofArray(texts.length, HeapSize.REFERENCE));
     }
 
     @Override

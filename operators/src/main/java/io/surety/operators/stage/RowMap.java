@@ -1,5 +1,6 @@
 package io.surety.operators.stage;
 
+import io.surety.storage.HeapSize;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Objects;
@@ -30,6 +31,14 @@ public final class RowMap {
     /** Every number is below this. */
     public int limit() {
         return nextWithHash.size();
+    }
+
+    /** Without the texts, as for a {@link Row}. */
+    public long heapBytes() {
+        return rows.heapBytes()
+                + HeapSize.ofHashTable(limit(), 2 * Integer.BYTES)
+                + HeapSize.of(nextWithHash)
+                + HeapSize.of(free);
     }
 
     public boolean has(int number) {

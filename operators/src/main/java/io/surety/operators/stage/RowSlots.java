@@ -1,5 +1,6 @@
 package io.surety.operators.stage;
 
+import io.surety.storage.HeapSize;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ public final class RowSlots {
     private long[][] cells = {};
     private @Nullable String[] @Nullable [] texts = {};
     private int width;
+    private int textPages;
 
     public boolean has(int slot) {
         return slot / PAGE_SLOTS < cells.length && cells[slot / PAGE_SLOTS][startOf(slot) + PRESENT] != 0;
@@ -92,11 +94,19 @@ public final class RowSlots {
         }
     }
 
+    /** Without the texts, as for a {@link Row}. */
+    public long heapBytes() {
+        int pageCells = PAGE_SLOTS * (COLUMNS + width);
+        return cells.length * (HeapSize.ofArray(pageCells, Long.BYTES) + 2 * HeapSize.REFERENCE)
+                + textPages * HeapSize.ofArray(pageCells, HeapSize.REFERENCE);
+    }
+
     private void setText(int slot, int column, @Nullable String text) {
         @Nullable String[] page = texts[slot / PAGE_SLOTS];
         if (page == null && text != null) {
             page = new String[cells[0].length];
             texts[slot / PAGE_SLOTS] = page;
+            textPages++;
         }
         if (page != null) {
             page[startOf(slot) + COLUMNS + column] = text;

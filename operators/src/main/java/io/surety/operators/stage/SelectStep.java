@@ -6,6 +6,7 @@ import io.surety.operators.expression.Scalars;
 import io.surety.operators.expression.Vector;
 import io.surety.query.plan.Expression;
 import io.surety.query.plan.Stage;
+import io.surety.storage.HeapSize;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ final class SelectStep implements Step {
     // The kept rows that are still to go from the expressions before to the bound ones.
     private Iterator<Object2IntMap.Entry<Row>> outdated = Collections.emptyIterator();
     private List<Expression> boundBefore = expressions;
+    private long rowBytes;
 
     SelectStep(Stage.Select select, Failures failures) {
         this.failures = failures;
@@ -41,6 +43,7 @@ final class SelectStep implements Step {
         Changes output = new Changes();
         if (copiesOfInput != null) {
             rebind(scalars, Integer.MAX_VALUE, output);
+            rowBytes = Math.max(rowBytes, input.rowBytes());
             for (int index = 0; index < input.size(); index++) {
                 if (copiesOfInput.addTo(input.row(index), input.sign(index)) == -input.sign(index)) {
                     copiesOfInput.removeInt(input.row(index));
@@ -94,6 +97,14 @@ final class SelectStep implements Step {
             output.replace(before[index], after[index]);
         }
         return some.size();
+    }
+
+    @Override
+    public long heapBytes() {
+        return copiesOfInput == null
+                ? 0
+                : copiesOfInput.size() * rowBytes
+                        + HeapSize.ofHashTable(copiesOfInput.size(), HeapSize.REFERENCE + Integer.BYTES);
     }
 
     /** Each input row's output, or null if it is filtered out or fails. Failures are counted, times {@code sign}. */

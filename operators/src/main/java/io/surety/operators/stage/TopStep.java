@@ -12,9 +12,13 @@ import java.util.stream.Collectors;
 
 /** Keeps every row in order, since any of them may be next when one of the first leaves. */
 final class TopStep implements Step {
+    /** Of a tree or of a linked hash table. */
+    private static final int ENTRY_BYTES = 48;
+
     private final Stage.Top top;
     private final NavigableSet<Row> sorted = new TreeSet<>(this::compare);
     private Set<Row> kept = new LinkedHashSet<>();
+    private long rowBytes;
 
     TopStep(Stage.Top top) {
         this.top = top;
@@ -25,6 +29,7 @@ final class TopStep implements Step {
         if (input.size() == 0) {
             return input;
         }
+        rowBytes = Math.max(rowBytes, input.rowBytes());
         for (int index = 0; index < input.size(); index++) {
             Row row = input.row(index);
             if (!(input.sign(index) > 0 ? sorted.add(row) : sorted.remove(row))) {
@@ -40,6 +45,11 @@ final class TopStep implements Step {
         next.stream().filter(row -> !kept.contains(row)).forEach(row -> output.add(row, 1));
         kept = next;
         return output;
+    }
+
+    @Override
+    public long heapBytes() {
+        return sorted.size() * (ENTRY_BYTES + rowBytes) + (long) kept.size() * ENTRY_BYTES;
     }
 
     private int compare(Row left, Row right) {

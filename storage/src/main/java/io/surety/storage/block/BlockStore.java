@@ -134,6 +134,27 @@ public final class BlockStore implements BlockSource {
         return open.values().stream().mapToLong(SlideReadings::size).sum();
     }
 
+    /** The heap that the open slides take. Visits each of them. */
+    public long openBytes() {
+        return open.values().stream().mapToLong(SlideReadings::heapBytes).sum();
+    }
+
+    /** The heap that remembered blocks and spare arrays take. */
+    public long cachedBytes() {
+        return blocks.values().stream().mapToLong(PagedBlock::heapBytes).sum()
+                + searches.values().stream().mapToLong(SlideReadings::heapBytes).sum()
+                + spares.heapBytes()
+                + spareIds.heapBytes();
+    }
+
+    public void dropCaches() {
+        blocks.values().forEach(PagedBlock::leaveCache);
+        blocks.clear();
+        searches.clear();
+        spares.clear();
+        spareIds.clear();
+    }
+
     /** The size of the last slide with readings that this process closed: a hint, which replicas may not share. */
     public int lastClosedRows() {
         return lastClosedRows;

@@ -6,6 +6,7 @@ import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
+import io.surety.storage.HeapSize;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +90,15 @@ public final class HashKeyTable implements KeyTable {
     /** Its size on the heap, in keys: the ids, and as many more as its texts are worth. */
     public int weight() {
         return Math.toIntExact(idLimit + textBytes / TEXT_BYTES_LIKE_A_KEY);
+    }
+
+    public long heapBytes() {
+        return slots.heapBytes()
+                + HeapSize.of(records)
+                + HeapSize.of(newestMs)
+                + HeapSize.of(newestSequences)
+                + (anyText ? HeapSize.ofArray(records.length, HeapSize.REFERENCE) : 0)
+                + textBytes;
     }
 
     /** The id of a row's key, or {@link #ABSENT}. */

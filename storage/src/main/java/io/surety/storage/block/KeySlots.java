@@ -1,5 +1,6 @@
 package io.surety.storage.block;
 
+import io.surety.storage.HeapSize;
 import java.util.function.IntToLongFunction;
 
 /**
@@ -108,5 +109,9 @@ final class KeySlots {
 
     private static int tag(long hash) {
         return (int) (hash >>> 8) & ~ID_MASK;
+    }
+
+    long heapBytes() {
+        return HeapSize.of(slots);
     }
 }

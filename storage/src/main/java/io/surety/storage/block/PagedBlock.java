@@ -2,6 +2,7 @@ package io.surety.storage.block;
 
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.PackedLongs;
+import io.surety.storage.HeapSize;
 import java.util.function.IntToLongFunction;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,10 @@ final class PagedBlock implements Block {
 
     byte[] bytes() {
         return bytes;
+    }
+
+    long heapBytes() {
+        return HeapSize.of(bytes) + HeapSize.of(keyIds) + HeapSize.of(columns) + HeapSize.of(firstColumnPages);
     }
 
     /** Until {@link #leaveCache}, its key ids are decoded into a spare array. */

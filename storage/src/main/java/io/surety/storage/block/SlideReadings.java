@@ -6,6 +6,7 @@ import io.surety.protocol.Verdict;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
+import io.surety.storage.HeapSize;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,8 @@ public final class SlideReadings {
 
     /** Most slides are searched seldom or never, and this many scans cost less than building an index. */
     private static final int SCANS_BEFORE_INDEXING = 16;
+
+    private static final int OBJECT_BYTES = 96;
 
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
@@ -88,6 +91,15 @@ public final class SlideReadings {
 
     public int size() {
         return size;
+    }
+
+    long heapBytes() {
+        return OBJECT_BYTES
+                + HeapSize.of(stamps)
+                + HeapSize.of(columns)
+                + HeapSize.of(keyMarks)
+                + HeapSize.of(index)
+                + HeapSize.of(encoded);
     }
 
     /** Adds a row of this slide whose identity is new. */

@@ -1,5 +1,6 @@
 package io.surety.storage.block;
 
+import io.surety.storage.HeapSize;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -39,5 +40,15 @@ final class SpareColumns {
     Columns take(int valueColumns) {
         int rows = expectedRows + expectedRows / 16;
         return kept.isEmpty() ? new Columns(new int[rows], new long[valueColumns][rows]) : kept.removeLast();
+    }
+
+    long heapBytes() {
+        return kept.stream()
+                .mapToLong(spare -> HeapSize.of(spare.stamps) + HeapSize.of(spare.values))
+                .sum();
+    }
+
+    void clear() {
+        kept.clear();
     }
 }

@@ -1,5 +1,6 @@
 package io.surety.storage.block;
 
+import io.surety.storage.HeapSize;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -24,5 +25,13 @@ final class SpareIds {
     int[] take(int rows) {
         int[] ids = kept.pollLast();
         return ids != null && ids.length >= rows && ids.length / 2 <= rows ? ids : new int[rows + rows / 32];
+    }
+
+    long heapBytes() {
+        return kept.stream().mapToLong(HeapSize::of).sum();
+    }
+
+    void clear() {
+        kept.clear();
     }
 }

@@ -23,9 +23,16 @@ public interface Accumulator {
 
     boolean isEmpty(int group);
 
-    /** About how much heap it takes, if that has no small bound for each group. */
+    /** The heap that {@link #grow} takes for each group. */
+    int bytesPerGroup();
+
+    /** About how much heap it takes beyond that. */
     default long growingBytes() {
         return 0;
+    }
+
+    default long heapBytes(int groupLimit) {
+        return (long) bytesPerGroup() * groupLimit + growingBytes();
     }
 
     /** Adds the touched groups that may differ, in value or emptiness, from the last time this was called. */

@@ -39,14 +39,6 @@ public interface Aggregator extends Accumulator {
     /** The result of a group that is not null and does not overflow. */
     long finish(int group);
 
-    /** The heap that it takes. */
-    long bytes();
-
-    @Override
-    default long growingBytes() {
-        return bytes();
-    }
-
     @Override
     default void add(long slide, GroupedValues readings) {
         int[] groups = readings.groups();

@@ -1,5 +1,6 @@
 package io.surety.operators.keyed.aggregate;
 
+import io.surety.storage.HeapSize;
 import java.util.Arrays;
 
 /**
@@ -7,6 +8,8 @@ import java.util.Arrays;
  * the least of each period, so it is exact only while whole periods expire.
  */
 final class CandidateQueues {
+    static final int BYTES_PER_GROUP = HeapSize.REFERENCE + HeapSize.ARRAY_HEADER + 2 * Integer.BYTES;
+
     private static final long[] NONE = new long[0];
     private static final int ENTRY_LONGS = 2;
 

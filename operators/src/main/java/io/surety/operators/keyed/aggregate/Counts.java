@@ -60,8 +60,8 @@ public final class Counts implements Aggregator, Restorable {
     }
 
     @Override
-    public long bytes() {
-        return (long) Long.BYTES * counts.length;
+    public int bytesPerGroup() {
+        return Long.BYTES;
     }
 
     /** Adds {@code delta} to the count of each group in groups[from, to). */

@@ -64,7 +64,12 @@ final class DistinctNumbers implements Aggregator {
     }
 
     @Override
-    public long bytes() {
-        return (long) Integer.BYTES * tables.length + tableBytes;
+    public int bytesPerGroup() {
+        return Integer.BYTES;
+    }
+
+    @Override
+    public long growingBytes() {
+        return tableBytes;
     }
 }

@@ -61,8 +61,13 @@ final class DistinctTexts implements Aggregator {
     }
 
     @Override
-    public long bytes() {
-        return distinct.bytes() + textBytes;
+    public int bytesPerGroup() {
+        return distinct.bytesPerGroup();
+    }
+
+    @Override
+    public long growingBytes() {
+        return textBytes;
     }
 
     private void addAll(GroupedValues readings, int sign) {

@@ -48,7 +48,7 @@ final class DoubleSums implements Aggregator {
     }
 
     @Override
-    public long bytes() {
-        return counts.bytes() + (long) BYTES_PER_GROUP * sums.length;
+    public int bytesPerGroup() {
+        return counts.bytesPerGroup() + BYTES_PER_GROUP;
     }
 }

@@ -83,6 +83,11 @@ public final class Extremes implements Accumulator {
     }
 
     @Override
+    public int bytesPerGroup() {
+        return 2 * CandidateQueues.BYTES_PER_GROUP;
+    }
+
+    @Override
     public long growingBytes() {
         return whole.bytes() + oldest.bytes();
     }

@@ -4,6 +4,8 @@ import java.util.Arrays;
 
 /** Groups that need another look. It may hold more than were added, where looking at all is cheaper than tracking. */
 public final class GroupSet {
+    public static final int BYTES_PER_GROUP = 1 + Integer.BYTES;
+
     /** Tracking a reading costs about as much as looking at this many groups. */
     private static final int GROUPS_PER_READING = 4;
 

@@ -72,7 +72,12 @@ final class Ranks implements Aggregator {
     }
 
     @Override
-    public long bytes() {
-        return (long) BYTES_PER_GROUP * groups.size() + BYTES_PER_VALUE * values;
+    public int bytesPerGroup() {
+        return BYTES_PER_GROUP;
+    }
+
+    @Override
+    public long growingBytes() {
+        return BYTES_PER_VALUE * values;
     }
 }

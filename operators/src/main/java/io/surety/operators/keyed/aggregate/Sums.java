@@ -99,8 +99,8 @@ final class Sums implements Aggregator, Restorable {
     }
 
     @Override
-    public long bytes() {
-        return 3 * counts.bytes();
+    public int bytesPerGroup() {
+        return counts.bytesPerGroup() + 2 * Long.BYTES;
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.surety.operators.keyed.group;
 
 import io.surety.operators.stage.Row;
 import io.surety.operators.stage.RowMap;
+import io.surety.storage.HeapSize;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
@@ -38,6 +39,10 @@ final class GroupNumbers {
 
     Row newRow(int number, int width) {
         return keys.key(number, width);
+    }
+
+    long heapBytes() {
+        return keys.heapBytes() + HeapSize.of(holders) + HeapSize.of(released);
     }
 
     void reclaim() {

@@ -33,6 +33,8 @@ public sealed interface Grouping permits WholeKeyGrouping, PartKeyGrouping, Valu
     /** A new row of {@code width} columns that starts with those of a group that has readings. */
     Row newRow(int group, int width);
 
+    long heapBytes();
+
     /** Whether groups have the same numbers wherever the operators start, as a checkpoint needs. */
     default boolean isStable() {
         return false;

@@ -2,6 +2,7 @@ package io.surety.operators.keyed.group;
 
 import io.surety.operators.expression.Vector;
 import io.surety.operators.stage.Row;
+import io.surety.storage.HeapSize;
 import io.surety.storage.block.Block;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -49,6 +50,11 @@ final class PartKeyGrouping implements Grouping {
     @Override
     public Row newRow(int group, int width) {
         return numbers.newRow(group, width);
+    }
+
+    @Override
+    public long heapBytes() {
+        return numbers.heapBytes() + HeapSize.of(groupOfId) + HeapSize.of(readingsOfId) + HeapSize.of(groups);
     }
 
     @Override

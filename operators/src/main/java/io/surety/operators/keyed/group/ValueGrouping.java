@@ -2,6 +2,7 @@ package io.surety.operators.keyed.group;
 
 import io.surety.operators.expression.Vector;
 import io.surety.operators.stage.Row;
+import io.surety.storage.HeapSize;
 import io.surety.storage.block.Block;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.List;
@@ -40,6 +41,11 @@ final class ValueGrouping implements Grouping {
     @Override
     public Row newRow(int group, int width) {
         return numbers.newRow(group, width);
+    }
+
+    @Override
+    public long heapBytes() {
+        return numbers.heapBytes() + HeapSize.of(groups);
     }
 
     @Override

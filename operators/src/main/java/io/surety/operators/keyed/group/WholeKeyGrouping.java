@@ -23,6 +23,11 @@ record WholeKeyGrouping(KeyColumns columns) implements Grouping {
     }
 
     @Override
+    public long heapBytes() {
+        return 0;
+    }
+
+    @Override
     public boolean isStable() {
         return true;
     }

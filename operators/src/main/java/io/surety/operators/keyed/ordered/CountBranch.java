@@ -7,6 +7,7 @@ import java.util.Arrays;
 final class CountBranch implements CountNode {
     private static final int MAX_CHILDREN = 64;
     private static final int GROWTH = 4;
+    private static final int OVERHEAD_BYTES = 128;
 
     private CountNode[] children;
     private long[] lowests;
@@ -77,7 +78,7 @@ final class CountBranch implements CountNode {
 
     @Override
     public long roughBytes() {
-        return size * children[size / 2].roughBytes();
+        return size * children[size / 2].roughBytes() + OVERHEAD_BYTES;
     }
 
     @Override

@@ -13,7 +13,7 @@ final class CountLeaf implements CountNode {
     private static final int GROWTH_BYTES = 16;
 
     /** Two objects' headers, and its place in a branch. */
-    private static final int OVERHEAD_BYTES = 52;
+    private static final int OVERHEAD_BYTES = 60;
 
     private byte[] bytes = new byte[GROWTH_BYTES];
     private int length;

@@ -3,6 +3,7 @@ package io.surety.operators.keyed.ordered;
 import io.surety.operators.Slice;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
+import io.surety.storage.HeapSize;
 import java.util.Arrays;
 
 /**
@@ -24,6 +25,11 @@ final class CountTrees {
     /** Each log is a cache miss or two away, so up to so many changes go there together: for some groups sooner. */
     private static final int MAX_STAGED = 8;
 
+    private static final int EMPTY_LOG_AND_LEAF_BYTES = 124;
+
+    static final int BYTES_PER_GROUP =
+            (2 * MAX_STAGED + 2) * Long.BYTES + Integer.BYTES + 2 * HeapSize.REFERENCE + EMPTY_LOG_AND_LEAF_BYTES;
+
     private final ByteWriter scratch = new ByteWriter();
     private final Entries entries = new Entries();
     private CountNode[] roots = new CountNode[0];
@@ -34,6 +40,7 @@ final class CountTrees {
     private long[] totals = new long[0];
     private long[] treeTotals = new long[0];
     private long treeBytes;
+    private long logBytes;
 
     void grow(int groupLimit) {
         int before = roots.length;
@@ -48,8 +55,9 @@ final class CountTrees {
         }
     }
 
-    long treeBytes() {
-        return treeBytes;
+    /** What the trees and logs have grown by since they were empty. */
+    long growingBytes() {
+        return treeBytes + logBytes;
     }
 
     long total(int group) {
@@ -80,7 +88,9 @@ final class CountTrees {
         if (logs[group].size() + scratch.size() > room) {
             merge(group, slice);
         } else {
+            logBytes -= logs[group].reserve(0).length;
             logs[group].putRaw(scratch.reserve(0), 0, scratch.size());
+            logBytes += logs[group].reserve(0).length;
             stagedCounts[group] = 0;
         }
     }
@@ -129,9 +139,12 @@ final class CountTrees {
     }
 
     private void reset(int group) {
-        treeBytes -= roots[group] == null ? 0 : roots[group].roughBytes();
-        roots[group] = new CountLeaf();
-        treeBytes += roots[group].roughBytes();
+        CountNode empty = new CountLeaf();
+        if (roots[group] != null) {
+            treeBytes -= roots[group].roughBytes() - empty.roughBytes();
+            logBytes -= logs[group].reserve(0).length - FIRST_LOG_BYTES;
+        }
+        roots[group] = empty;
         logs[group] = new ByteWriter(FIRST_LOG_BYTES);
     }
 

@@ -5,6 +5,7 @@ import io.surety.operators.keyed.aggregate.Accumulator;
 import io.surety.operators.keyed.aggregate.GroupSet;
 import io.surety.operators.keyed.aggregate.GroupedValues;
 import io.surety.query.plan.Quantile;
+import io.surety.storage.HeapSize;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
@@ -14,8 +15,6 @@ import java.util.function.IntToLongFunction;
 public final class OrderedCounts implements Accumulator {
     private static final int WORK_PER_READING = 2;
     private static final int WORK_PER_CHANGE = 25;
-    private static final int LOG_BYTES = 1100;
-    private static final int BAND_BYTES = 300;
 
     // A group's cells in `waiting`: a value and its count, for each direction.
     private static final int ENTERING = 0;
@@ -114,8 +113,17 @@ public final class OrderedCounts implements Accumulator {
     }
 
     @Override
+    public int bytesPerGroup() {
+        return STRIDE * Long.BYTES
+                + 2
+                + 2 * GroupSet.BYTES_PER_GROUP
+                + CountTrees.BYTES_PER_GROUP
+                + QuantileBands.BYTES_PER_GROUP * quantiles.length;
+    }
+
+    @Override
     public long growingBytes() {
-        return trees.treeBytes() + (long) stale.length * (LOG_BYTES + BAND_BYTES * quantiles.length);
+        return trees.growingBytes() + HeapSize.of(pendingGroups) + HeapSize.of(pendingValues);
     }
 
     private void enqueue(GroupedValues readings, int direction) {

@@ -22,6 +22,8 @@ final class QuantileBands {
     private static final int STRIDE = PAIRS + 2 * CAPACITY;
     private static final long LOST = -1;
 
+    static final int BYTES_PER_GROUP = (STRIDE + 1) * Long.BYTES;
+
     private final Quantile quantile;
     private final CountTrees trees;
     private final Entries around = new Entries();

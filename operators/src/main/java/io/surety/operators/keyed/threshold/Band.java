@@ -61,6 +61,14 @@ final class Band {
         replace(at, at, other.cells);
     }
 
+    long heapBytes() {
+        long bytes = 0;
+        for (Cell cell : cells) {
+            bytes += cell.memoryBytes();
+        }
+        return bytes;
+    }
+
     /** The memory of the cells past the one nearest to {@code centre}, upwards for 1 and downwards for -1. */
     long bytesBeyond(long centre, int direction) {
         long bytes = 0;

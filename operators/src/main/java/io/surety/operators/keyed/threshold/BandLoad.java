@@ -44,6 +44,10 @@ final class BandLoad {
         return load;
     }
 
+    long maxBytes() {
+        return bytesBelow + bytesAbove;
+    }
+
     boolean fillsBand() {
         return fillsBand;
     }

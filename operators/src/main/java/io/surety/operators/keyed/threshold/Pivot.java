@@ -35,6 +35,7 @@ final class Pivot {
 
     private long blockCount;
     private long workSinceTidying;
+    private long bandBytes;
 
     Pivot(Sides sides, WindowReadings window, BandLimits limits) {
         this.sides = sides;
@@ -112,6 +113,11 @@ final class Pivot {
         return !wasPrepared;
     }
 
+    /** The band as it was last tidied, and all that a load may take. */
+    long heapBytes() {
+        return bandBytes + (load == null ? 0 : load.maxBytes());
+    }
+
     /** The band is left out: it is far larger than the counts, and slices of the blocks give it back. */
     void write(ByteWriter out) {
         requireNoJump();
@@ -141,6 +147,7 @@ final class Pivot {
 
     private void loseBand() {
         band = new Band(value, value);
+        bandBytes = 0;
         bandIsLost = true;
     }
 
@@ -195,6 +202,7 @@ final class Pivot {
         long above = band.bytesBeyond(value, 1);
         band.trim(value, -1, share(aheadDirection < 0 ? AHEAD : BEHIND));
         band.trim(value, 1, share(aheadDirection > 0 ? AHEAD : BEHIND));
+        bandBytes = band.heapBytes();
         if (load != null && (load.band().low() > high ? band.high() != high : band.low() != low)) {
 
             load = null;

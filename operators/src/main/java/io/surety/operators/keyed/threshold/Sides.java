@@ -50,6 +50,10 @@ final class Sides {
         return verdicts.length;
     }
 
+    int bytesPerGroup() {
+        return (aboveShift > 0 ? 1 : 2) * Long.BYTES + 1 + GroupSet.BYTES_PER_GROUP;
+    }
+
     long readingCount() {
         return readingCount;
     }

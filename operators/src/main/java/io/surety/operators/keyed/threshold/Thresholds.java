@@ -49,6 +49,16 @@ public final class Thresholds implements Restorable {
         return sides.isEmpty(group);
     }
 
+    @Override
+    public int bytesPerGroup() {
+        return sides.bytesPerGroup();
+    }
+
+    @Override
+    public long growingBytes() {
+        return pivot.heapBytes();
+    }
+
     /** The verdict that {@link #findChanged} last reached. */
     public boolean isAbove(int group) {
         return sides.isAbove(group);
