@@ -14,6 +14,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes, streams and tasks of a cluster, and where their parts live.
@@ -32,6 +33,7 @@ public record ClusterMap(
         List<String> draining,
         Overload overload,
         Placement control,
+        @Nullable KeptEntry kept,
         List<StreamEntry> streams,
         List<TaskEntry> tasks,
         CatalogHistory history,
@@ -124,7 +126,11 @@ public record ClusterMap(
                 .flatMap(counts -> counts.ranges().stream())
                 .map(CountsEntry.Range::placement)
                 .toList();
-        Stream<Placement> shared = Stream.of(Stream.of(control), partitionPlacements(), ranges.stream())
+        Stream<Placement> shared = Stream.of(
+                        Stream.of(control),
+                        Stream.ofNullable(kept).map(KeptEntry::placement),
+                        partitionPlacements(),
+                        ranges.stream())
                 .flatMap(placements -> placements)
                 .filter(placement -> placement.hosts().contains(node));
         return Stream.concat(shared, control.hosts().contains(node) ? ranges.stream() : Stream.empty())

@@ -54,6 +54,7 @@ public record ControlState(
                 List.of(),
                 Overload.NONE,
                 Placement.on(identity.foundingControllers()),
+                null,
                 List.of(),
                 List.of(),
                 CatalogHistory.empty(identity.founders().size()),

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The next control state while it is being worked out. It has no effect until the control group commits it. */
 public final class Draft {
@@ -32,6 +33,7 @@ public final class Draft {
     private Overload overload;
     private Placement control;
     private CatalogHistory history;
+    private @Nullable KeptEntry kept;
     private long lastId;
 
     public Draft(ControlState base, long clusterTimeMs) {
@@ -49,6 +51,7 @@ public final class Draft {
         overload = map.overload();
         control = map.control();
         history = map.history();
+        kept = map.kept();
         lastId = map.lastId();
     }
 
@@ -100,6 +103,10 @@ public final class Draft {
         if (before == null || !before.definition().equals(task.definition())) {
             catalogChanged();
         }
+    }
+
+    public void put(KeptEntry entry) {
+        kept = entry;
     }
 
     public void placeControl(Placement placement) {
@@ -206,6 +213,7 @@ public final class Draft {
                 List.copyOf(draining),
                 overload,
                 control,
+                kept,
                 List.copyOf(streams.values()),
                 List.copyOf(tasks.values()),
                 history,

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * Something that is placed as a whole: a partition, a value range or the control group.
+ * Something that is placed as a whole: a partition, a value range, the control group or the kept messages.
  *
  * @param name that of its first feed, or {@link #CONTROL}
  * @param title how decisions refer to it
@@ -17,6 +17,7 @@ public record Part(Kind kind, String name, String title, Placement placement, bo
 
     /** Partitions and the control group run consensus. The owners of a range have no leader. */
     public enum Kind {
+        /** The control group, and the kept messages. Neither is moved for balance. */
         CONTROL,
         PARTITION,
         RANGE
@@ -29,6 +30,9 @@ public record Part(Kind kind, String name, String title, Placement placement, bo
             return part.placement;
         };
         parts.add(control(map));
+        if (map.kept() != null) {
+            parts.add(kept(map.kept()));
+        }
         map.streams().forEach(stream -> placed(stream, note));
         return parts;
     }
@@ -41,6 +45,9 @@ public record Part(Kind kind, String name, String title, Placement placement, bo
     public static void placeAll(Draft draft, Function<Part, Placement> place) {
         ClusterMap map = draft.map();
         draft.placeControl(place.apply(control(map)));
+        if (map.kept() != null) {
+            draft.put(new KeptEntry(map.kept().version(), place.apply(kept(map.kept()))));
+        }
         map.streams().forEach(stream -> draft.put(placed(stream, place)));
     }
 
@@ -50,6 +57,10 @@ public record Part(Kind kind, String name, String title, Placement placement, bo
 
     private static Part control(ClusterMap map) {
         return new Part(Kind.CONTROL, CONTROL, "the control group", map.control(), true);
+    }
+
+    private static Part kept(KeptEntry entry) {
+        return new Part(Kind.CONTROL, KeptEntry.NAME, "the kept messages", entry.placement(), true);
     }
 
     private static StreamEntry placed(StreamEntry stream, Function<Part, Placement> place) {

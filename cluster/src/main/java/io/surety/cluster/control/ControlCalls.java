@@ -48,6 +48,7 @@ public final class ControlCalls {
     // Each of these replies with a version of the control state that includes the change.
     public static final Method<NodeAddress, Long> JOIN = edit("join", Codec.json(NodeAddress.class));
     public static final Method<Boolean, Long> BARRIER = edit("barrier", Codec.BOOLEAN);
+    public static final Method<Boolean, Long> PLACE_KEPT = edit("place-kept", Codec.BOOLEAN);
     public static final Method<String, Long> REMOVE_NODE = edit("remove-node", Codec.STRING);
     public static final Method<Drain, Long> DRAIN = edit("drain", Codec.json(Drain.class));
     public static final Method<Long, Long> DELETE_TASK = edit("delete-task", Codec.LONG);

@@ -4,6 +4,7 @@ import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.catalog.CatalogEdits;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.Draft;
+import io.surety.cluster.catalog.KeptEntry;
 import io.surety.cluster.catalog.NodeEdits;
 import io.surety.cluster.catalog.Partitioning;
 import io.surety.cluster.feed.Feed;
@@ -132,6 +133,7 @@ public final class ControlReplica {
 
     private void serve(Leaders.Office office) {
         office.serve(ControlCalls.BARRIER, _ -> controller().barrier());
+        office.serve(ControlCalls.PLACE_KEPT, _ -> controller().edit(KeptEntry::create));
         office.serve(ControlCalls.JOIN, node -> controller().join(node));
         office.serve(ControlCalls.REMOVE_NODE, node -> controller().removeNode(node));
         office.serve(

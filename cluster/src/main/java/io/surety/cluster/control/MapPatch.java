@@ -65,6 +65,7 @@ record MapPatch(
                 map.draining(),
                 map.overload(),
                 map.control(),
+                map.kept(),
                 map.streams().stream()
                         .map(stream -> stream.withLayout(partitionsByStream.apply(stream.id()), stream.counts()))
                         .toList(),
