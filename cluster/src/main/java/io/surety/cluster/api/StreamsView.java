@@ -1,0 +1,27 @@
+package io.surety.cluster.api;
+
+import io.surety.query.manifest.StreamDefinition;
+import java.util.List;
+
+/** What a node knew of its streams at one moment. It never changes, and may have been out of date even then. */
+public interface StreamsView {
+    long UNKNOWN_CLOCK = Long.MIN_VALUE;
+
+    /** Its id is never reused, even by a later stream of the same name. */
+    record Stream(long id, StreamDefinition definition) {
+        public String name() {
+            return definition.name();
+        }
+    }
+
+    /** Views with the same version have the same streams and partitions. */
+    long version();
+
+    List<Stream> streams();
+
+    /** A stream's clock, or {@link #UNKNOWN_CLOCK}. */
+    long clockMs(long streamId);
+
+    /** The same from before any pause of the node, during which a request may have waited to be read. */
+    long clockBeforePauseMs(long streamId);
+}

@@ -1,0 +1,2 @@
+/** The replicated group that keeps refused messages. */
+package io.surety.cluster.kept;
