@@ -34,6 +34,7 @@
     <module>reference</module>
     <module>bench</module>
     <module>cli</module>
+    <module>kafka</module>
     <module>simulation</module>
     <module>fuzz</module>
     <module>system-tests</module>

@@ -49,6 +49,7 @@ class ArchitectureTest {
             entry("operators", "protocol platform storage query"),
             entry("cluster", "protocol platform storage consensus ingest query operators"),
             entry("server", "protocol platform platform.host query sql cluster"),
+            entry("kafka", "protocol client server"),
             entry("bench", "protocol client workload reference"),
             entry("cli", "protocol platform platform.host query cluster server client workload bench"),
             entry(

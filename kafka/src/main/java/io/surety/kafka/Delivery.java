@@ -1,0 +1,161 @@
+package io.surety.kafka;
+
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdict;
+import io.surety.protocol.Verdicts;
+import io.surety.server.text.Chunk;
+import io.surety.server.text.TextReader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.sink.ErrantRecordReporter;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
+
+/** The records of one put, until each reading has a verdict and each refusal has been recorded. */
+final class Delivery {
+    /** About what Connect holds for a record, beside its value. */
+    private static final int RECORD_BYTES = 512;
+
+    private static final int MAX_REASONS = 10;
+
+    /** Why a record is a dead letter. It has no stack trace, since Connect would copy that into each one. */
+    static final class Refused extends RuntimeException {
+        Refused(String reasons) {
+            super(reasons, null, false, false);
+        }
+    }
+
+    private final List<SinkRecord> records;
+    private final ReadingBatch readings;
+    private final Function<ReadingBatch, CompletableFuture<Verdicts>> sender;
+    /** By the record's index. */
+    private final Map<Integer, List<String>> reasons = new TreeMap<>();
+
+    /** For each reading, the index of its record and its row there. */
+    private int[] recordOf = new int[0];
+
+    private int[] rowOf = new int[0];
+    private long bytes;
+    private CompletableFuture<Verdicts> verdicts;
+    private @Nullable List<Future<Void>> reports;
+
+    Delivery(
+            Collection<SinkRecord> given,
+            StreamSchema schema,
+            TextReader.Format format,
+            Function<ReadingBatch, CompletableFuture<Verdicts>> sender) {
+        this.records = List.copyOf(given);
+        this.readings = new ReadingBatch(schema, given.size());
+        this.sender = sender;
+        for (int index = 0; index < records.size(); index++) {
+            bytes += RECORD_BYTES;
+            // A tombstone is no reading.
+            if (records.get(index).value() != null) {
+                read(index, format);
+            }
+        }
+        verdicts = sender.apply(readings);
+    }
+
+    List<SinkRecord> records() {
+        return records;
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    /** Whether it is finished by the deadline. Throws if it never can be. */
+    boolean finish(ErrantRecordReporter reporter, long deadlineNs) throws InterruptedException {
+        try {
+            if (reports == null) {
+                reports = report(awaitVerdicts(deadlineNs), reporter);
+            }
+            // Connect does not look at a report that fails at once, and would commit past it.
+            for (Future<Void> report : reports) {
+                report.get(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+            }
+            return true;
+        } catch (TimeoutException _) {
+            return false;
+        } catch (ExecutionException e) {
+            throw new ConnectException("cannot write a refused record to the dead-letter topic", e.getCause());
+        }
+    }
+
+    private void read(int index, TextReader.Format format) {
+        try {
+            RecordText text = RecordText.of(records.get(index).value(), format);
+            bytes += text.bytes().length;
+            Chunk chunk = TextReader.ofMessage(text.format(), text.bytes(), readings.schema())
+                    .read(Integer.MAX_VALUE);
+            if (chunk.rows() == 0) {
+                refuse(index, "invalid: the value holds no reading");
+            }
+            chunk.invalid().forEach(run -> refuse(index, run.first(), Verdict.INVALID, run.detail()));
+            int size = readings.size() + chunk.readings().size();
+            if (size > recordOf.length) {
+                recordOf = Arrays.copyOf(recordOf, 2 * size);
+                rowOf = Arrays.copyOf(rowOf, 2 * size);
+            }
+            for (int reading = 0; reading < chunk.readings().size(); reading++) {
+                recordOf[readings.size()] = index;
+                rowOf[readings.size()] = chunk.rowOfReading()[reading];
+                readings.addRow(chunk.readings(), reading);
+            }
+        } catch (SuretyException | IOException e) {
+            refuse(index, "invalid: " + e.getMessage());
+        }
+    }
+
+    private Verdicts awaitVerdicts(long deadlineNs) throws InterruptedException, TimeoutException {
+        while (true) {
+            try {
+                return verdicts.get(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+            } catch (ExecutionException e) {
+                if (!(e.getCause() instanceof SuretyException failure
+                        && failure.code().retryable())) {
+                    throw new ConnectException("cannot send readings: " + e.getCause(), e.getCause());
+                }
+                verdicts = sender.apply(readings);
+            }
+        }
+    }
+
+    private List<Future<Void>> report(Verdicts judged, ErrantRecordReporter reporter) {
+        for (Verdicts.Run run : judged.runs()) {
+            for (int reading = run.first(); run.verdict().refused() && reading <= run.last(); reading++) {
+                refuse(recordOf[reading], rowOf[reading], run.verdict(), run.detail());
+            }
+        }
+        List<Future<Void>> started = new ArrayList<>();
+        reasons.forEach((index, each) ->
+                started.add(reporter.report(records.get(index), new Refused(String.join("\n", each)))));
+        return started;
+    }
+
+    private void refuse(int index, int row, Verdict verdict, String detail) {
+        refuse(index, verdict.wireName() + " (row " + (row + 1) + "): " + detail);
+    }
+
+    private void refuse(int index, String reason) {
+        List<String> each = reasons.computeIfAbsent(index, _ -> new ArrayList<>());
+        if (each.size() <= MAX_REASONS) {
+            each.add(each.size() < MAX_REASONS ? reason : "and more");
+        }
+    }
+}

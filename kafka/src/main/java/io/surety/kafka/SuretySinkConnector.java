@@ -1,0 +1,66 @@
+package io.surety.kafka;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.config.Config;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.connect.connector.Task;
+import org.apache.kafka.connect.sink.SinkConnector;
+
+/** Feeds a stream from topics. */
+public final class SuretySinkConnector extends SinkConnector {
+    static final String DEAD_LETTERS = "errors.deadletterqueue.topic.name";
+    private static final String TOLERANCE = "errors.tolerance";
+
+    private Map<String, String> settings = Map.of();
+
+    @Override
+    public String version() {
+        return Settings.VERSION;
+    }
+
+    @Override
+    public ConfigDef config() {
+        return Settings.ofSink();
+    }
+
+    @Override
+    public void start(Map<String, String> given) {
+        settings = given;
+    }
+
+    @Override
+    public Class<? extends Task> taskClass() {
+        return SuretySinkTask.class;
+    }
+
+    @Override
+    public List<Map<String, String>> taskConfigs(int maxTasks) {
+        return Collections.nCopies(maxTasks, settings);
+    }
+
+    /** Under Connect's defaults one refused reading would stop the task, and every reading behind it would turn late. */
+    @Override
+    public Config validate(Map<String, String> given) {
+        Config checked = super.validate(given);
+        if (given.getOrDefault(DEAD_LETTERS, "").isBlank() && !Boolean.parseBoolean(given.get("errors.log.enable"))) {
+            checked = Settings.object(
+                    checked,
+                    DEAD_LETTERS,
+                    null,
+                    "Refused readings need a place to go: set " + DEAD_LETTERS + ", or else errors.log.enable=true.");
+        }
+        if (!"all".equalsIgnoreCase(given.get(TOLERANCE))) {
+            checked = Settings.object(
+                    checked,
+                    TOLERANCE,
+                    given.get(TOLERANCE),
+                    "Set " + TOLERANCE + "=all, or one refused reading would hold up the rest until they were late.");
+        }
+        return checked;
+    }
+
+    @Override
+    public void stop() {}
+}

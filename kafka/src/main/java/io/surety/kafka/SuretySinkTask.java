@@ -1,0 +1,113 @@
+package io.surety.kafka;
+
+import io.surety.client.ClientOptions;
+import io.surety.client.ClusterApi;
+import io.surety.client.StreamWriter;
+import io.surety.client.SuretyClient;
+import io.surety.protocol.SuretyException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.errors.RetriableException;
+import org.apache.kafka.connect.sink.ErrantRecordReporter;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.apache.kafka.connect.sink.SinkTask;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Sends records on without waiting for earlier ones' verdicts. Connect calls it from one thread. */
+public final class SuretySinkTask extends SinkTask {
+    private static final long MAX_BACKLOG_BYTES = 32 << 20;
+    /** Short, since Connect gives a task five seconds to stop. */
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    private static final long REVISIT_MS = 100;
+
+    private record Started(Settings settings, ClusterApi cluster, Backlog backlog) {}
+
+    private @Nullable Started started;
+    private @Nullable SuretyClient client;
+    private @Nullable StreamWriter writer;
+
+    @Override
+    public String version() {
+        return Settings.VERSION;
+    }
+
+    @Override
+    public void start(Map<String, String> given) {
+        ErrantRecordReporter reporter = context.errantRecordReporter();
+        if (reporter == null) {
+            throw new ConnectException("refused readings have nowhere to go: set " + SuretySinkConnector.DEAD_LETTERS);
+        }
+        Settings settings = new Settings(Settings.ofSink(), given);
+        started = new Started(settings, settings.cluster(), new Backlog(reporter));
+        // So that the first put comes, and shows a wrong name or token, even if the topics are idle.
+        context.timeout(REVISIT_MS);
+    }
+
+    @Override
+    public void put(Collection<SinkRecord> records) {
+        Started task = Objects.requireNonNull(started);
+        // An idle topic would otherwise leave refusals and failures unseen until the next commit.
+        if (writer == null || !records.isEmpty() || !task.backlog().isEmpty()) {
+            context.timeout(REVISIT_MS);
+        }
+        if (writer == null) {
+            writer = connect(task);
+        }
+        boolean room = task.backlog().shrinkTo(records.isEmpty() ? Long.MAX_VALUE : MAX_BACKLOG_BYTES, PATIENCE);
+        task.backlog().throwAnyFailure();
+        if (!room) {
+            throw new RetriableException("waiting for earlier readings' verdicts");
+        }
+        if (!records.isEmpty()) {
+            task.backlog()
+                    .add(new Delivery(records, writer.schema(), task.settings().format(), writer::send));
+        }
+    }
+
+    @Override
+    public Map<TopicPartition, OffsetAndMetadata> preCommit(Map<TopicPartition, OffsetAndMetadata> read) {
+        Backlog backlog = Objects.requireNonNull(started).backlog();
+        // Waiting lets a task that stops or loses partitions leave nothing to be read twice.
+        backlog.shrinkTo(0, PATIENCE);
+        return backlog.committable(read);
+    }
+
+    @Override
+    public void stop() {
+        if (client != null) {
+            client.close();
+        }
+    }
+
+    private StreamWriter connect(Started task) {
+        // One batch at a time for each partition, so that the earlier record wins an identity. The backlog bounds
+        // memory.
+        ClientOptions options = ClientOptions.DEFAULTS
+                .withCredentials(task.cluster().credentials())
+                .withBatchesInFlight(1)
+                .withMaxPendingBytes(Long.MAX_VALUE)
+                .withGiveUpAfter(Settings.NEVER);
+        try {
+            stop();
+            String address = JsonMapper.shared()
+                    .readTree(task.cluster().status())
+                    .at("/node/ingest")
+                    .asString();
+            client = SuretyClient.connect(List.of(address), options);
+            return client.writer(task.settings().stream());
+        } catch (SuretyException e) {
+            throw e.code().retryable() ? new RetriableException(e.detail(), e) : new ConnectException(e.detail(), e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new ConnectException(e);
+        }
+    }
+}

@@ -1,0 +1,167 @@
+package io.surety.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.surety.protocol.Column;
+import io.surety.protocol.ColumnType;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdict;
+import io.surety.protocol.Verdicts;
+import io.surety.server.text.TextReader;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Date;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.data.Decimal;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.data.SchemaBuilder;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.data.Timestamp;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.junit.jupiter.api.Test;
+
+class BacklogTest {
+    private static final StreamSchema SCHEMA = new StreamSchema(
+            List.of(
+                    new Column("ts", ColumnType.TIMESTAMP),
+                    new Column("home", ColumnType.BIGINT),
+                    new Column("load", ColumnType.decimal(9, 3))),
+            0,
+            List.of(1),
+            -1,
+            1_000_000_000,
+            null,
+            5000,
+            10_000,
+            600_000);
+    private static final TopicPartition PARTITION = new TopicPartition("readings", 0);
+    private static final String GOOD = "{\"ts\":1,\"home\":7,\"load\":2.5}";
+
+    private final List<ReadingBatch> batches = new ArrayList<>();
+    private final List<CompletableFuture<Verdicts>> sends = new ArrayList<>();
+    private final Map<Long, String> refused = new TreeMap<>();
+    private final CompletableFuture<Void> deadLettersWritten = new CompletableFuture<>();
+    private final Backlog backlog = new Backlog((record, reason) -> {
+        assertThat(refused.put(record.kafkaOffset(), reason.getMessage())).isNull();
+        return deadLettersWritten;
+    });
+    private long read;
+
+    private void put(TextReader.Format format, Object... values) {
+        List<SinkRecord> records = new ArrayList<>();
+        for (Object value : values) {
+            records.add(new SinkRecord("readings", 0, null, null, null, value, read++)
+                    .newRecord("renamed by a transform", 5, null, null, null, value, null));
+        }
+        backlog.add(new Delivery(records, SCHEMA, format, batch -> {
+            batches.add(batch);
+            sends.add(new CompletableFuture<>());
+            return sends.getLast();
+        }));
+    }
+
+    private void put(Object... values) {
+        put(TextReader.Format.NDJSON, values);
+    }
+
+    private long committed() {
+        backlog.shrinkTo(0, Duration.ZERO);
+        return backlog.committable(Map.of(PARTITION, new OffsetAndMetadata(read)))
+                .get(PARTITION)
+                .offset();
+    }
+
+    @Test
+    void anOffsetWaitsForEveryEarlierVerdictAndDeadLetter() {
+        put(GOOD, GOOD);
+        put(GOOD, GOOD);
+        put(GOOD);
+        sends.get(2).complete(Verdicts.allSaved(1));
+        assertThat(committed()).isZero();
+        sends.get(0)
+                .complete(new Verdicts.Builder().add(1, Verdict.DUPLICATE, "").build(2));
+        assertThat(committed()).isEqualTo(2);
+        sends.get(1)
+                .complete(new Verdicts.Builder().add(1, Verdict.LATE, "closed").build(2));
+        assertThat(committed()).isEqualTo(2);
+        deadLettersWritten.complete(null);
+        assertThat(committed()).isEqualTo(5);
+        assertThat(refused).isEqualTo(Map.of(3L, "late (row 1): closed"));
+    }
+
+    @Test
+    void anUnknownOutcomeIsSentAgainAndAnyOtherFailureEndsTheTask() {
+        put(GOOD);
+        sends.getLast().completeExceptionally(SuretyException.unavailable("no quorum"));
+        assertThat(committed()).isZero();
+        backlog.throwAnyFailure();
+        assertThat(sends).hasSize(2);
+        sends.getLast().completeExceptionally(new SuretyException(ErrorCode.NOT_FOUND, "deleted"));
+        assertThat(committed()).isZero();
+        assertThatThrownBy(backlog::throwAnyFailure).hasMessageContaining("deleted");
+    }
+
+    @Test
+    void aDeadLetterThatCannotBeWrittenIsNotPassed() {
+        deadLettersWritten.completeExceptionally(new IllegalStateException("too large"));
+        put("nonsense");
+        sends.getLast().complete(Verdicts.allSaved(0));
+        assertThat(committed()).isZero();
+        assertThatThrownBy(backlog::throwAnyFailure).hasMessageContaining("dead-letter");
+    }
+
+    @Test
+    void aRefusalNamesItsRecordAndRow() {
+        deadLettersWritten.complete(null);
+        put(TextReader.Format.CSV, "ts,home,load\n1,1,1", null, "ts,home,load\n1,2,x\n1,3,1\n1,4,1", "", "1,5,1");
+        sends.getLast()
+                .complete(
+                        new Verdicts.Builder().add(2, Verdict.CONFLICT, "seen").build(3));
+        assertThat(committed()).isEqualTo(5);
+        assertThat(refused).containsOnlyKeys(2L, 3L, 4L);
+        assertThat(refused.get(2L)).startsWith("invalid (row 1): column load").endsWith("\nconflict (row 3): seen");
+    }
+
+    @Test
+    void everyConvertersValueIsReadAlike() {
+        Schema schema = SchemaBuilder.struct()
+                .field("ts", Timestamp.SCHEMA)
+                .field("home", Schema.INT64_SCHEMA)
+                .field(
+                        "load",
+                        Decimal.builder(4)
+                                .optional()
+                                .defaultValue(new BigDecimal("0.0000"))
+                                .build())
+                .build();
+        Date time = Date.from(Instant.ofEpochMilli(1500));
+        String json = "{\"ts\":1.5,\"home\":9223372036854775807,\"load\":2.0005}";
+        put(
+                json,
+                json.getBytes(UTF_8),
+                Map.of("ts", "1970-01-01T00:00:01.5Z", "home", Long.MAX_VALUE, "load", 2.0005, "extra", List.of(1)),
+                new Struct(schema).put("ts", time).put("home", Long.MAX_VALUE).put("load", new BigDecimal("2.0005")),
+                new Struct(schema).put("ts", time).put("home", 1L));
+        ReadingBatch batch = batches.getLast();
+        assertThat(batch.size()).isEqualTo(4);
+        for (int row = 0; row < batch.size(); row++) {
+            assertThat(List.of(batch.longs(0)[row], batch.longs(1)[row], batch.longs(2)[row]))
+                    .containsExactly(1500L, Long.MAX_VALUE, 2001L);
+        }
+        sends.getLast().complete(Verdicts.allSaved(4));
+        assertThat(committed()).isZero();
+        assertThat(refused).isEqualTo(Map.of(4L, "invalid (row 1): column load: is null"));
+    }
+}
