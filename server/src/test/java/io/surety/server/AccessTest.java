@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -189,6 +190,12 @@ class AccessTest {
         try (Server behind = Server.start(gateway, NodeSecrets.read(node).clients(), HOST, 0, 0, 0)) {
             assertThat(new ClusterApi(List.of("https://localhost:" + behind.httpPort()), as(Role.READ)).status())
                     .contains("serving");
+            try (Socket socket =
+                    as(Role.READ).tls().orElseThrow().getSocketFactory().createSocket(HOST, behind.httpPort())) {
+                socket.getOutputStream().write("GET /health HTTP/1.0\r\nHost: another.example\r\n\r\n".getBytes(UTF_8));
+                assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                        .contains(" 200 ");
+            }
         }
         assertThatThrownBy(() -> ours.share("lb.example:443")).hasMessageContaining("is not a host name");
     }
@@ -198,6 +205,9 @@ class AccessTest {
         Path node = ours.provide(HOST);
         Files.copy(theirs.provide(HOST).resolve("node.pem"), node.resolve("server.pem"));
         assertThatThrownBy(() -> NodeSecrets.read(node)).hasMessageContaining("server.key");
+        Files.copy(node.resolve("node.key"), node.resolve("server.key"));
+        assertThatThrownBy(() -> NodeSecrets.read(node)).hasMessageContaining("check that they are a pair");
+        Files.delete(node.resolve("server.key"));
         Files.copy(theirs.provide(HOST).resolve("node.key"), node.resolve("server.key"));
         try (Server own = Server.start(gateway, NodeSecrets.read(node).clients(), HOST, 0, 0, 0)) {
             List<String> url = List.of("https://" + HOST + ":" + own.httpPort());

@@ -2,7 +2,10 @@ package io.surety.server.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
@@ -42,7 +45,8 @@ public final class Access {
         this.rolesByHash = rolesByHash;
     }
 
-    static Access read(Path certificate, Path key, Path tokenHashes) throws IOException {
+    /** @param untried whether the certificate and key came from a user, and not from `init` */
+    static Access read(Path certificate, Path key, boolean untried, Path tokenHashes) throws IOException {
         Map<String, Role> roles = new HashMap<>();
         for (String line : Files.readAllLines(tokenHashes)) {
             Matcher entry = TOKEN_LINE.matcher(line.strip());
@@ -61,7 +65,41 @@ public final class Access {
                 // A handshake is too short to be worth stopping and resuming.
                 .option(OpenSslContextOption.USE_TASKS, false)
                 .build();
+        if (untried) {
+            requireHandshake(tls, certificate, key);
+        }
         return new Access(tls, roles);
+    }
+
+    /** Netty takes a key that is not the certificate's, and then fails every client. So one is tried, in memory. */
+    private static void requireHandshake(SslContext tls, Path certificate, Path key) throws IOException {
+        SslHandler client = SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(certificate.toFile())
+                .endpointIdentificationAlgorithm(null)
+                .build()
+                .newHandler(ByteBufAllocator.DEFAULT);
+        EmbeddedChannel near = new EmbeddedChannel(client);
+        EmbeddedChannel far = new EmbeddedChannel(tls.newHandler(ByteBufAllocator.DEFAULT));
+        try {
+            while (!near.outboundMessages().isEmpty() || !far.outboundMessages().isEmpty()) {
+                boolean outward = !near.outboundMessages().isEmpty();
+                Object message = (outward ? near : far).readOutbound();
+                (outward ? far : near).writeInbound(message);
+            }
+        } catch (DecoderException e) {
+            throw new IOException(
+                    "clients could not connect with " + certificate + " and " + key + "; check that they are a pair ("
+                            + e.getCause() + ")",
+                    e);
+        } finally {
+            near.finishAndReleaseAll();
+            far.finishAndReleaseAll();
+        }
+    }
+
+    public boolean secured() {
+        return tls != null;
     }
 
     /** Puts TLS on a new connection, if there is any. */

@@ -54,7 +54,8 @@ public record ClusterSecrets(Path directory) {
             for (String name : shared) {
                 if (!Authority.names(Files.readString(node.resolve(NodeSecrets.CERTIFICATE)), name)) {
                     throw new IOException("the certificate in " + node + " was made without the name " + name
-                            + ": delete that directory, run this again, and give the node its new copy");
+                            + ": delete that directory, run this again, and give the node its new copy. Or take the name out of "
+                            + directory.resolve(SHARED_NAMES));
                 }
             }
             return node;

@@ -27,6 +27,7 @@ public record NodeSecrets(PeerTls peers, Access clients) {
                 Access.read(
                         directory.resolve(own ? OWN_CERTIFICATE : CERTIFICATE),
                         ownersOnly(directory.resolve(own ? OWN_KEY : KEY)),
+                        own,
                         directory.resolve(TOKEN_HASHES)));
     }
 

@@ -9,11 +9,12 @@ import java.util.regex.Pattern;
 
 /** Keeps web pages from other origins away from a node that their browser can reach. */
 final class BrowserGuard {
-    private final boolean loopback;
+    private final boolean openOnLoopback;
     private final Pattern ownHosts;
 
-    BrowserGuard(InetSocketAddress bound) {
-        loopback = !bound.isUnresolved() && bound.getAddress().isLoopbackAddress();
+    BrowserGuard(InetSocketAddress bound, boolean secured) {
+        // A secured node's certificate says which names are its own, a load balancer's among them.
+        openOnLoopback = !secured && !bound.isUnresolved() && bound.getAddress().isLoopbackAddress();
         ownHosts = Pattern.compile(
                 "(localhost|127(\\.\\d+){3}|\\[::1]|" + Pattern.quote(bound.getHostString()) + ")(:\\d+)?",
                 Pattern.CASE_INSENSITIVE);
@@ -23,7 +24,7 @@ final class BrowserGuard {
         String host = headers.get(HttpHeaderNames.HOST);
         String origin = headers.get(HttpHeaderNames.ORIGIN);
         // A page can point its own name at 127.0.0.1, and would then be the same origin.
-        if (loopback && host != null && !ownHosts.matcher(host).matches()) {
+        if (openOnLoopback && host != null && !ownHosts.matcher(host).matches()) {
             throw new SuretyException(
                     ErrorCode.FORBIDDEN, "this node listens on loopback, and does not answer to the Host " + host);
         }

@@ -22,7 +22,7 @@ public final class HttpPort {
 
     public HttpPort(Endpoints endpoints, InetSocketAddress address, Access access, MemoryBudget budget) {
         this.endpoints = endpoints;
-        this.guard = new BrowserGuard(address);
+        this.guard = new BrowserGuard(address, access.secured());
         this.access = access;
         this.budget = budget;
     }
