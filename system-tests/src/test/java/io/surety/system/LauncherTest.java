@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,6 +38,16 @@ class LauncherTest {
         write(file, "JAVA_VERSION=\"25.0.2\"\n");
 
         assertThat(launchNode()).contains("node").noneMatch(argument -> argument.startsWith("-XX:AOTCache"));
+    }
+
+    @Test
+    void withNoLocaleTheJvmIsGivenOneThatHasEveryCharacter() throws IOException {
+        write("jdk/bin/java", "#!/bin/sh\nlocale charmap\n");
+        ProcessBuilder launcher =
+                new ProcessBuilder("bash", root.resolve("surety").toString(), "results");
+        launcher.environment().keySet().removeIf(name -> name.startsWith("LANG") || name.startsWith("LC_"));
+        launcher.environment().put("JAVA_HOME", root.resolve("jdk").toString());
+        assertThat(launcher.start().getInputStream()).hasContent("UTF-8");
     }
 
     private List<String> launchNode() throws IOException {
