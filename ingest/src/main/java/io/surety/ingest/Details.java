@@ -4,10 +4,15 @@ import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.storage.block.HashKeyTable;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.util.List;
 import java.util.Objects;
 
 /** The words of a partition's refusals. Each is true of every row of its run, since runs get split among requests. */
 final class Details {
+    private static final long DAY_MS = 86_400_000;
+    private static final List<String> UNITS = List.of("ns", "us", "ms", "s");
+
     final String conflict;
     final String late;
     final String forgotten;
@@ -15,6 +20,8 @@ final class Details {
     final String tooManyKeys;
     private final StreamSchema schema;
     private final RowChecks checks;
+    private long lastDay = Long.MIN_VALUE;
+    private String lastBeforeStart = "";
 
     Details(PartitionSpec spec) {
         schema = spec.schema();
@@ -31,6 +38,18 @@ final class Details {
 
     String badValue(ReadingBatch batch, int row) {
         return Objects.requireNonNull(checks.problem(batch, row));
+    }
+
+    /** It shows the day alone, so that many rows share it. A time in the wrong unit is decades out. */
+    String beforeStart(long timeMs) {
+        long day = Math.floorDiv(timeMs, DAY_MS);
+        if (day != lastDay) {
+            String unit = UNITS.get((int) Math.round(Math.log10((double) schema.timeUnitNanos())) / 3);
+            lastDay = day;
+            lastBeforeStart = nameOf(schema.timeColumn()) + ": " + LocalDate.ofEpochDay(day)
+                    + " is over a year before the stream began; the stream's time_unit is " + unit;
+        }
+        return lastBeforeStart;
     }
 
     String overRate(long limit) {

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * is a duplicate, a conflict or late.
  */
 final class LateRows {
+    private static final long YEAR_SECONDS = 366 * 86_400;
+
     private final PartitionMachine machine;
     private final Details details;
     /** In slide order. */
@@ -86,13 +88,23 @@ final class LateRows {
         for (int row = from; row < next; row++) {
             Verdict verdict = lookUp(row, saved);
             String detail = switch (verdict) {
-                case LATE -> forgotten ? details.forgotten : details.late;
+                case LATE -> lateDetail(slide, forgotten);
                 case CONFLICT -> details.conflict;
                 case INVALID -> details.wrongPartition;
                 default -> "";
             };
             receipt.give(requestRows[row], verdict, detail);
         }
+    }
+
+    private String lateDetail(long slide, boolean forgotten) {
+        if (!forgotten) {
+            return details.late;
+        }
+        // A child's origin is later than the stream's, so its parent may have saved what lies before that.
+        boolean misdated = slide <= machine.spec().origin() - YEAR_SECONDS
+                && !machine.spec().child();
+        return misdated ? details.beforeStart((slide - 1) * 1000) : details.forgotten;
     }
 
     /** Finds the rows' ids, and returns those of the keys that may have these readings already. */
