@@ -1,6 +1,9 @@
 package io.surety.cli;
 
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.LineDelimiter;
 import io.surety.query.Json;
+import java.io.StringWriter;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,7 +11,6 @@ import java.util.stream.Stream;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
-import tools.jackson.dataformat.csv.CsvMapper;
 
 /** Turns one task's JSON lines into text. No format shows a row without the quality of its result. */
 final class ResultPrinter {
@@ -53,7 +55,13 @@ final class ResultPrinter {
                 .map(field -> text(result.path("quality").path(field)))
                 .toList();
         result.path("rows").forEach(row -> lines.add(join(windowEnd, texts(row), quality)));
-        return CsvMapper.shared().writeValueAsString(lines);
+        StringWriter text = new StringWriter();
+        CsvWriter csv = CsvWriter.builder()
+                .lineDelimiter(LineDelimiter.LF)
+                .bufferSize(0)
+                .build(text);
+        lines.forEach(csv::writeRecord);
+        return text.toString();
     }
 
     private String table(JsonNode result) {
