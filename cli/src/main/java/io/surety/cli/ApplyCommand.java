@@ -1,9 +1,9 @@
 package io.surety.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.surety.cluster.api.Applied;
 import io.surety.query.Json;
+import io.surety.server.text.Decoding;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,7 +29,8 @@ final class ApplyCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         byte[] manifest = file.equals("-") ? System.in.readAllBytes() : Files.readAllBytes(Path.of(file));
-        JsonNode reply = Json.MAPPER.readTree(cluster.api().apply(new String(manifest, UTF_8), dryRun));
+        JsonNode reply = Json.MAPPER.readTree(
+                cluster.api().apply(Decoding.document(new ByteArrayInputStream(manifest)), dryRun));
         Applied applied = Json.MAPPER.treeToValue(reply, Applied.class);
         Table table = new Table("kind", "name", dryRun ? "would be" : "outcome", "from window_end");
         add(table, "stream", applied.streams());

@@ -1,5 +1,6 @@
 package io.surety.cli;
 
+import io.surety.cli.ingest.Source;
 import io.surety.server.text.TextOptions;
 import io.surety.server.text.TextReader;
 import java.nio.charset.Charset;
@@ -16,21 +17,24 @@ final class FileLayout {
     @Option(
             names = "--format",
             paramLabel = "NAME",
-            description = "csv or ndjson. Default: csv, unless the file's name ends in .ndjson or .jsonl.")
+            description = "csv or ndjson. Default: csv, unless the file's name ends in .ndjson, .jsonl or .json.")
     TextReader.@Nullable Format format;
 
     @Option(
             names = "--columns",
             paramLabel = "NAME",
             split = ",",
-            description = "The fields of a file with no header. Those that the stream lacks are ignored.")
+            description =
+                    "The fields of a file with no header. Those that the stream lacks are ignored. Name the time twice if it has two fields.")
     List<String> columns = List.of();
 
     @Option(
             names = "--separator",
             paramLabel = "CHAR",
-            description = "One character, or tab, semicolon or space (any number of spaces). Default: a comma.")
-    String separator = ",";
+            description =
+                    "One character, or tab, semicolon or space (any number of spaces). Default: told from the header.")
+    @Nullable
+    String separator;
 
     @Option(names = "--skip", paramLabel = "N", description = "Lines to pass over at the top, such as a title.")
     int skipLines;
@@ -43,6 +47,9 @@ final class FileLayout {
 
     @Option(names = "--decimal-comma", description = "Numbers are written as 1,5.")
     boolean decimalComma;
+
+    @Option(names = "--decimal-point", description = "Numbers are written as 1.5, so 1.500 is no thousand.")
+    boolean decimalPoint;
 
     @Option(
             names = "--time-format",
@@ -58,25 +65,46 @@ final class FileLayout {
     @Nullable
     ZoneId timeZone;
 
+    @Option(
+            names = "--repeated-hour",
+            paramLabel = "ORDER",
+            description =
+                    "oldest-first or newest-first: the order of each key's rows, which places local times that occur twice. Or refuse.")
+    @Nullable
+    String repeatedHour;
+
     @Option(names = "--set", paramLabel = "COLUMN=VALUE", description = "A constant for a column that the file lacks.")
     Map<String, String> constants = new LinkedHashMap<>();
+
+    @Option(
+            names = "--from-name",
+            paramLabel = "PATTERN",
+            description =
+                    "Columns that each file's path gives, as in 'house_{home}/{plug}.csv'. A * stands for any text.")
+    @Nullable
+    String namePattern;
 
     @Option(names = "--auto-sequence", description = "Fill the stream's sequence column with the line number.")
     boolean autoSequence;
 
-    TextOptions toOptions(boolean keepText) {
+    TextOptions toOptions(Source source, boolean keepText) {
         if (skipLines < 0) {
             throw new IllegalArgumentException("--skip must not be negative");
+        }
+        Map<String, String> filled = new LinkedHashMap<>(constants);
+        if (namePattern != null) {
+            filled.putAll(source.columnsInPath(namePattern));
         }
         return new TextOptions(
                 encoding,
                 columns,
                 TextOptions.separator(separator),
                 skipLines,
-                decimalComma,
+                TextOptions.DecimalMark.of(decimalPoint, decimalComma),
                 timeFormat,
                 timeZone,
-                constants,
+                TextOptions.RepeatedHour.named(repeatedHour),
+                filled,
                 autoSequence,
                 keepText);
     }

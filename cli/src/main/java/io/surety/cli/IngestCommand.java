@@ -2,10 +2,11 @@ package io.surety.cli;
 
 import io.surety.cli.http.Documents;
 import io.surety.cli.ingest.Destination;
-import io.surety.cli.ingest.Loader;
+import io.surety.cli.ingest.Load;
 import io.surety.cli.ingest.Replay;
 import io.surety.cli.ingest.Report;
 import io.surety.cli.ingest.Source;
+import io.surety.cli.ingest.VerdictLog;
 import io.surety.client.ClientOptions;
 import io.surety.client.ClusterApi;
 import io.surety.client.StreamWriter;
@@ -14,7 +15,7 @@ import io.surety.cluster.api.ClusterStatus;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
-import io.surety.server.text.TextOptions;
+import io.surety.server.text.Chunk;
 import io.surety.server.text.TextReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,6 +23,7 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -31,10 +33,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "ingest", description = "Load readings from CSV or NDJSON files. Exits with 3 if any row is refused.")
+@Command(name = "ingest", description = "Load readings from CSV or JSON files. Exits with 3 if any row is refused.")
 final class IngestCommand implements Callable<Integer> {
     private static final int SOME_REFUSED = 3;
-    private static final int MANY_CLOCK_MOVES = 1000;
+    private static final long SORT_MEMORY_BYTES = 64 << 20;
     private static final int CHUNK_ROWS = 1 << 15;
     // One batch at a time for each partition, so that the earlier line always wins an identity.
     private static final ClientOptions IN_ORDER =
@@ -59,24 +61,26 @@ final class IngestCommand implements Callable<Integer> {
     @Nullable
     Path refusedFile;
 
-    @Option(names = "--replay", description = "Drive the stream's manual clock from the times in the data.")
+    @Option(
+            names = "--replay",
+            description = "Sort all the rows by time, and drive the stream's manual clock from them.")
     boolean replay;
 
-    @Option(names = "--keep-open", description = "With --replay: leave the last seconds open, for a later load.")
+    @Option(names = "--keep-open", description = "With --replay: leave the last windows open, for a later load.")
     boolean keepOpen;
 
     @Option(
             names = "--max-gap-days",
             paramLabel = "N",
-            description = "With --replay: the longest jump of the clock. Default: 7.")
-    int maxGapDays = 7;
+            description = "With --replay: the longest jump of the clock. Default: judged from the data.")
+    @Nullable
+    Integer maxGapDays;
 
     @Mixin
     NodeUrls cluster = new NodeUrls();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        TextOptions options = layout.toOptions(refusedFile != null);
         List<Source> sources = files.stream().map(Source::new).toList();
         checkArguments(sources);
         ClusterApi api = cluster.wholeCluster();
@@ -84,29 +88,29 @@ final class IngestCommand implements Callable<Integer> {
         try (SuretyClient client =
                 SuretyClient.connect(List.of(status.node().ingest()), IN_ORDER.withCredentials(api.credentials()))) {
             StreamWriter writer = client.writer(stream);
-            StreamSchema schema = writer.schema();
             Destination destination = Destination.of(writer, api, stream);
             checkClock(status);
-            Replay clock = replay ? new Replay(schema, manualClockMs(status), Duration.ofDays(maxGapDays)) : null;
-            Report report = new Report(schema, refusedFile == null ? null : Files.newBufferedWriter(refusedFile));
-            try (report) {
-                Loader loader = new Loader(destination, clock, report);
-                for (Source source : sources) {
-                    load(source, loader, schema, options);
+            Long clockMs = replay ? manualClockMs(status) : null;
+            Report report = new Report(
+                    writer.schema(),
+                    sources.stream().map(Source::name).toList(),
+                    refusedFile == null ? null : Files.newBufferedWriter(refusedFile));
+            try (report;
+                    Load load = replay
+                            ? new Replay(
+                                    writer.schema(),
+                                    clockMs,
+                                    destination,
+                                    report,
+                                    verdictLog(status, writer),
+                                    replaySettings())
+                            : Load.direct(destination, report)) {
+                for (int file = 0; file < sources.size(); file++) {
+                    read(file, sources.get(file), load, writer.schema());
                 }
-                if (clock != null && !keepOpen) {
-                    clock.closeLastSecond(destination);
-                }
+                load.finish();
             } finally {
                 System.out.print(report.summary());
-            }
-            if (clock != null && clock.pastGap() > 0) {
-                System.out.println("The clock did not follow " + clock.pastGap() + " rows that lie over " + maxGapDays
-                        + " days ahead. If their times are right, load again with a larger --max-gap-days.");
-            }
-            if (clock != null && clock.moves() > MANY_CLOCK_MOVES) {
-                System.out.println("The load waited for the clock " + clock.moves()
-                        + " times. A stream with a larger 'ahead' loads faster.");
             }
             if (!replay && report.count(Verdict.LATE) > 0) {
                 System.out.println("To load old readings, declare a stream with 'clock: manual' and use --replay.");
@@ -118,30 +122,54 @@ final class IngestCommand implements Callable<Integer> {
     private void checkArguments(List<Source> sources) throws IOException {
         for (Source source : sources) {
             source.checkExists();
+            layout.toOptions(source, false);
         }
         if (refusedFile != null && Files.isRegularFile(refusedFile)) {
             throw new IllegalArgumentException(refusedFile + " exists. Give --refused the name of a new file.");
         }
-        if (maxGapDays < 1) {
+        if (maxGapDays != null && maxGapDays < 1) {
             throw new IllegalArgumentException("--max-gap-days must be at least 1");
         }
     }
 
-    private void load(Source source, Loader loader, StreamSchema schema, TextOptions options)
+    private void read(int file, Source source, Load load, StreamSchema schema)
             throws IOException, InterruptedException {
         TextReader.Format format = Objects.requireNonNullElse(layout.format, source.formatByName());
+        // A row from a pipe must not go late while it waits for others. The client merges the small sends.
+        int chunkRows = source.live() && !replay ? 1 : CHUNK_ROWS;
         try (InputStream in = source.open()) {
-            // A row from a pipe must not go late while it waits for others. The client merges the small sends.
-            loader.load(
-                    source.name(),
-                    TextReader.open(format, in, schema, options),
-                    source.live() && !replay ? 1 : CHUNK_ROWS);
+            TextReader reader = TextReader.open(format, in, schema, layout.toOptions(source, refusedFile != null));
+            for (Chunk chunk = reader.read(chunkRows); chunk.rows() > 0; chunk = reader.read(chunkRows)) {
+                load.add(file, chunk);
+            }
         } catch (SuretyException e) {
             throw new SuretyException(e.code(), source.name() + ": " + e.detail());
         } catch (IOException e) {
             throw new IOException(
                     source.name() + ": " + Objects.requireNonNullElse(e.getMessage(), "it ends too soon"), e);
         }
+    }
+
+    private Replay.Settings replaySettings() {
+        return new Replay.Settings(
+                maxGapDays == null ? null : Duration.ofDays(maxGapDays),
+                keepOpen,
+                Math.min(SORT_MEMORY_BYTES, Runtime.getRuntime().maxMemory() / 8),
+                directory("TMPDIR", System.getProperty("java.io.tmpdir")),
+                Instant.now(),
+                System.err::println);
+    }
+
+    /** A stream's id is never used again, so a later stream of this name starts with no log. */
+    private static VerdictLog verdictLog(ClusterStatus status, StreamWriter writer) {
+        Path state = directory("XDG_STATE_HOME", System.getProperty("user.home") + "/.local/state");
+        return new VerdictLog(
+                state.resolve("surety", "replays", status.cluster() + "-" + writer.streamId()), System.err::println);
+    }
+
+    private static Path directory(String variable, String byDefault) {
+        String named = System.getenv(variable);
+        return Path.of(named == null || named.isEmpty() ? byDefault : named);
     }
 
     private void checkClock(ClusterStatus status) {

@@ -8,14 +8,21 @@ import java.util.concurrent.CompletableFuture;
 
 /** Sends one stream's readings until each has a verdict. Thread-safe. */
 public final class StreamWriter implements AutoCloseable {
+    private final long streamId;
     private final StreamSchema schema;
     private final Outbox outbox;
     private final Runnable wakeDispatcher;
 
-    StreamWriter(StreamSchema schema, Outbox outbox, Runnable wakeDispatcher) {
+    StreamWriter(long streamId, StreamSchema schema, Outbox outbox, Runnable wakeDispatcher) {
+        this.streamId = streamId;
         this.schema = schema;
         this.outbox = outbox;
         this.wakeDispatcher = wakeDispatcher;
+    }
+
+    /** Never reused in its cluster, even by a later stream of the same name. */
+    public long streamId() {
+        return streamId;
     }
 
     public StreamSchema schema() {

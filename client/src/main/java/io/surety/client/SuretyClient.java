@@ -72,7 +72,7 @@ public final class SuretyClient implements AutoCloseable {
                     return dispatchers.getLast();
                 },
                 loop));
-        return new StreamWriter(route.schema(), outbox, () -> onLoop(dispatcher::dispatch));
+        return new StreamWriter(route.id(), route.schema(), outbox, () -> onLoop(dispatcher::dispatch));
     }
 
     /** Stops at once. Sends with no verdict yet fail, with their outcome unknown: close the writers first. */

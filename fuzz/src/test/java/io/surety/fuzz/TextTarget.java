@@ -38,9 +38,10 @@ final class TextTarget {
             List.of("ts", "millis", "_"),
             ';',
             1,
-            true,
+            TextOptions.DecimalMark.COMMA,
             "dd/MM/yyyy HH:mm:ss",
             ZoneId.of("Europe/Berlin"),
+            TextOptions.RepeatedHour.OLDEST_FIRST,
             Map.of("service", "a"),
             true,
             true);
@@ -132,7 +133,12 @@ final class TextTarget {
 
     /** Whatever is read, a partition must be able to decode, or it would refuse other senders' rows with it. */
     private static Chunk read(TextReader.Format format, byte[] text, StreamSchema schema, TextOptions options) {
-        Chunk chunk = all(TextReader.open(format, new ByteArrayInputStream(text), schema, options));
+        Chunk chunk;
+        try {
+            chunk = all(TextReader.open(format, new ByteArrayInputStream(text), schema, options));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         assertThat(ReadingBatch.decode(schema, chunk.readings().encode()).size()
                         + chunk.invalid().size())
                 .isEqualTo(chunk.rows());

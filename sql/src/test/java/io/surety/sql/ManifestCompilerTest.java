@@ -35,6 +35,15 @@ class ManifestCompilerTest {
                         new Contract(0.001, 1000, new Contract.Fallback(0.01, 1), 0));
     }
 
+    @Test
+    void anEmojiMayLieAnywhereInAManifest() {
+        for (int before = 1015; before < 1030; before++) {
+            String text = "#" + "a".repeat(before) + "\uD83D\uDD0C\n" + "tasks: {}\n"
+                    + Examples.text("voltline.yaml").replaceAll("(?s)\ntasks:.*", "");
+            assertThat(ManifestCompiler.compile(text, VOLTLINE).streams()).isEqualTo(VOLTLINE.streams());
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"voltline", "response-times", "plug-medians", "home-reports", "debs-2014"})
     void anExampleSurvivesRenderingAndStorage(String example) {

@@ -1,82 +1,220 @@
 package io.surety.cli.ingest;
 
 import io.surety.protocol.StreamSchema;
+import io.surety.protocol.Verdicts;
+import io.surety.server.text.Chunk;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.Objects;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides where a manual clock goes as readings pass. It is never put past the newest reading, so one that is within the
- * stream's lateness of that is on time.
+ * Reads every row, then sends them in order of time and drives the stream's manual clock. A clock cannot be put back, so it
+ * does not move until all the files are known to be readable.
  */
-public final class Replay {
-    private static final int READINGS_THAT_START = 100;
+public final class Replay implements Load {
+    private static final int BATCH_ROWS = 1 << 15;
+    /** The stream holds open seconds in memory, so a long {@code ahead} is not used to the full. */
+    private static final int MAX_OPEN_ROWS = 1 << 21;
 
-    private final StreamSchema schema;
-    private final long maxGapMs;
-    private @Nullable Long clockMs;
-    private @Nullable Long newestMs;
-    private long pastGap;
-    private long moves;
-
-    /** Takes the stream's clock, or null if it has not started. */
-    public Replay(StreamSchema schema, @Nullable Long clockMs, Duration maxGap) {
-        this.schema = schema;
-        this.clockMs = clockMs;
-        this.maxGapMs = maxGap.toMillis();
-    }
+    private static final int MANY_CLOCK_MOVES = 1000;
+    private static final long YEAR_1973_MS = 94_694_400_000L;
+    /** A trace may count from 0, but a number this large is a date's digits, or a time in another unit. */
+    private static final double LONG_NUMBER = 1e7;
 
     /**
-     * Where to start the clock for these first readings, or null if it needs no start. That is at the first of them, unless
-     * it lies over the longest gap ahead of most that follow it.
+     * How to replay.
+     *
+     * @param maxGap the longest gap that the clock follows; null to judge that from the data
+     * @param keepOpen whether to leave the last windows open
+     * @param notes told what the user should know
      */
-    @Nullable
-    Long start(long[] timesMs, int count) {
-        if (clockMs != null || count == 0) {
-            return null;
-        }
-        long[] first = Arrays.copyOf(timesMs, Math.min(count, READINGS_THAT_START));
-        long medianMs = Arrays.stream(first).sorted().toArray()[(first.length - 1) / 2];
-        clockMs = Arrays.stream(first)
-                .filter(timeMs -> timeMs <= medianMs + maxGapMs)
-                .findFirst()
-                .orElseThrow();
-        return clockMs;
+    public record Settings(
+            @Nullable Duration maxGap,
+            boolean keepOpen,
+            long sortMemoryBytes,
+            Path sortDirectory,
+            Instant wallTime,
+            Consumer<String> notes) {}
+
+    private final StreamSchema schema;
+    private final Destination destination;
+    private final Report report;
+    private final VerdictLog log;
+    private final Settings settings;
+    private final TimeSorter sorter;
+    private final Timeline timeline = new Timeline();
+    private final InFlight inFlight;
+    private @Nullable Long clockMs;
+    private int file = -1;
+    private long fileLastMs = Long.MIN_VALUE;
+
+    /** Takes the stream's clock, or null if it has not started. */
+    public Replay(
+            StreamSchema schema,
+            @Nullable Long clockMs,
+            Destination destination,
+            Report report,
+            VerdictLog log,
+            Settings settings)
+            throws IOException {
+        this.schema = schema;
+        this.clockMs = clockMs;
+        this.destination = destination;
+        this.report = report;
+        this.log = log;
+        this.settings = settings;
+        inFlight = new InFlight(report);
+        sorter = new TimeSorter(schema, settings.sortMemoryBytes(), settings.sortDirectory());
     }
 
-    /** Whether the clock must move to this reading's time before it is sent. */
-    boolean movesClock(long timeMs) {
-        long nowMs = Objects.requireNonNull(clockMs);
-        // A clock cannot be put back, so one mistyped year must not make every later reading late.
-        if (timeMs > Math.max(nowMs, Objects.requireNonNullElse(newestMs, nowMs)) + maxGapMs) {
-            pastGap++;
-            return false;
+    @Override
+    public void add(int file, Chunk chunk) throws IOException, InterruptedException {
+        for (Verdicts.Run run : chunk.invalid()) {
+            // Once the clock had passed them, it would be too late to load them with the option.
+            if (run.detail().contains(Chunk.TWO_WAYS)) {
+                throw new IllegalArgumentException(
+                        report.place(file, chunk.lineOfRow()[run.first()]) + ": " + run.detail());
+            }
         }
-        newestMs = newestMs == null ? timeMs : Math.max(newestMs, timeMs);
-        if (timeMs <= nowMs + schema.aheadMs()) {
-            return false;
+        report.addInvalid(file, chunk);
+        Batch batch = new Batch(file, chunk);
+        if (batch.size() == 0) {
+            return;
+        } else if (file != this.file) {
+            this.file = file;
+            timeline.addEdge(Math.max(fileLastMs, batch.timeMs(0)));
         }
-        clockMs = timeMs;
-        moves++;
-        return true;
+        fileLastMs = batch.timeMs(batch.size() - 1);
+        for (int row = 0; row < batch.size(); row++) {
+            timeline.add(batch.timeMs(row));
+        }
+        sorter.add(batch);
     }
 
-    /** Moves the clock until the newest reading's second closes, so that the last results are made. */
-    public void closeLastSecond(Destination destination) throws InterruptedException {
-        if (newestMs != null && clockMs != null && schema.closedThrough(clockMs) < StreamSchema.slideOf(newestMs)) {
-            clockMs = StreamSchema.slideOf(newestMs) * 1000 + schema.latenessMs();
-            destination.advanceClock(clockMs);
+    @Override
+    public void finish() throws IOException, InterruptedException {
+        timeline.addEdge(fileLastMs);
+        Duration maxGap = settings.maxGap();
+        Timeline.Span span = timeline.span(
+                clockMs,
+                schema.aheadMs(),
+                maxGap == null ? null : maxGap.toMillis(),
+                settings.wallTime().toEpochMilli());
+        if (span == null) {
+            return;
+        }
+        if (clockMs == null) {
+            checkStart(span.middleMs());
+            destination.advanceClock(span.firstMs());
+            clockMs = span.firstMs();
+        }
+        Sender sender = new Sender(clockMs, span.lastMs());
+        sorter.drainTo(sender);
+        sender.finish();
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (sorter) {
+            inFlight.drain();
         }
     }
 
-    /** How often a reading has moved the clock. */
-    public long moves() {
-        return moves;
+    private void checkStart(long timeMs) {
+        boolean tooOld = timeMs < YEAR_1973_MS && timeMs * 1e6 / (double) schema.timeUnitNanos() >= LONG_NUMBER;
+        if (tooOld || Math.abs(timeMs) >= Timeline.YEAR_2200_MS) {
+            throw new IllegalArgumentException("the times read as "
+                    + (tooOld ? "dates such as " + Instant.ofEpochMilli(timeMs) : "dates that are centuries away")
+                    + ". Check the stream's time_unit, or give --time-format, such as yyyyMMdd."
+                    + " If they are right, start the stream's clock first.");
+        }
     }
 
-    /** How many readings lay so far ahead that the clock did not follow them. */
-    public long pastGap() {
-        return pastGap;
+    /** Cuts sorted rows into batches by their content alone, so that a repeated load finds them in the log. */
+    private final class Sender implements TimeSorter.RowSink {
+        private final long followedMs;
+        private final long stepMs = Math.max(1, schema.aheadMs());
+        private Batch batch = new Batch(schema);
+        private long step;
+        private long nowMs;
+        private long newestMs = Long.MIN_VALUE;
+        private long openRows;
+        private long moves;
+        private long unfollowed;
+
+        Sender(long nowMs, long followedMs) {
+            this.nowMs = nowMs;
+            this.followedMs = followedMs;
+        }
+
+        @Override
+        public void add(Batch from, int row) throws IOException, InterruptedException {
+            long timeMs = from.timeMs(row);
+            long itsStep = timeMs > followedMs ? Long.MAX_VALUE : Math.floorDiv(timeMs, stepMs);
+            if (itsStep != step || batch.size() == BATCH_ROWS) {
+                send();
+                step = itsStep;
+            }
+            batch.add(from, row);
+        }
+
+        void finish() throws IOException, InterruptedException {
+            send();
+            destination.flush();
+            inFlight.drain();
+            if (unfollowed > 0) {
+                settings.notes()
+                        .accept("The clock did not follow " + unfollowed + (unfollowed == 1 ? " row" : " rows")
+                                + " beyond a gap after " + Instant.ofEpochMilli(followedMs)
+                                + ". If their times are right, load again with a --max-gap-days that spans it.");
+            }
+            if (newestMs != Long.MIN_VALUE && !settings.keepOpen()) {
+                destination.closeWindows(newestMs);
+            }
+        }
+
+        private void send() throws IOException, InterruptedException {
+            Batch full = batch;
+            if (full.size() == 0) {
+                return;
+            }
+            batch = new Batch(schema);
+            if (full.timeMs(0) > followedMs) {
+                unfollowed += full.size();
+                inFlight.add(full, destination.send(full.readings), _ -> {});
+                return;
+            }
+            newestMs = full.timeMs(full.size() - 1);
+            VerdictLog.Key key = VerdictLog.Key.of(full.readings);
+            Verdicts known = log.find(key);
+            if (known != null) {
+                inFlight.add(full, CompletableFuture.completedFuture(known), _ -> {});
+                return;
+            }
+            if (full.timeMs(0) > nowMs && (newestMs > nowMs + schema.aheadMs() || openRows >= MAX_OPEN_ROWS)) {
+                moveClock(full.timeMs(0));
+            }
+            openRows += full.size();
+            inFlight.add(full, destination.send(full.readings), verdicts -> log.add(key, verdicts));
+        }
+
+        private void moveClock(long toMs) throws IOException, InterruptedException {
+            // Every verdict is logged before the stream can forget it.
+            destination.flush();
+            inFlight.drain();
+            destination.advanceClock(toMs);
+            nowMs = toMs;
+            openRows = 0;
+            if (++moves == MANY_CLOCK_MOVES && followedMs - toMs > MANY_CLOCK_MOVES * stepMs) {
+                settings.notes()
+                        .accept(
+                                "The load has reached " + Instant.ofEpochMilli(toMs)
+                                        + ". It waits each time that it moves the clock: a stream with a larger 'ahead' loads faster.");
+            }
+        }
     }
 }

@@ -9,6 +9,7 @@ import io.surety.server.text.Chunk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.Writer;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
@@ -19,13 +20,15 @@ import org.jspecify.annotations.Nullable;
 /** Counts a load's verdicts, and writes its refused rows as a CSV that can be corrected and loaded. */
 public final class Report implements Closeable {
     private static final List<String> OWN_COLUMNS =
-            List.of("refused_file", "refused_line", "refused_reason", "refused_detail");
+            List.of("refused_file", "refused_line", "refused_reason", "refused_detail", "refused_text");
 
+    private final List<String> files;
     private final @Nullable CsvWriter refusedRows;
     private final Map<Verdict, Long> counts = new EnumMap<>(Verdict.class);
     private final Map<Verdict, String> firstRefusals = new EnumMap<>(Verdict.class);
 
-    public Report(StreamSchema schema, @Nullable Writer refused) {
+    public Report(StreamSchema schema, List<String> files, @Nullable Writer refused) {
+        this.files = files;
         refusedRows = refused == null ? null : CsvWriter.builder().build(refused);
         if (refusedRows != null) {
             refusedRows.writeRecord(Stream.concat(schema.columns().stream().map(Column::name), OWN_COLUMNS.stream())
@@ -33,26 +36,53 @@ public final class Report implements Closeable {
         }
     }
 
-    void add(String source, Chunk chunk, Verdicts verdicts) throws IOException {
-        counts.merge(Verdict.SAVED, (long) verdicts.count(Verdict.SAVED), Long::sum);
-        for (Verdicts.Run run : verdicts.runs()) {
-            counts.merge(run.verdict(), (long) run.size(), Long::sum);
-            if (!run.verdict().refused()) {
-                continue;
-            }
-            firstRefusals.computeIfAbsent(
-                    run.verdict(), _ -> source + " line " + chunk.lineOfRow()[run.first()] + ": " + run.detail());
-            for (int row = run.first(); refusedRows != null && row <= run.last(); row++) {
-                Stream<String> why = Stream.of(
-                        source,
-                        Long.toString(chunk.lineOfRow()[row]),
-                        run.verdict().wireName(),
-                        run.detail());
-                refusedRows.writeRecord(
-                        Stream.concat(chunk.textOfRow().get(row).stream(), why).toList());
+    void addInvalid(int file, Chunk chunk) throws IOException {
+        for (Verdicts.Run run : chunk.invalid()) {
+            count(run, file, chunk.lineOfRow()[run.first()]);
+            if (refusedRows != null) {
+                write(
+                        refusedRows,
+                        run,
+                        file,
+                        chunk.lineOfRow()[run.first()],
+                        chunk.textOfRow().get(run.first()));
             }
         }
-        if (refusedRows != null && verdicts.refused() > 0) {
+        flush(!chunk.invalid().isEmpty());
+    }
+
+    void add(Batch batch, Verdicts verdicts) throws IOException {
+        counts.merge(Verdict.SAVED, (long) verdicts.count(Verdict.SAVED), Long::sum);
+        for (Verdicts.Run run : verdicts.runs()) {
+            count(run, batch.file(run.first()), batch.line(run.first()));
+            for (int row = run.first(); refusedRows != null && run.verdict().refused() && row <= run.last(); row++) {
+                write(refusedRows, run, batch.file(row), batch.line(row), batch.text(row));
+            }
+        }
+        flush(verdicts.refused() > 0);
+    }
+
+    String place(int file, long line) {
+        return files.get(file) + " line " + line;
+    }
+
+    private void count(Verdicts.Run run, int file, long line) {
+        counts.merge(run.verdict(), (long) run.size(), Long::sum);
+        if (run.verdict().refused()) {
+            firstRefusals.computeIfAbsent(run.verdict(), _ -> place(file, line) + ": " + run.detail());
+        }
+    }
+
+    private void write(CsvWriter out, Verdicts.Run run, int file, long line, List<String> text) {
+        List<String> fields = new ArrayList<>(text);
+        fields.addAll(
+                text.size() - 1,
+                List.of(files.get(file), Long.toString(line), run.verdict().wireName(), run.detail()));
+        out.writeRecord(fields);
+    }
+
+    private void flush(boolean anyWritten) throws IOException {
+        if (refusedRows != null && anyWritten) {
             refusedRows.flush();
         }
     }

@@ -10,8 +10,14 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;
@@ -20,6 +26,7 @@ import me.tongfei.progressbar.ProgressBarStyle;
 /** A file to load, or {@code -} for standard input. */
 public record Source(String path) {
     private static final int BUFFER_BYTES = 1 << 16;
+    private static final Pattern PATTERN_PART = Pattern.compile("\\{([^{}]+)}|.");
 
     public String name() {
         return isStandardInput() ? "standard input" : path;
@@ -31,9 +38,30 @@ public record Source(String path) {
     }
 
     public TextReader.Format formatByName() {
-        return path.toLowerCase(Locale.ROOT).matches(".*\\.(ndjson|jsonl)(\\.gz)?")
+        return path.toLowerCase(Locale.ROOT).matches(".*\\.(ndjson|jsonl|json)(\\.gz)?")
                 ? TextReader.Format.NDJSON
                 : TextReader.Format.CSV;
+    }
+
+    /** The text that each {column} of a pattern stands for, at the end of its path. */
+    public Map<String, String> columnsInPath(String pattern) {
+        List<String> columns = new ArrayList<>();
+        String regex = PATTERN_PART.matcher(pattern).replaceAll(part -> {
+            if (part.group(1) != null) {
+                columns.add(part.group(1));
+                return "([^/]+?)";
+            }
+            return part.group().equals("*") ? "[^/]*" : Matcher.quoteReplacement(Pattern.quote(part.group()));
+        });
+        Matcher match = Pattern.compile("(?:^|/)" + regex + "$").matcher(path);
+        if (isStandardInput() || !match.find()) {
+            throw new IllegalArgumentException(name() + " does not match --from-name '" + pattern + "'");
+        }
+        Map<String, String> values = new LinkedHashMap<>();
+        for (int index = 0; index < columns.size(); index++) {
+            values.put(columns.get(index), match.group(index + 1));
+        }
+        return values;
     }
 
     public void checkExists() throws NoSuchFileException {

@@ -8,12 +8,12 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.server.request.MemoryBudget;
+import io.surety.server.text.Decoding;
 import io.surety.server.text.Gzip;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -78,7 +78,7 @@ final class Body {
 
     String text() {
         try (InputStream in = open()) {
-            return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+            return Decoding.document(in);
         } catch (IOException e) {
             throw unreadable(e);
         }

@@ -2,8 +2,12 @@ package io.surety.server.http;
 
 import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.NodeAddress;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
+import io.surety.query.manifest.Manifest;
+import io.surety.query.manifest.StreamDefinition;
 import io.surety.server.request.Failures;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -34,17 +38,43 @@ record ControlCalls(Gateway gateway) {
     }
 
     CompletableFuture<Reply> advanceClock(Request request) {
-        JsonNode now = json(request).path("now");
-        if (!now.isNumber()) {
-            throw Parameters.bad("the body must be {\"now\": EPOCH_SECONDS}");
+        JsonNode body = json(request);
+        String field = body.has("close") ? "close" : "now";
+        if (!body.path(field).isNumber() || (body.has("close") && body.has("now"))) {
+            throw Parameters.bad("the body must be {\"now\": EPOCH_SECONDS} or {\"close\": EPOCH_SECONDS}");
         }
-        BigDecimal seconds = now.decimalValue();
+        BigDecimal seconds = body.path(field).decimalValue();
         // A manual clock cannot be put back, so milliseconds sent by mistake must not pass for seconds.
         if (seconds.abs().compareTo(MAX_CLOCK_SECONDS) >= 0 || Math.abs(seconds.scale()) > MAX_CLOCK_DECIMALS) {
-            throw Parameters.bad("now must be in epoch seconds, before the year 10000, not " + seconds);
+            throw Parameters.bad(field + " must be in epoch seconds, before the year 10000, not " + seconds);
         }
-        long nowMs = seconds.setScale(3, RoundingMode.FLOOR).unscaledValue().longValueExact();
-        return answer(gateway.advanceClock(request.name(), nowMs), Map.of("now", seconds));
+        long timeMs = seconds.setScale(3, RoundingMode.FLOOR).unscaledValue().longValueExact();
+        return body.has("close")
+                ? gateway.manifest().thenCompose(manifest -> closeWindows(manifest, request.name(), timeMs))
+                : answer(gateway.advanceClock(request.name(), timeMs), Map.of("now", seconds));
+    }
+
+    /** Moves the clock until each of the stream's tasks can make its first result that holds a time. */
+    private CompletableFuture<Reply> closeWindows(Manifest manifest, String name, long timeMs) {
+        StreamDefinition stream = manifest.streams().stream()
+                .filter(each -> each.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new SuretyException(ErrorCode.NOT_FOUND, "there is no stream " + name));
+        long slide = StreamSchema.slideOf(timeMs);
+        long windowEnd = manifest.tasks().stream()
+                .filter(task -> task.stream().equals(name))
+                .mapToLong(task -> task.plan().resultAfter(slide - 1))
+                .max()
+                .orElse(slide);
+        return gateway.advanceClock(name, windowEnd * 1000 + stream.schema().latenessMs())
+                .handle((_, thrown) -> {
+                    // A manual clock refuses only to go back, and then the windows are closed already.
+                    if (thrown != null
+                            && (stream.wallClock() || Failures.explain(thrown).code() != ErrorCode.CONFLICT)) {
+                        throw Failures.explain(thrown);
+                    }
+                    return Reply.ok(Map.of("window_end", windowEnd));
+                });
     }
 
     CompletableFuture<Reply> form(Request request) {

@@ -34,6 +34,8 @@ record ReadingsCall(MeteredGateway gateway, Merger merger, Executor parsers) {
             "skip",
             "encoding",
             "decimal_comma",
+            "decimal_point",
+            "repeated_hour",
             "time_format",
             "time_zone",
             "set",
@@ -70,8 +72,9 @@ record ReadingsCall(MeteredGateway gateway, Merger merger, Executor parsers) {
         String type = Objects.requireNonNullElse(HttpUtil.getMimeType(request.head()), "absent")
                 .toString();
         return switch (type.strip().toLowerCase(Locale.ROOT)) {
-            case "text/csv" -> TextReader.Format.CSV;
-            case "application/x-ndjson", "application/ndjson", "application/jsonl" -> TextReader.Format.NDJSON;
+            case "text/csv", "text/tab-separated-values" -> TextReader.Format.CSV;
+            case "application/x-ndjson", "application/ndjson", "application/jsonl", "application/json" ->
+                TextReader.Format.NDJSON;
             default ->
                 throw new SuretyException(
                         ErrorCode.UNSUPPORTED_MEDIA_TYPE,
@@ -89,12 +92,13 @@ record ReadingsCall(MeteredGateway gateway, Merger merger, Executor parsers) {
                             ? HttpUtil.getCharset(request.head(), StandardCharsets.UTF_8)
                             : Charset.forName(encoding),
                     parameters.list("columns"),
-                    TextOptions.separator(Objects.requireNonNullElse(parameters.text("separator"), ",")),
+                    TextOptions.separator(parameters.text("separator")),
                     Objects.requireNonNullElse(parameters.number("skip", 0, Integer.MAX_VALUE), 0L)
                             .intValue(),
-                    parameters.flag("decimal_comma"),
+                    TextOptions.DecimalMark.of(parameters.flag("decimal_point"), parameters.flag("decimal_comma")),
                     parameters.text("time_format"),
                     zone == null ? null : ZoneId.of(zone),
+                    TextOptions.RepeatedHour.named(parameters.text("repeated_hour")),
                     constants(parameters.list("set")),
                     parameters.flag("auto_sequence"),
                     false);

@@ -11,7 +11,8 @@ import java.util.List;
  * @param rowOfReading the row that each of those came from; may be longer than the batch
  * @param invalid the other rows, one in each run
  * @param lineOfRow each row's line in the text, from 1; may be longer than the chunk
- * @param textOfRow each row's text for each of the stream's columns, if {@link TextOptions#keepText} asks for it
+ * @param textOfRow if {@link TextOptions#keepText} asks for it, each row's text for each of the stream's columns, and
+ *     then its whole line if that could not be split into them
  */
 public record Chunk(
         ReadingBatch readings,
@@ -19,6 +20,9 @@ public record Chunk(
         List<Verdicts.Run> invalid,
         long[] lineOfRow,
         List<List<String>> textOfRow) {
+    /** In the detail of a row that is refused only until an option says which way is meant. */
+    public static final String TWO_WAYS = "could be read two ways";
+
     public int rows() {
         return readings.size() + invalid.size();
     }

@@ -6,8 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.regex.Pattern;
+import java.util.StringTokenizer;
 
 /**
  * Which column each field fills.
@@ -15,16 +14,51 @@ import java.util.regex.Pattern;
  * @param namedFields the fields up to the last one with a name, which every row must have
  */
 record CsvHeader(int[] columnOfField, int namedFields) {
-    private static final List<Map.Entry<String, String>> SEPARATORS = List.of(
-            Map.entry(";", "semicolon (and decimal-comma, if numbers are written as 1,5)"),
-            Map.entry("\t", "tab"),
-            Map.entry("|", "|"),
-            Map.entry(",", ","),
-            Map.entry(" ", "space"));
+    /** In place of a column, for a field that is joined to the time's next one. */
+    static final int PART_OF_TIME = -2;
+
+    private static final String SEPARATORS = ",;\t| ";
+
+    /**
+     * The separator at which a text's first line splits into the most names of columns. With no header, it is the one
+     * that gives as many fields as the option names. A comma wins a tie.
+     */
+    static char separatorOf(String line, List<String> columns, RowBuilder rows) {
+        char best = ',';
+        int bestFit = -1;
+        for (int index = 0; index < SEPARATORS.length(); index++) {
+            char separator = SEPARATORS.charAt(index);
+            if (index == 0 || (line.indexOf(separator) >= 0 && (separator != ' ' || columns.isEmpty()))) {
+                int fit = columns.isEmpty()
+                        ? knownNames(line, separator, rows)
+                        : line.chars().filter(each -> each == separator).count() + 1 == columns.size() ? 1 : 0;
+                best = fit > bestFit ? separator : best;
+                bestFit = Math.max(fit, bestFit);
+            }
+        }
+        return best;
+    }
+
+    private static int knownNames(String line, char separator, RowBuilder rows) {
+        int known = 0;
+        for (StringTokenizer names = new StringTokenizer(line, separator + "\""); names.hasMoreTokens(); ) {
+            known += rows.column(names.nextToken()) == RowBuilder.IGNORED ? 0 : 1;
+        }
+        // A title may hold a name among its words.
+        return separator == ' ' && known < 2 ? 0 : known;
+    }
 
     static CsvHeader of(List<String> names, RowBuilder rows, boolean fromOption) {
         int[] columnOfField = new int[names.size()];
         Arrays.setAll(columnOfField, field -> rows.column(names.get(field)));
+        for (int field = 0, previous = -1; fromOption && field < columnOfField.length; field++) {
+            if (columnOfField[field] == rows.timeColumn()) {
+                if (previous >= 0) {
+                    columnOfField[previous] = PART_OF_TIME;
+                }
+                previous = field;
+            }
+        }
         String source = fromOption ? "the option columns" : "the header";
         List<String> missing = new ArrayList<>();
         for (int column = 0; column < rows.columnCount(); column++) {
@@ -48,7 +82,7 @@ record CsvHeader(int[] columnOfField, int namedFields) {
             throw new SuretyException(
                     ErrorCode.BAD_REQUEST,
                     source + " " + RowBuilder.quoted(String.join(",", names)) + " lacks " + String.join(", ", missing)
-                            + ": " + advice(names, columnOfField, rows, fromOption));
+                            + ": " + advice(names, columnOfField, fromOption));
         }
         int named = names.size();
         while (named > 1 && names.get(named - 1).isBlank()) {
@@ -57,7 +91,7 @@ record CsvHeader(int[] columnOfField, int namedFields) {
         return new CsvHeader(columnOfField, named);
     }
 
-    private static String advice(List<String> names, int[] columnOfField, RowBuilder rows, boolean fromOption) {
+    private static String advice(List<String> names, int[] columnOfField, boolean fromOption) {
         if (fromOption || Arrays.stream(columnOfField).anyMatch(column -> column != RowBuilder.IGNORED)) {
             return "name every field with the option columns (and skip=1 to pass over a header), or give a constant with the option set";
         }
@@ -65,20 +99,10 @@ record CsvHeader(int[] columnOfField, int namedFields) {
         if (start.startsWith("pk\u0003\u0004")) {
             return "this is a workbook or a zip archive, so save or unpack it as CSV";
         } else if (start.startsWith("{") || start.startsWith("[")) {
-            return "this looks like JSON, which is read as the format ndjson, with one object on each line";
-        } else if (start.startsWith("sep=")) {
-            return "this line is a note to a spreadsheet, so use the options skip=1 and separator";
-        }
-        for (Map.Entry<String, String> separator : SEPARATORS) {
-            long known = Pattern.compile(separator.getKey(), Pattern.LITERAL)
-                    .splitAsStream(String.join(",", names).replace("\"", ""))
-                    .filter(name -> rows.column(name) != RowBuilder.IGNORED)
-                    .count();
-            if (known > 1) {
-                return "its fields have another separator, so use the option separator=" + separator.getValue();
-            }
+            return "this looks like JSON, which is read as the format ndjson";
         }
         return "if this line is a title, pass over the lines above the header with the option skip;"
-                + " if there is no header, name the fields with the option columns";
+                + " if there is no header, name the fields with the option columns;"
+                + " if its fields have an unusual separator, give that with the option separator";
     }
 }

@@ -8,7 +8,6 @@ import de.siegmar.fastcsv.reader.RecordType;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -16,62 +15,62 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Reads CSV. Fields go from the parser's buffer straight into columns, with no string in between. */
+/**
+ * Reads CSV. Fields go from the parser's buffer straight into columns, with no string in between. A line with a stray
+ * quote is invalid alone: a new parser goes on from the next.
+ */
 final class CsvReadings implements TextReader {
-    private static final int MAX_FIELD_CHARS = 1 << 20;
     private static final int MAX_HEADER_FIELDS = 1 << 14;
+    // A stray quote costs as much as a hundred rows, so past this many they may be one line in a hundred.
+    private static final int FREE_STRAY_QUOTES = 1000;
+    private static final int LINES_PER_STRAY_QUOTE = 100;
+    private static final String STRAY_QUOTE =
+            "the row has a stray quote: a quoted field ends at its closing quote, and a quote inside it is doubled";
 
+    private final Lines lines;
     private final RowBuilder rows;
     private final TextOptions options;
-    private final CsvReader<Boolean> reader;
+    private final Fields fields = new Fields();
     private @Nullable Iterator<Boolean> records;
     private @Nullable CsvHeader header;
-    private long line = 1;
+    private char separator;
+    /** Whether the parser allows spaces around quotes, which is slower. */
+    private boolean padded;
 
-    CsvReadings(InputStream in, RowBuilder rows, TextOptions options) {
+    private long linesBeforeParser;
+    private long line;
+    private long strayQuotes;
+
+    CsvReadings(Lines lines, RowBuilder rows, TextOptions options) {
+        this.lines = lines;
         this.rows = rows;
         this.options = options;
         header = options.columns().isEmpty() ? null : CsvHeader.of(options.columns(), rows, true);
-        reader = parser(options).build(new Fields(), in, options.charset());
-    }
-
-    CsvReadings(String text, RowBuilder rows) {
-        this.rows = rows;
-        options = TextOptions.DEFAULTS;
-        reader = parser(options).build(new Fields(), text.startsWith("\uFEFF") ? text.substring(1) : text);
-    }
-
-    // Without the deprecated option, one stray quote would fail the whole text instead of its row.
-    @SuppressWarnings("removal")
-    private static CsvReader.CsvReaderBuilder parser(TextOptions options) {
-        return CsvReader.builder()
-                .fieldSeparator(options.separator())
-                .detectBomHeader(true)
-                .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-                .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-                .allowExtraCharsAfterClosingQuote(true)
-                .allowUnclosedQuote(false)
-                .maxBufferSize(MAX_FIELD_CHARS);
     }
 
     @Override
     public Chunk read(int maxRows) throws IOException {
-        try {
-            if (records == null) {
-                reader.skipLines(options.skipLines());
-                records = reader.iterator();
-            }
-            while (rows.rows() < maxRows && records.hasNext()) {
+        if (records == null) {
+            start();
+        }
+        while (rows.rows() < maxRows) {
+            try {
+                if (!Objects.requireNonNull(records).hasNext()) {
+                    break;
+                }
                 records.next();
+                endRecord();
+            } catch (UncheckedIOException e) {
+                if (!(e.getCause() instanceof Lines.TooLongException)) {
+                    throw e.getCause();
+                }
+                passStrayQuote();
+            } catch (CsvParseException e) {
+                if (e.getCause() instanceof SuretyException refusal) {
+                    throw refusal;
+                }
+                passStrayQuote();
             }
-        } catch (UncheckedIOException e) {
-            throw e.getCause();
-        } catch (CsvParseException e) {
-            Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
-            throw cause instanceof SuretyException refusal
-                    ? refusal
-                    : new SuretyException(
-                            ErrorCode.BAD_REQUEST, "cannot read on from line " + line + ": " + cause.getMessage());
         }
         if (header == null) {
             throw new SuretyException(ErrorCode.BAD_REQUEST, "the CSV is empty: it needs at least a header");
@@ -79,86 +78,176 @@ final class CsvReadings implements TextReader {
         return rows.takeChunk();
     }
 
+    private void start() throws IOException {
+        long first = options.skipLines();
+        String text;
+        do {
+            text = lines.get(++first);
+        } while (text != null && text.isBlank());
+        Character stated = options.separator();
+        if (text != null && text.length() == "sep=;".length() && text.startsWith("sep=")) {
+            // A note for spreadsheets.
+            stated = Objects.requireNonNullElse(stated, TextOptions.separator(text.substring("sep=".length())));
+            first++;
+        }
+        separator = stated != null ? stated : CsvHeader.separatorOf(text == null ? "" : text, options.columns(), rows);
+        if (separator != ',') {
+            rows.allowDecimalCommas(separator == ';' && options.separator() == null);
+        }
+        parseFrom(first);
+    }
+
+    private void parseFrom(long first) throws IOException {
+        lines.rewindTo(first);
+        linesBeforeParser = first - 1;
+        CsvReader.CsvReaderBuilder builder = CsvReader.builder()
+                .fieldSeparator(separator)
+                .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+                .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+                .trimWhitespacesAroundQuotes(padded)
+                .allowUnclosedQuote(false);
+        String rest = lines.rest();
+        records = (rest == null ? builder.build(fields, lines) : builder.build(fields, rest)).iterator();
+    }
+
+    private void endRecord() throws IOException {
+        if (fields.spaceBeforeQuote && !padded) {
+            passStrayQuote();
+        } else if (fields.lastFilled < 0) {
+            rows.cancel();
+        } else if (header == null) {
+            header = CsvHeader.of(fields.names, rows, false);
+        } else if (fields.count >= header.namedFields()
+                && fields.lastFilled < header.columnOfField().length
+                && !fields.holdsRows(header)) {
+            rows.end();
+        } else if (fields.quotedLineEnds > 0) {
+            passStrayQuote();
+        } else {
+            refuseLine(shapeProblem(header.namedFields()));
+        }
+    }
+
+    private void passStrayQuote() throws IOException {
+        rows.cancel();
+        if (!padded) {
+            padded = true;
+            parseFrom(line);
+            return;
+        } else if (header == null || ++strayQuotes > FREE_STRAY_QUOTES + line / LINES_PER_STRAY_QUOTE) {
+            throw new SuretyException(
+                    ErrorCode.BAD_REQUEST,
+                    "cannot read on from line " + line + (header == null ? "" : ", which is one of many") + ": "
+                            + STRAY_QUOTE);
+        }
+        rows.begin(line);
+        refuseLine(STRAY_QUOTE);
+        parseFrom(line + 1);
+    }
+
+    private void refuseLine(String cause) throws IOException {
+        rows.refuseRow(cause, options.keepText() ? Objects.requireNonNullElse(lines.get(line), "") : "");
+        rows.end();
+    }
+
+    private String shapeProblem(int expected) {
+        int count = fields.count;
+        String unfilled = rows.unfilled();
+        return "the row has " + count + (count == 1 ? " field" : " fields") + ", not " + expected
+                + (unfilled.isEmpty() ? "" : ", so it lacks column " + unfilled)
+                + (count > expected ? ": does a value hold the separator, as a decimal comma does?" : "")
+                + (count == 1 ? ": does it need the option separator?" : "");
+    }
+
     /** Takes each record's fields from the parser. */
     private final class Fields extends CsvCallbackHandler<Boolean> {
-        private final List<String> names = new ArrayList<>();
-        private int count;
-        private int lastFilled;
+        final List<String> names = new ArrayList<>();
+        int count;
+        int lastFilled;
+        boolean spaceBeforeQuote;
+        int quotedLineEnds;
+        private int quotedSeparators;
+        private final StringBuilder timeParts = new StringBuilder();
+
+        /** Whether two stray quotes in one column have made a field of the rows between them. */
+        boolean holdsRows(CsvHeader header) {
+            return quotedLineEnds > 0 && quotedSeparators >= quotedLineEnds * (header.namedFields() - 1);
+        }
 
         @Override
         protected void beginRecord(long startingLine) {
-            line = startingLine;
+            line = linesBeforeParser + startingLine;
+            lines.keepFrom(line);
             count = 0;
             lastFilled = -1;
+            spaceBeforeQuote = false;
+            quotedLineEnds = 0;
+            quotedSeparators = 0;
         }
 
         @Override
         protected void addField(char[] text, int offset, int length, boolean quoted) {
-            int from = offset;
-            int to = offset + length;
-            while (from < to && isSpace(text[from])) {
-                from++;
-            }
-            while (from < to && isSpace(text[to - 1])) {
-                to--;
-            }
-            if (from == to && !quoted && options.separator() == ' ') {
+            int from = RowBuilder.skipSpaces(text, offset, offset + length);
+            int to = RowBuilder.trimSpaces(text, from, offset + length);
+            if (quoted) {
+                countLines(text, offset, offset + length);
+            } else if (from == to && separator == ' ') {
                 return;
-            }
-            // After a space, the parser takes quotes for part of the field.
-            if (!quoted && to - from > 1 && text[from] == '"' && text[to - 1] == '"') {
-                from++;
-                to--;
             }
             if (from < to) {
                 lastFilled = count;
+                spaceBeforeQuote |= !quoted && text[from] == '"';
             }
             if (header == null) {
                 addName(new String(text, from, to - from));
             } else {
-                addValue(header.columnOfField(), text, from, to);
+                addValue(header, text, from, to);
             }
             count++;
         }
 
+        private void countLines(char[] text, int from, int to) {
+            int lineEnds = 0;
+            int separators = 0;
+            for (int at = from; at < to; at++) {
+                boolean lineEnd = text[at] == '\n' || text[at] == '\r';
+                // Blank lines hold no row.
+                lineEnds += lineEnd && (at == from || (text[at - 1] != '\n' && text[at - 1] != '\r')) ? 1 : 0;
+                separators += text[at] == separator && separator != ' ' ? 1 : 0;
+            }
+            quotedLineEnds += lineEnds;
+            quotedSeparators += lineEnds > 0 ? separators : 0;
+        }
+
         private void addName(String name) {
-            if (count == MAX_HEADER_FIELDS) {
+            if (count == 0) {
+                names.clear();
+            } else if (count == MAX_HEADER_FIELDS) {
                 throw new SuretyException(ErrorCode.TOO_LARGE, "the header has over " + MAX_HEADER_FIELDS + " fields");
             }
             names.add(name);
         }
 
-        private void addValue(int[] columnOfField, char[] text, int from, int to) {
+        private void addValue(CsvHeader header, char[] text, int from, int to) {
             if (count == 0) {
                 rows.begin(line);
+                timeParts.setLength(0);
             }
-            if (count < columnOfField.length && columnOfField[count] != RowBuilder.IGNORED) {
-                rows.set(columnOfField[count], text, from, to);
+            int column = count < header.columnOfField().length ? header.columnOfField()[count] : RowBuilder.IGNORED;
+            if (column == CsvHeader.PART_OF_TIME) {
+                timeParts.append(text, from, to - from).append(' ');
+            } else if (column == rows.timeColumn() && !timeParts.isEmpty()) {
+                char[] whole =
+                        timeParts.append(text, from, to - from).toString().toCharArray();
+                rows.set(column, whole, 0, whole.length);
+            } else if (column != RowBuilder.IGNORED) {
+                rows.set(column, text, from, to);
             }
         }
 
         @Override
         protected Boolean buildRecord() {
-            if (header == null) {
-                header = lastFilled < 0 ? null : CsvHeader.of(names, rows, false);
-                names.clear();
-            } else if (lastFilled >= 0) {
-                if (count < header.namedFields() || lastFilled >= header.columnOfField().length) {
-                    refuseShape(header.namedFields());
-                }
-                rows.end();
-            } else if (count > 0) {
-                rows.cancel();
-            }
             return true;
-        }
-
-        private void refuseShape(int expected) {
-            List<String> unfilled = rows.unfilled();
-            rows.refuseRow("the row has " + count + (count == 1 ? " field" : " fields") + ", not " + expected
-                    + (unfilled.isEmpty() ? "" : ", so it lacks column " + String.join(", ", unfilled))
-                    + (count > expected ? ": does a value hold the separator, as a decimal comma does?" : "")
-                    + (count == 1 ? ": does it need the option separator?" : ""));
         }
 
         @Override
@@ -176,9 +265,5 @@ final class CsvReadings implements TextReader {
 
         @Override
         protected void setEmpty() {}
-
-        private static boolean isSpace(char character) {
-            return character <= ' ' || character == 0xA0;
-        }
     }
 }

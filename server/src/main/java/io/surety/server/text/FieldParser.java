@@ -5,8 +5,12 @@ import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import java.math.RoundingMode;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
-/** Reads one field's text as the type of its column. */
+/**
+ * Reads one field's text as the type of its column. A cause of failure is returned, and is no exception, so that a file
+ * of bad rows costs no more than a good one. It completes a sentence that starts with the field's text.
+ */
 final class FieldParser {
     /** What a column's type means for its text, worked out once. */
     private record Form(ColumnType type, ColumnType.Kind kind, int scale, RoundingMode rounding, long largest) {
@@ -21,9 +25,9 @@ final class FieldParser {
         }
     }
 
+    final Numbers numbers;
+    final Times times;
     private final Form[] forms;
-    private final Numbers numbers;
-    private final Times times;
 
     FieldParser(StreamSchema schema, TextOptions options) {
         forms = new Form[schema.columns().size()];
@@ -34,36 +38,47 @@ final class FieldParser {
             forms[column] = new Form(
                     schema.columns().get(column).type(), identifies ? RoundingMode.UNNECESSARY : RoundingMode.HALF_UP);
         }
-        numbers = new Numbers(options.decimalComma());
+        numbers = new Numbers(options.decimalMark());
         times = new Times(schema, options, numbers);
     }
 
-    void parse(char[] text, int from, int to, ReadingBatch batch, int row, int column) throws BadValueException {
+    /** Returns null, or why the field cannot be read. */
+    @Nullable
+    String parse(char[] text, int from, int to, ReadingBatch batch, int row, int column) {
         Form form = forms[column];
         if (from == to) {
-            throw new BadValueException("is empty");
+            return "is empty";
         } else if (form.kind == ColumnType.Kind.VARCHAR) {
-            batch.strings(column)[row] = checked(new String(text, from, to - from));
-        } else if (form.kind == ColumnType.Kind.TIMESTAMP) {
-            batch.longs(column)[row] = times.parse(text, from, to);
-        } else {
-            long value = numbers.parse(text, from, to, form.scale, form.rounding);
-            if (form.largest != Long.MAX_VALUE && (value > form.largest || value < -form.largest)) {
-                throw new BadValueException("is out of range for " + form.type);
-            }
-            batch.longs(column)[row] = value;
+            batch.strings(column)[row] = new String(text, from, to - from);
+            return checkText(batch.strings(column)[row]);
         }
+        long[] values = batch.longs(column);
+        if (form.kind == ColumnType.Kind.TIMESTAMP) {
+            return times.parse(text, from, to, values, row);
+        }
+        String problem = numbers.parse(text, from, to, form.scale, form.rounding, values, row);
+        if (problem == null
+                && form.largest != Long.MAX_VALUE
+                && (values[row] > form.largest || values[row] < -form.largest)) {
+            return "is out of range for " + form.type;
+        }
+        return problem;
     }
 
-    private static String checked(String text) throws BadValueException {
+    private static @Nullable String checkText(String text) {
         if (text.length() > ReadingBatch.MAX_TEXT_BYTES / 3
                 && text.getBytes(StandardCharsets.UTF_8).length > ReadingBatch.MAX_TEXT_BYTES) {
-            throw new BadValueException("is longer than " + ReadingBatch.MAX_TEXT_BYTES + " bytes");
+            return "is longer than " + ReadingBatch.MAX_TEXT_BYTES + " bytes";
         }
-        // The decoder puts the replacement character for bytes that it cannot read, which would merge different keys.
-        if (text.indexOf(0xFFFD) >= 0) {
-            throw new BadValueException("has bytes that are not text in this encoding: use the option encoding");
+        // Both would be saved as a stand-in character, which would merge different keys.
+        for (int at = 0, code; at < text.length(); at += Character.charCount(code)) {
+            code = text.codePointAt(at);
+            if (code == 0xFFFD) {
+                return "has bytes that are not text in this encoding: use the option encoding";
+            } else if (code >= Character.MIN_SURROGATE && code <= Character.MAX_SURROGATE) {
+                return "has half of a surrogate pair, which is not text";
+            }
         }
-        return text;
+        return null;
     }
 }

@@ -15,13 +15,18 @@ import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.JsonReadFeature;
 
 /**
- * Reads one JSON object a line. The non-blocking parser is fed a line at a time, so it can be reused and yet never reads
- * past the end of a broken line.
+ * Reads JSON objects: one a line, indented, or in arrays. The non-blocking parser is fed a line at a time, so it can be
+ * reused and yet never reads into the object after a broken one.
  */
 final class NdjsonReadings implements TextReader {
     static final int STREAM_BUFFER_BYTES = 1 << 13;
 
     private static final int MAX_LINE_BYTES = 1 << 20;
+    private static final int MAX_KEPT_BYTES = 1 << 12;
+    // A broken line costs as much as a hundred rows, so past this many they may be one line in a hundred.
+    private static final int FREE_BROKEN_LINES = 1000;
+    private static final int LINES_PER_BROKEN_LINE = 100;
+    private static final String NOT_WHOLE = "the line is not one whole JSON object";
     // Python writes NaN bare. Reading it lets the refusal name the column.
     private static final JsonFactory JSON = JsonFactory.builder()
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
@@ -31,9 +36,30 @@ final class NdjsonReadings implements TextReader {
     private final RowBuilder rows;
     private JsonParser parser = newParser();
     private byte[] buffer;
+    /** The parser has been fed buffer[start, fed). That is a line, or a piece of one that is too long to hold. */
     private int start;
+
+    private int fed;
     private int end;
     private long line;
+    private boolean midLine;
+    private int indent;
+    private boolean opensValue;
+    private boolean hadToken;
+    private long brokenLines;
+
+    /** The line on which the array of rows began; 0 outside one. */
+    private long arrayLine;
+    /** How deep the parser is in the current row; 0 between rows. */
+    private int depth;
+
+    private long rowLine;
+    private int rowIndent;
+    private int column = RowBuilder.IGNORED;
+    /** The text of the row's first line, if it goes on past that. */
+    private String firstLine = "";
+    /** Whether the rest of a broken, indented object is being passed over. */
+    private boolean skipping;
 
     NdjsonReadings(InputStream in, RowBuilder rows, int bufferBytes) {
         buffer = new byte[bufferBytes];
@@ -43,92 +69,174 @@ final class NdjsonReadings implements TextReader {
 
     @Override
     public Chunk read(int maxRows) throws IOException {
-        int lineEnd;
-        while (rows.rows() < maxRows && (lineEnd = findLineEnd()) > 0) {
-            rows.begin(++line);
-            readLine(lineEnd);
-            start = lineEnd;
+        while (rows.rows() < maxRows) {
+            try {
+                JsonToken token = parser.nextToken();
+                if (token != JsonToken.NOT_AVAILABLE) {
+                    take(token);
+                } else if (!feed()) {
+                    break;
+                }
+            } catch (JacksonException e) {
+                refuse("the line is not valid JSON: " + e.getOriginalMessage());
+            }
         }
         return rows.takeChunk();
     }
 
-    private void readLine(int lineEnd) {
-        try {
-            ((ByteArrayFeeder) parser.nonBlockingInputFeeder()).feedInput(buffer, start, lineEnd);
-            JsonToken first = parser.nextToken();
-            if (first == JsonToken.NOT_AVAILABLE && isBlank(lineEnd)) {
-                rows.cancel();
-                return;
-            }
-            if (first != JsonToken.START_OBJECT || !readMembers() || parser.nextToken() != JsonToken.NOT_AVAILABLE) {
-                refuse("the line is not one whole JSON object");
-            }
-        } catch (JacksonException e) {
-            refuse("the line is not valid JSON: " + e.getOriginalMessage());
-        }
-        rows.end();
-    }
-
-    /** Returns whether the object ends on this line. */
-    private boolean readMembers() {
-        int column = RowBuilder.IGNORED;
-        for (int depth = 1; depth > 0; ) {
-            JsonToken token = parser.nextToken();
-            if (token == JsonToken.NOT_AVAILABLE) {
-                return false;
-            } else if (token == JsonToken.PROPERTY_NAME) {
-                column = depth == 1 ? rows.column(parser.currentName()) : RowBuilder.IGNORED;
-                continue;
-            } else if (column != RowBuilder.IGNORED && (token.isNumeric() || token == JsonToken.VALUE_STRING)) {
-                char[] text = parser.getStringCharacters();
-                rows.set(column, text, parser.getStringOffset(), parser.getStringOffset() + parser.getStringLength());
-            } else if (column != RowBuilder.IGNORED) {
-                rows.refuse(column, token == JsonToken.VALUE_NULL ? "is null" : "is neither a number nor a string");
-            }
+    private void take(JsonToken token) {
+        hadToken = true;
+        if (depth > 0) {
+            takeMember(token);
+        } else if (token == JsonToken.START_ARRAY && arrayLine == 0) {
+            arrayLine = line;
+            return;
+        } else if (token == JsonToken.END_ARRAY) {
+            arrayLine = 0;
+            return;
+        } else if (token == JsonToken.START_OBJECT || arrayLine > 0) {
+            rows.begin(line);
+            rowLine = line;
+            rowIndent = indent;
             column = RowBuilder.IGNORED;
-            depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+            if (token != JsonToken.START_OBJECT) {
+                rows.refuseRow(
+                        "the array's item is not a JSON object", token.isScalarValue() ? parser.getString() : "");
+            }
+        } else {
+            refuse(NOT_WHOLE);
+            return;
         }
-        return true;
+        int deeper = depth + (token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0);
+        if (deeper == 0 && arrayLine == 0 && parser.nextToken() != JsonToken.NOT_AVAILABLE) {
+            refuse(NOT_WHOLE);
+            return;
+        }
+        depth = deeper;
+        if (depth == 0) {
+            rows.end();
+        }
     }
 
+    private void takeMember(JsonToken token) {
+        if (token == JsonToken.PROPERTY_NAME) {
+            column = depth == 1 ? rows.column(parser.currentName()) : RowBuilder.IGNORED;
+            return;
+        } else if (column != RowBuilder.IGNORED && (token.isNumeric() || token == JsonToken.VALUE_STRING)) {
+            char[] text = parser.getStringCharacters();
+            int to = parser.getStringOffset() + parser.getStringLength();
+            int from = RowBuilder.skipSpaces(text, parser.getStringOffset(), to);
+            rows.set(column, text, from, RowBuilder.trimSpaces(text, from, to));
+        } else if (column != RowBuilder.IGNORED) {
+            rows.refuse(column, token == JsonToken.VALUE_NULL ? "is null" : "is neither a number nor a string");
+        }
+        column = RowBuilder.IGNORED;
+    }
+
+    /** Makes the current row, or else the line, invalid, and drops what is left of the line. */
     private void refuse(String cause) {
-        rows.refuseRow(cause);
+        if (midLine && arrayLine == 0) {
+            throw tooLong();
+        } else if (midLine || (arrayLine > 0 && arrayLine < line)) {
+            // Nothing shows where the array's next row starts.
+            throw new SuretyException(
+                    ErrorCode.BAD_REQUEST, "cannot read the array on from line " + line + ": " + cause);
+        }
+        endBrokenRow(cause);
+    }
+
+    private void endBrokenRow(String cause) {
+        if (++brokenLines > FREE_BROKEN_LINES + line / LINES_PER_BROKEN_LINE) {
+            throw new SuretyException(
+                    ErrorCode.BAD_REQUEST, "cannot read on from line " + line + ", which is one of many: " + cause);
+        }
+        if (depth == 0) {
+            rows.begin(line);
+        }
+        skipping = depth > 0 && rowLine < line;
+        rows.refuseRow(cause, skipping ? firstLine : lineText());
+        rows.end();
+        depth = 0;
+        arrayLine = 0;
+        hadToken = true;
         parser.close();
         parser = newParser();
     }
 
-    private boolean isBlank(int lineEnd) {
-        return new String(buffer, start, lineEnd - start, StandardCharsets.UTF_8)
-                .replace("\uFEFF", "")
-                .isBlank();
-    }
-
-    /** Buffers the next line and returns the index after its line feed; 0 at the end of the input. */
-    private int findLineEnd() throws IOException {
-        int at = start;
-        while (true) {
-            for (; at < end; at++) {
-                if (buffer[at] == '\n') {
-                    return at + 1;
-                }
-            }
-            at -= start;
-            if (!refill()) {
-                return 0;
-            }
+    /** Gives the parser the next line. Returns false at the end of the input. */
+    private boolean feed() throws IOException {
+        if (depth > 0 && rowLine == line) {
+            firstLine = lineText();
+        } else if (!hadToken
+                && depth == 0
+                && arrayLine == 0
+                && !lineText().replace("\uFEFF", "").isBlank()) {
+            // The parser is waiting for the rest of a damaged character.
+            refuse(NOT_WHOLE);
         }
+        if (midLine && arrayLine == 0) {
+            throw tooLong();
+        }
+        boolean more;
+        do {
+            more = nextLine();
+            boolean startsAnother = !more || (opensValue && indent <= rowIndent);
+            if (!more && arrayLine > 0) {
+                throw new SuretyException(
+                        ErrorCode.BAD_REQUEST, "the array that starts on line " + arrayLine + " never ends");
+            } else if (depth > 0 && arrayLine == 0 && startsAnother) {
+                endBrokenRow(NOT_WHOLE);
+            }
+            skipping &= !startsAnother;
+        } while (skipping);
+        hadToken = false;
+        if (more) {
+            ((ByteArrayFeeder) parser.nonBlockingInputFeeder()).feedInput(buffer, start, fed);
+        }
+        return more;
     }
 
+    private SuretyException tooLong() {
+        return new SuretyException(
+                ErrorCode.TOO_LARGE,
+                "line " + line + " is longer than " + MAX_LINE_BYTES + " bytes: put each reading on its own line");
+    }
+
+    /** At most the start of a long line, which an array may be. */
+    private String lineText() {
+        return new String(buffer, start, Math.min(fed - start, MAX_KEPT_BYTES), StandardCharsets.UTF_8).strip();
+    }
+
+    private boolean nextLine() throws IOException {
+        boolean continued = midLine;
+        start = fed;
+        int length = 0;
+        boolean ended = false;
+        while (!ended && length < MAX_LINE_BYTES && (start + length < end || refill())) {
+            int at = start + length;
+            while (at < end && buffer[at] != '\n') {
+                at++;
+            }
+            ended = at < end;
+            length = at - start + (ended ? 1 : 0);
+        }
+        fed = start + length;
+        midLine = length > 0 && !ended;
+        line += continued ? 0 : 1;
+        indent = 0;
+        while (indent < length && (buffer[start + indent] == ' ' || buffer[start + indent] == '\t')) {
+            indent++;
+        }
+        opensValue = indent < length && (buffer[start + indent] == '{' || buffer[start + indent] == '[');
+        return length > 0;
+    }
+
+    /** Ends the last line if the input does not. Returns whether there are more bytes. */
     private boolean refill() throws IOException {
         end -= start;
         System.arraycopy(buffer, start, buffer, 0, end);
         start = 0;
-        if (end >= MAX_LINE_BYTES) {
-            throw new SuretyException(
-                    ErrorCode.TOO_LARGE,
-                    "line " + (line + 1) + " is longer than " + MAX_LINE_BYTES
-                            + " bytes: put each reading on its own line");
-        } else if (end == buffer.length) {
+        if (end == buffer.length) {
             buffer = Arrays.copyOf(buffer, 2 * end);
         }
         int count = in.read(buffer, end, buffer.length - end);

@@ -1,102 +1,150 @@
 package io.surety.server.text;
 
+import io.surety.server.text.TextOptions.DecimalMark;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads decimal text as a scaled integer, exactly. {@link BigDecimal} defines the result; plain numbers skip it. */
 final class Numbers {
     static final int MAX_DIGITS = 19;
+    static final String NOT_A_NUMBER = "is not a number";
+    static final String EXPONENT = "may have lost digits to its exponent: write it out";
 
+    private static final String OUT_OF_RANGE = "is out of range";
+    private static final String TWO_WAYS = Chunk.TWO_WAYS
+            + ", with a decimal mark or a mark between thousands: use the option decimal-comma or decimal-point";
     private static final int MAX_CHARS = 1000;
+    private static final Pattern ANY_FORM = Pattern.compile("[+-]?(\\d++[.,]?\\d*+|[.,]\\d++)([eE][+-]?\\d{1,9})?");
+    private static final Pattern THOUSANDS = Pattern.compile("[+-]?[1-9]\\d{0,2}[.,]\\d{3}");
     private static final long[] POWERS_OF_TEN =
             LongStream.iterate(1, power -> 10 * power).limit(MAX_DIGITS).toArray();
 
-    private final char point;
+    private final DecimalMark stated;
+    /** The mark that needs no second look, or 0 if either could group thousands. */
+    private char plainMark;
 
-    Numbers(boolean decimalComma) {
-        point = decimalComma ? ',' : '.';
+    private boolean eitherMark;
+
+    Numbers(DecimalMark stated) {
+        this.stated = stated;
+        plainMark = stated == DecimalMark.COMMA ? ',' : '.';
     }
 
     static long powerOfTen(int exponent) {
         return POWERS_OF_TEN[exponent];
     }
 
+    /** Unless a mark is stated, takes a comma for one too, as it can be where commas do not separate fields. */
+    void allowCommas(boolean pointsMayGroup) {
+        eitherMark = stated == DecimalMark.UNSTATED;
+        plainMark = eitherMark && pointsMayGroup ? 0 : plainMark;
+    }
+
     /**
-     * The number in text[from, to), which is not empty, times ten to the scale.
+     * Sets {@code values[row]} to the number in text[from, to), which is not empty, times ten to the scale.
      *
      * @param rounding HALF_UP, FLOOR, or UNNECESSARY for an identifier, which must be whole and written out
+     * @return null, or why it cannot be read
      */
-    long parse(char[] text, int from, int to, int scale, RoundingMode rounding) throws BadValueException {
+    @Nullable
+    String parse(char[] text, int from, int to, int scale, RoundingMode rounding, long[] values, int row) {
         long digits = 0;
-        int pointAt = -1;
+        int markAt = -1;
         boolean negative = text[from] == '-';
         int start = negative ? from + 1 : from;
         for (int at = start; at < to; at++) {
             char digit = (char) (text[at] - '0');
             if (digit <= 9) {
                 digits = 10 * digits + digit;
-            } else if (text[at] == point && pointAt < 0) {
-                pointAt = at;
+            } else if (markAt < 0 && (text[at] == '.' || text[at] == ',')) {
+                markAt = at;
             } else {
-                return parseAnyForm(text, from, to, scale, rounding);
+                return "+eE.,".indexOf(text[at]) < 0
+                        ? NOT_A_NUMBER
+                        : parseAnyForm(new String(text, from, to - from), scale, rounding, values, row);
             }
         }
-        int count = pointAt < 0 ? to - start : to - start - 1;
-        int shift = pointAt < 0 ? scale : scale - (to - pointAt - 1);
+        int count = markAt < 0 ? to - start : to - start - 1;
+        int shift = markAt < 0 ? scale : scale - (to - markAt - 1);
         // Nineteen digits cannot wrap past zero, so a negative sum shows every overflow.
         if (count == 0
                 || count > MAX_DIGITS
                 || digits < 0
                 || (shift > 0 && count + shift >= MAX_DIGITS)
-                || (shift < 0 && (negative || shift <= -MAX_DIGITS || rounding == RoundingMode.UNNECESSARY))) {
-            return parseAnyForm(text, from, to, scale, rounding);
+                || (shift < 0 && (shift <= -MAX_DIGITS || !roundsPlainly(negative, rounding)))) {
+            return parseAnyForm(new String(text, from, to - from), scale, rounding, values, row);
         }
-        if (shift >= 0) {
-            return (negative ? -digits : digits) * POWERS_OF_TEN[shift];
+        long size = shift >= 0 ? digits * POWERS_OF_TEN[shift] : divide(digits, POWERS_OF_TEN[-shift], rounding);
+        values[row] = negative ? -size : size;
+        if (markAt < 0 || text[markAt] == plainMark) {
+            return null;
         }
-        long divisor = POWERS_OF_TEN[-shift];
+        return checkMark(text[markAt], to - markAt == 4 && isGrouped(new String(text, from, to - from)));
+    }
+
+    private static boolean roundsPlainly(boolean negative, RoundingMode rounding) {
+        return rounding == RoundingMode.HALF_UP || (rounding == RoundingMode.FLOOR && !negative);
+    }
+
+    private static long divide(long digits, long divisor, RoundingMode rounding) {
         return digits / divisor + (rounding == RoundingMode.HALF_UP && digits % divisor >= divisor / 2 ? 1 : 0);
     }
 
-    private long parseAnyForm(char[] text, int from, int to, int scale, RoundingMode rounding)
-            throws BadValueException {
-        BigDecimal number = toBigDecimal(new String(text, from, to - from));
-        if (rounding == RoundingMode.UNNECESSARY && number.scale() < 0) {
-            throw new BadValueException("may have lost digits to its exponent: write it out");
+    private static boolean isGrouped(String text) {
+        return THOUSANDS.matcher(text).matches();
+    }
+
+    private @Nullable String checkMark(char mark, boolean mayGroup) {
+        if (mark == plainMark) {
+            return null;
+        } else if (eitherMark) {
+            // Whoever writes decimal commas may write points between thousands.
+            plainMark = 0;
+            return mayGroup ? TWO_WAYS : null;
+        }
+        return mark == ','
+                ? "has a comma: if that is the decimal mark, use the option decimal-comma"
+                : "has a point, but the option decimal-comma is set";
+    }
+
+    private @Nullable String parseAnyForm(String text, int scale, RoundingMode rounding, long[] values, int row) {
+        if (text.length() > MAX_CHARS) {
+            return "is too long for a number";
+        }
+        boolean comma = text.indexOf(',') >= 0;
+        boolean point = text.indexOf('.') >= 0;
+        if (!ANY_FORM.matcher(text).matches()) {
+            return comma && point ? "has a comma and a point: save it with no mark between thousands" : NOT_A_NUMBER;
+        }
+        String wrongMark = comma || point ? checkMark(comma ? ',' : '.', isGrouped(text)) : null;
+        if (wrongMark != null) {
+            return wrongMark;
+        }
+        BigDecimal number = new BigDecimal(text.replace(',', '.'));
+        // Spreadsheets and printf round to a few digits, and sign the exponent. Java's 1.8E9 is exact, which does for a
+        // time.
+        if (number.scale() < 0
+                && (rounding == RoundingMode.UNNECESSARY
+                        || (rounding == RoundingMode.FLOOR && text.lastIndexOf('+') > 0))) {
+            return EXPONENT;
         }
         // Rescaling takes time in proportion to the exponent, so absurd ones are settled first.
         long wholeDigits = (long) number.precision() - number.scale() + scale;
         if (number.signum() != 0 && wholeDigits > MAX_DIGITS) {
-            throw new BadValueException("is out of range");
+            return OUT_OF_RANGE;
         }
         BigDecimal scaled = number.signum() == 0 || wholeDigits < 0
                 ? BigDecimal.valueOf(number.signum(), 2)
                 : number.scaleByPowerOfTen(scale);
         if (rounding == RoundingMode.UNNECESSARY && scaled.stripTrailingZeros().scale() > 0) {
-            throw new BadValueException("is not a whole number");
+            return "is not a whole number";
         }
-        try {
-            return scaled.setScale(0, rounding).longValueExact();
-        } catch (ArithmeticException e) {
-            throw new BadValueException("is out of range");
-        }
-    }
-
-    private BigDecimal toBigDecimal(String text) throws BadValueException {
-        if (text.length() > MAX_CHARS) {
-            throw new BadValueException("is too long for a number");
-        }
-        if (point == '.' && text.indexOf(',') >= 0) {
-            throw new BadValueException("has a comma: if that is the decimal mark, use the option decimal-comma");
-        }
-        if (point == ',' && text.indexOf('.') >= 0) {
-            throw new BadValueException("has a point, but the option decimal-comma is set");
-        }
-        try {
-            return new BigDecimal(text.replace(point, '.'));
-        } catch (NumberFormatException e) {
-            throw new BadValueException("is not a number");
-        }
+        BigInteger whole = scaled.setScale(0, rounding).toBigInteger();
+        values[row] = whole.longValue();
+        return whole.bitLength() < Long.SIZE ? null : OUT_OF_RANGE;
     }
 }

@@ -12,8 +12,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects fields into rows and rows into chunks, whatever the format. */
@@ -41,6 +41,8 @@ final class RowBuilder {
     private final long[] filledIn;
 
     private final String[] texts;
+    private final int timeColumn;
+    private final RepeatedTimes repeatedTimes;
 
     private ReadingBatch readings;
     private int[] rowOfReading;
@@ -51,7 +53,13 @@ final class RowBuilder {
     private int reading;
     private long begun;
     private int filled;
+    private boolean open;
     private @Nullable String problem;
+    private int quotedValues;
+    // The last detail with no value in it, which the next row often shares.
+    private int lastColumn;
+    private String lastPredicate = "";
+    private String lastDetail = "";
 
     /** @param textBytes about how long the text is, or 0 if that is not known */
     RowBuilder(StreamSchema schema, TextOptions options, long textBytes) {
@@ -61,7 +69,9 @@ final class RowBuilder {
         parser = new FieldParser(schema, options);
         makeRoom((int) Math.min(textBytes / BYTES_PER_FIELD / columns, MAX_FIRST_CAPACITY));
         filledIn = new long[columns];
-        texts = new String[columns];
+        texts = new String[columns + 1];
+        timeColumn = schema.timeColumn();
+        repeatedTimes = new RepeatedTimes(options.repeatedHour() == TextOptions.RepeatedHour.NEWEST_FIRST);
         constants = new char[columns][];
         for (int column = 0; column < columns; column++) {
             columnsByName.put(name(column).toLowerCase(Locale.ROOT), column);
@@ -83,6 +93,37 @@ final class RowBuilder {
         return schema.columns().get(column).name();
     }
 
+    int timeColumn() {
+        return timeColumn;
+    }
+
+    /** See {@link Numbers#allowCommas}. */
+    void allowDecimalCommas(boolean pointsMayGroup) {
+        parser.numbers.allowCommas(pointsMayGroup);
+    }
+
+    /** Where text[from, to) starts without its leading spaces. */
+    static int skipSpaces(char[] text, int from, int to) {
+        int at = from;
+        while (at < to && isSpace(text[at])) {
+            at++;
+        }
+        return at;
+    }
+
+    /** Where text[from, to) ends without its trailing spaces. */
+    static int trimSpaces(char[] text, int from, int to) {
+        int at = to;
+        while (at > from && isSpace(text[at - 1])) {
+            at--;
+        }
+        return at;
+    }
+
+    private static boolean isSpace(char character) {
+        return character <= ' ' || character == 0xA0;
+    }
+
     int columnCount() {
         return filledIn.length;
     }
@@ -102,6 +143,7 @@ final class RowBuilder {
             rowOfReading = Arrays.copyOf(rowOfReading, lineOfRow.length);
         }
         begun++;
+        open = true;
         lineOfRow[rows] = line;
         reading = readings.addRow();
         rowOfReading[reading] = rows;
@@ -128,63 +170,78 @@ final class RowBuilder {
     }
 
     void set(int column, char[] text, int from, int to) {
+        boolean twice = filledIn[column] == begun;
         if (options.keepText()) {
-            texts[column] = new String(text, from, to - from);
+            texts[column] = twice ? "" : new String(text, from, to - from);
         }
-        if (filledIn[column] == begun) {
+        if (twice) {
             refuse(column, "is given twice");
         }
         filledIn[column] = begun;
         filled++;
-        try {
-            parser.parse(text, from, to, readings, reading, column);
-        } catch (BadValueException e) {
-            refuseValue(column, new String(text, from, to - from), e);
+        String cause = parser.parse(text, from, to, readings, reading, column);
+        if (cause != null && problem == null) {
+            boolean quote = from < to && quotedValues < INVALID_ROWS_QUOTED;
+            quotedValues += quote ? 1 : 0;
+            refuse(column, quote ? quoted(new String(text, from, to - from)) + " " + cause : cause);
         }
-    }
-
-    private void refuseValue(int column, String text, BadValueException cause) {
-        boolean quote = !text.isEmpty() && invalid.size() < INVALID_ROWS_QUOTED;
-        refuse(column, (quote ? quoted(text) + " " : "") + cause.getMessage());
     }
 
     /** Makes the row invalid, unless it already is. */
     void refuse(int column, String predicate) {
         if (problem == null) {
-            problem = "column " + name(column) + ": " + predicate;
+            if (column != lastColumn || !predicate.equals(lastPredicate)) {
+                lastColumn = column;
+                lastPredicate = predicate;
+                lastDetail = "column " + name(column) + ": " + predicate;
+            }
+            problem = lastDetail;
         }
     }
 
-    /** Makes the row invalid for its shape, which explains any bad field too. */
-    void refuseRow(String cause) {
+    /** Makes the row invalid for its shape, which explains any bad field too. Its fields mean nothing, so its line is kept. */
+    void refuseRow(String cause, String line) {
         problem = cause;
+        Arrays.fill(texts, "");
+        texts[columnCount()] = line;
     }
 
-    /** The columns that the row has not filled so far. */
-    List<String> unfilled() {
-        return IntStream.range(0, columnCount())
-                .filter(column -> filledIn[column] != begun)
-                .mapToObj(this::name)
-                .toList();
+    /** The names of the columns that the row has not filled so far, with commas between them. */
+    String unfilled() {
+        StringJoiner names = new StringJoiner(", ");
+        for (int column = 0; column < filledIn.length; column++) {
+            if (filledIn[column] != begun) {
+                names.add(name(column));
+            }
+        }
+        return names.toString();
     }
 
     void end() {
-        if (problem == null && filled < columnCount()) {
-            problem = "column " + unfilled().getFirst() + ": is missing";
+        for (int column = 0; problem == null && filled < columnCount(); column++) {
+            if (filledIn[column] != begun) {
+                refuse(column, "is missing");
+            }
         }
         if (problem != null) {
             readings.truncate(reading);
             invalid.add(new Verdicts.Run(rows, rows, Verdict.INVALID, problem));
+        } else if (parser.times.repeatMs() != 0) {
+            repeatedTimes.place(readings, reading, parser.times.repeatMs());
         }
         if (options.keepText()) {
             textOfRow.add(List.of(texts));
         }
+        open = false;
         rows++;
     }
 
-    /** Drops a row that turned out to be blank. */
+    /** Drops the row that has been begun, if any. */
     void cancel() {
-        readings.truncate(reading);
+        if (open) {
+            readings.truncate(reading);
+            open = false;
+        }
     }
 
     Chunk takeChunk() {
@@ -213,11 +270,9 @@ final class RowBuilder {
             throw new SuretyException(ErrorCode.BAD_REQUEST, "the stream has no column " + quoted(name) + " to set");
         }
         constants[column] = value.toCharArray();
-        try {
-            parser.parse(value.toCharArray(), 0, value.length(), new ReadingBatch(schema, 1), 0, column);
-        } catch (BadValueException e) {
-            throw new SuretyException(
-                    ErrorCode.BAD_REQUEST, "column " + name + ": " + quoted(value) + " " + e.getMessage());
+        String cause = parser.parse(value.toCharArray(), 0, value.length(), new ReadingBatch(schema, 1), 0, column);
+        if (cause != null) {
+            throw new SuretyException(ErrorCode.BAD_REQUEST, "column " + name + ": " + quoted(value) + " " + cause);
         }
     }
 }

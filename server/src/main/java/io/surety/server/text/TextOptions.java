@@ -14,10 +14,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param charset of a file with no byte-order mark
  * @param columns names for the fields of a file with no header; empty if it has one
- * @param separator a space stands for any number of spaces
+ * @param separator null to tell it from the first line; a space stands for any number of spaces
  * @param skipLines lines above the header
  * @param timeFormat a {@link java.time.format.DateTimeFormatter} pattern, in place of ISO 8601 and epoch numbers
  * @param timeZone in place of the stream's
+ * @param repeatedHour null if the user has not said
  * @param constants text for the columns that the rows lack
  * @param autoSequence whether the sequence column is the line number, which is the same whenever the file is loaded
  * @param keepText whether chunks keep each row's text, to report refused rows with
@@ -25,31 +26,66 @@ import org.jspecify.annotations.Nullable;
 public record TextOptions(
         Charset charset,
         List<String> columns,
-        char separator,
+        @Nullable Character separator,
         int skipLines,
-        boolean decimalComma,
+        DecimalMark decimalMark,
         @Nullable String timeFormat,
         @Nullable ZoneId timeZone,
+        @Nullable RepeatedHour repeatedHour,
         Map<String, String> constants,
         boolean autoSequence,
         boolean keepText) {
-    public static final TextOptions DEFAULTS =
-            new TextOptions(StandardCharsets.UTF_8, List.of(), ',', 0, false, null, null, Map.of(), false, false);
+    public static final TextOptions DEFAULTS = new TextOptions(
+            StandardCharsets.UTF_8, List.of(), null, 0, DecimalMark.UNSTATED, null, null, null, Map.of(), false, false);
+
+    /** What stands between a number's whole part and its fraction. */
+    public enum DecimalMark {
+        UNSTATED,
+        POINT,
+        COMMA;
+
+        public static DecimalMark of(boolean point, boolean comma) {
+            if (point && comma) {
+                throw bad("give decimal-point or decimal-comma, not both");
+            }
+            return point ? POINT : comma ? COMMA : UNSTATED;
+        }
+    }
+
+    /** The order of each key's rows, which tells apart the two hours that share local times when the clocks go back. */
+    public enum RepeatedHour {
+        OLDEST_FIRST,
+        NEWEST_FIRST,
+        REFUSE;
+
+        public static @Nullable RepeatedHour named(@Nullable String name) {
+            return switch (name) {
+                case null -> null;
+                case "oldest-first" -> OLDEST_FIRST;
+                case "newest-first" -> NEWEST_FIRST;
+                case "refuse" -> REFUSE;
+                default -> throw bad("repeated-hour must be oldest-first, newest-first or refuse, not '" + name + "'");
+            };
+        }
+    }
 
     /** The separator that a person means by one character or its name. */
-    public static char separator(String name) {
+    public static @Nullable Character separator(@Nullable String name) {
         return switch (name) {
+            case null -> null;
             case "tab", "\\t" -> '\t';
             case "space" -> ' ';
             case "semicolon" -> ';';
             default -> {
                 if (name.length() != 1 || "\"\r\n".contains(name)) {
-                    throw new SuretyException(
-                            ErrorCode.BAD_REQUEST,
-                            "separator must be one character, or tab, space or semicolon, not '" + name + "'");
+                    throw bad("separator must be one character, or tab, space or semicolon, not '" + name + "'");
                 }
                 yield name.charAt(0);
             }
         };
+    }
+
+    private static SuretyException bad(String detail) {
+        return new SuretyException(ErrorCode.BAD_REQUEST, detail);
     }
 }

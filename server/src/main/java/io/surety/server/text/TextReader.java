@@ -15,15 +15,16 @@ public interface TextReader {
         NDJSON
     }
 
-    static TextReader open(Format format, InputStream in, StreamSchema schema, TextOptions options) {
+    static TextReader open(Format format, InputStream in, StreamSchema schema, TextOptions options) throws IOException {
         return open(format, in, 0, schema, options);
     }
 
     /** For a text of about so many bytes, from which the first chunk is sized. */
-    static TextReader open(Format format, InputStream in, long bytes, StreamSchema schema, TextOptions options) {
+    static TextReader open(Format format, InputStream in, long bytes, StreamSchema schema, TextOptions options)
+            throws IOException {
         RowBuilder rows = new RowBuilder(schema, options, bytes);
         return switch (format) {
-            case CSV -> new CsvReadings(in, rows, options);
+            case CSV -> new CsvReadings(new Lines(Decoding.rows(in, options.charset())), rows, options);
             case NDJSON -> new NdjsonReadings(in, rows, NdjsonReadings.STREAM_BUFFER_BYTES);
         };
     }
@@ -32,7 +33,11 @@ public interface TextReader {
     static TextReader ofMessage(Format format, byte[] message, StreamSchema schema) {
         RowBuilder rows = new RowBuilder(schema, TextOptions.DEFAULTS, message.length);
         return switch (format) {
-            case CSV -> new CsvReadings(new String(message, StandardCharsets.UTF_8), rows);
+            case CSV -> {
+                String text = new String(message, StandardCharsets.UTF_8);
+                yield new CsvReadings(
+                        new Lines(text.startsWith("\uFEFF") ? text.substring(1) : text), rows, TextOptions.DEFAULTS);
+            }
             case NDJSON -> new NdjsonReadings(new ByteArrayInputStream(message), rows, message.length + 1);
         };
     }

@@ -1,80 +1,92 @@
 package io.surety.server.text;
 
-import io.surety.protocol.ErrorCode;
 import io.surety.protocol.StreamSchema;
-import io.surety.protocol.SuretyException;
+import io.surety.server.text.TextOptions.RepeatedHour;
 import java.math.RoundingMode;
-import java.time.DateTimeException;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.ResolverStyle;
-import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
+import java.time.zone.ZoneOffsetTransition;
 import java.util.HashMap;
-import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads times as epoch milliseconds. Finer digits are dropped, so that a reading stays in its own second. */
 final class Times {
-    private static final DateTimeFormatter ISO = new DateTimeFormatterBuilder()
-            .parseCaseInsensitive()
-            .appendPattern("[uuuu-MM-dd['T'][' ']HH:mm[:ss]][uuuuMMdd'T'HHmm[ss]][' ']")
-            .parseLenient()
-            .optionalStart()
-            .appendOffset("+HH", "Z")
-            .toFormatter(Locale.ROOT)
-            .withResolverStyle(ResolverStyle.STRICT);
+    private static final String NO_TIME =
+            Numbers.NOT_A_NUMBER + ", and not an ISO 8601 time: use the option time-format";
     private static final int MAX_CACHED = 4096;
     private static final int MAX_CHARS = 100;
 
+    /** What a text means. If the clocks show it twice, this is the first time, and the second is {@code repeatMs} later. */
+    private record Meaning(
+            long timeMs, long repeatMs, @Nullable String problem) {
+        Meaning(LocalDateTime local, ZoneOffset offset, long repeatMs) {
+            this(local.toInstant(offset).toEpochMilli(), repeatMs, null);
+        }
+
+        Meaning(String problem) {
+            this(0, 0, problem);
+        }
+    }
+
     private final Numbers numbers;
     private final int unitScale;
-    private final @Nullable String pattern;
-    private final DateTimeFormatter formatter;
+    private final @Nullable RepeatedHour repeatedHour;
+    private final TimeFormat format;
     private final @Nullable ZoneId zone;
     // java.time takes longer than a whole row may, and many readings share each second.
-    private final Map<String, Long> cache = new HashMap<>();
+    private final Map<String, Meaning> cache = new HashMap<>();
     private final char[] wholeSecond = new char[MAX_CHARS];
+    private long repeatMs;
 
     Times(StreamSchema schema, TextOptions options, Numbers numbers) {
         this.numbers = numbers;
         unitScale = (int) Math.round(Math.log10((double) schema.timeUnitNanos() / 1_000_000));
-        pattern = options.timeFormat();
-        formatter = pattern == null ? ISO : compile(pattern);
+        repeatedHour = options.repeatedHour();
+        format = options.timeFormat() == null ? TimeFormat.ISO : TimeFormat.of(options.timeFormat());
         zone = options.timeZone() != null || schema.timeZone() == null
                 ? options.timeZone()
                 : ZoneId.of(schema.timeZone());
     }
 
-    long parse(char[] text, int from, int to) throws BadValueException {
+    /** Sets {@code timesMs[row]} and returns null, or returns why the text cannot be read. */
+    @Nullable
+    String parse(char[] text, int from, int to, long[] timesMs, int row) {
+        repeatMs = 0;
         if (to - from > MAX_CHARS) {
-            throw new BadValueException("is too long for a time");
+            return "is too long for a time";
+        } else if (!format.isIso()) {
+            return lookUp(new String(text, from, to - from), 0, timesMs, row);
+        } else if (to - from >= 10 && (text[from + 4] == '-' || text[from + 8] == 'T')) {
+            // The extended form has a dash after its year, and the basic form a T after its day.
+            return parseIso(text, from, to, timesMs, row);
         }
-        if (pattern != null) {
-            return lookUp(new String(text, from, to - from));
-        }
-        // The extended form has a dash after its year, and the basic form a T after its day.
-        if (to - from > 10 && (text[from + 4] == '-' || text[from + 8] == 'T')) {
-            return parseIso(text, from, to);
-        }
-        try {
-            return numbers.parse(text, from, to, unitScale, RoundingMode.FLOOR);
-        } catch (BadValueException e) {
-            throw new BadValueException(e.getMessage()
-                    + ", and not an ISO 8601 time: check the stream's time_unit, or use the option time-format");
-        }
+        String problem = numbers.parse(text, from, to, unitScale, RoundingMode.FLOOR, timesMs, row);
+        return problem == null ? null : explain(problem);
     }
 
-    private long parseIso(char[] text, int from, int to) throws BadValueException {
+    /** How long after the time just read the clocks show it again; 0 if they do not. */
+    long repeatMs() {
+        return repeatMs;
+    }
+
+    private static String explain(String problem) {
+        if (problem.equals(Numbers.NOT_A_NUMBER)) {
+            return NO_TIME;
+        }
+        return problem.equals(Numbers.EXPONENT)
+                ? problem
+                : problem + ", and not an ISO 8601 time: check the stream's time_unit, or use the option time-format";
+    }
+
+    private @Nullable String parseIso(char[] text, int from, int to, long[] timesMs, int row) {
         int pointAt = from + (text[from + 4] == '-' ? "0000-00-00T00:00:00".length() : "00000000T000000".length());
         if (pointAt + 1 >= to || (text[pointAt] != '.' && text[pointAt] != ',') || !isDigit(text[pointAt + 1])) {
-            return lookUp(new String(text, from, to - from));
+            return lookUp(new String(text, from, to - from), 0, timesMs, row);
         }
         int milliseconds = 0;
         int at = pointAt + 1;
@@ -83,65 +95,60 @@ final class Times {
         }
         System.arraycopy(text, from, wholeSecond, 0, pointAt - from);
         System.arraycopy(text, at, wholeSecond, pointAt - from, to - at);
-        return lookUp(new String(wholeSecond, 0, pointAt - from + to - at)) + milliseconds;
+        return lookUp(new String(wholeSecond, 0, pointAt - from + to - at), milliseconds, timesMs, row);
     }
 
-    private long lookUp(String text) throws BadValueException {
-        Long time = cache.get(text);
-        if (time == null) {
+    private @Nullable String lookUp(String text, int extraMs, long[] timesMs, int row) {
+        Meaning meaning = cache.get(text);
+        if (meaning == null) {
             if (cache.size() == MAX_CACHED) {
                 cache.clear();
             }
-            time = resolve(text);
-            cache.put(text, time);
+            meaning = resolve(text);
+            cache.put(text, meaning);
         }
-        return time;
+        timesMs[row] = meaning.timeMs + extraMs;
+        repeatMs = meaning.repeatMs;
+        return meaning.problem;
     }
 
-    private long resolve(String text) throws BadValueException {
-        try {
-            TemporalAccessor parsed = formatter.parse(pattern == null ? text.replace(" UTC", "Z") : text);
-            LocalDateTime local = LocalDateTime.from(parsed);
-            ZoneOffset offset = parsed.query(TemporalQueries.offset());
-            ZoneId named = parsed.query(TemporalQueries.zoneId());
-            return local.toInstant(offset != null ? offset : offsetOf(local, named != null ? named : zone))
-                    .toEpochMilli();
-        } catch (DateTimeException | ArithmeticException e) {
-            throw new BadValueException(
-                    pattern == null
-                            ? "is not a valid ISO 8601 date and time: for another form, use the option time-format"
-                            : "is not a valid date and time in the format " + pattern);
+    private Meaning resolve(String text) {
+        TemporalAccessor parsed = format.parse(text);
+        LocalDateTime local = parsed == null ? null : format.localTime(parsed);
+        if (parsed == null || local == null) {
+            return new Meaning(format.mismatch());
         }
+        ZoneOffset offset = parsed.query(TemporalQueries.offset());
+        ZoneId named = parsed.query(TemporalQueries.zoneId());
+        if (offset != null) {
+            return new Meaning(local, offset, 0);
+        } else if (named == null || ZoneNames.isId(named, text)) {
+            return inZone(local, named == null ? zone : named, parsed.query(TemporalQueries.localTime()) == null);
+        }
+        Set<ZoneOffset> offsets = ZoneNames.offsetsNamedIn(text, local, zone);
+        return offsets.size() == 1
+                ? new Meaning(local, offsets.iterator().next(), 0)
+                : new Meaning("has a zone name that more than one zone uses: say which with the option time-zone");
     }
 
-    private static ZoneOffset offsetOf(LocalDateTime local, @Nullable ZoneId zone) throws BadValueException {
+    private Meaning inZone(LocalDateTime local, @Nullable ZoneId zone, boolean wholeDay) {
         if (zone == null) {
-            throw new BadValueException(
-                    "has no offset: add one, give the stream a time_zone, or use the option time-zone");
+            return new Meaning("has no offset: add one, give the stream a time_zone, or use the option time-zone");
         }
-        List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
-        if (offsets.size() != 1) {
-            throw new BadValueException((offsets.isEmpty() ? "does not exist in " : "occurs twice in ") + zone
-                    + ", whose clocks change then: give its offset");
+        ZoneOffsetTransition change = zone.getRules().getTransition(local);
+        if (change == null || wholeDay) {
+            return new Meaning(local, zone.getRules().getOffset(local), 0);
+        } else if (change.isGap()) {
+            return new Meaning("does not exist in " + zone + ", whose clocks change then: give its offset");
+        } else if (repeatedHour == null || repeatedHour == RepeatedHour.REFUSE) {
+            return new Meaning("occurs twice in " + zone + ", whose clocks go back then"
+                    + (repeatedHour == null ? ", so it " + Chunk.TWO_WAYS + ": use the option repeated-hour" : ""));
         }
-        return offsets.getFirst();
+        return new Meaning(
+                local, change.getOffsetBefore(), -change.getDuration().toMillis());
     }
 
     private static boolean isDigit(char character) {
         return character >= '0' && character <= '9';
-    }
-
-    private static DateTimeFormatter compile(String pattern) {
-        try {
-            // Strict resolving refuses 31 February, and needs an era to accept the usual yyyy.
-            return new DateTimeFormatterBuilder()
-                    .parseCaseInsensitive()
-                    .appendPattern(pattern)
-                    .parseDefaulting(ChronoField.ERA, 1)
-                    .toFormatter(Locale.ENGLISH)
-                    .withResolverStyle(ResolverStyle.STRICT);
-        } catch (IllegalArgumentException e) {
-            throw new SuretyException(ErrorCode.BAD_REQUEST, "time-format '" + pattern + "': " + e.getMessage());
-        }
     }
 }

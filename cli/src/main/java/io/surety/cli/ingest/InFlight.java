@@ -1,0 +1,55 @@
+package io.surety.cli.ingest;
+
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdicts;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+
+/** Lets a bounded number of batches await their verdicts, and reports those in order. */
+final class InFlight {
+    private static final int MAX_PENDING_ROWS = 500_000;
+    private static final int MAX_PENDING_BATCHES = 50_000;
+
+    private record Pending(Batch batch, CompletableFuture<Verdicts> verdicts, Consumer<Verdicts> listener) {}
+
+    private final Report report;
+    private final ArrayDeque<Pending> pending = new ArrayDeque<>();
+    private int pendingRows;
+
+    InFlight(Report report) {
+        this.report = report;
+    }
+
+    /** The listener is called on the caller's thread, in this call or a later one. */
+    void add(Batch batch, CompletableFuture<Verdicts> verdicts, Consumer<Verdicts> listener) throws IOException {
+        pending.add(new Pending(batch, verdicts, listener));
+        pendingRows += batch.size();
+        while (pendingRows > MAX_PENDING_ROWS
+                || pending.size() > MAX_PENDING_BATCHES
+                || (!pending.isEmpty() && pending.getFirst().verdicts().isDone())) {
+            reportOldest();
+        }
+    }
+
+    /** Returns once every batch has been reported. */
+    void drain() throws IOException {
+        while (!pending.isEmpty()) {
+            reportOldest();
+        }
+    }
+
+    private void reportOldest() throws IOException {
+        Pending oldest = pending.remove();
+        pendingRows -= oldest.batch().size();
+        try {
+            Verdicts verdicts = oldest.verdicts().join();
+            oldest.listener().accept(verdicts);
+            report.add(oldest.batch(), verdicts);
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof SuretyException cause ? cause : e;
+        }
+    }
+}

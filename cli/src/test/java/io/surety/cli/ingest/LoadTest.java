@@ -1,0 +1,264 @@
+package io.surety.cli.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.surety.protocol.Column;
+import io.surety.protocol.ColumnType;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.Verdict;
+import io.surety.protocol.Verdicts;
+import io.surety.server.text.Chunk;
+import io.surety.server.text.TextOptions;
+import io.surety.server.text.TextReader;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LoadTest {
+    private static final StreamSchema SCHEMA = new StreamSchema(
+            List.of(
+                    new Column("ts", ColumnType.TIMESTAMP),
+                    new Column("id", ColumnType.VARCHAR),
+                    new Column("load", ColumnType.decimal(9, 3))),
+            0,
+            List.of(1),
+            -1,
+            1_000_000_000,
+            null,
+            5000,
+            10_000,
+            600_000);
+    private static final TextOptions OPTIONS = new TextOptions(
+            UTF_8, List.of(), null, 0, TextOptions.DecimalMark.UNSTATED, null, null, null, Map.of(), false, true);
+    private static final String HEADER = "ts,id,load\n";
+    private static final long START = 1_700_000_000;
+
+    private record Reading(long timeMs, String id, long load) {}
+
+    /** Remembers nothing of a closed second. */
+    private static final class ManualStream implements Destination {
+        final List<Reading> saved = new ArrayList<>();
+        final Set<String> identities = new HashSet<>();
+
+        @Nullable
+        Long clockMs;
+
+        long closedMs;
+        int movesLeft = Integer.MAX_VALUE;
+
+        @Override
+        public CompletableFuture<Verdicts> send(ReadingBatch batch) {
+            Verdicts.Builder verdicts = new Verdicts.Builder();
+            long nowMs = Objects.requireNonNull(clockMs);
+            for (int row = 0; row < batch.size(); row++) {
+                long timeMs = batch.longs(0)[row];
+                if (StreamSchema.slideOf(timeMs) <= SCHEMA.closedThrough(nowMs)) {
+                    verdicts.add(row, Verdict.LATE, "closed");
+                } else if (timeMs > nowMs + SCHEMA.aheadMs()) {
+                    verdicts.add(row, Verdict.FUTURE, "ahead");
+                } else if (identities.add(timeMs + " " + batch.strings(1)[row])) {
+                    saved.add(new Reading(timeMs, batch.strings(1)[row], batch.longs(2)[row]));
+                } else {
+                    verdicts.add(row, Verdict.CONFLICT, "taken");
+                }
+            }
+            return CompletableFuture.completedFuture(verdicts.build(batch.size()));
+        }
+
+        @Override
+        public void flush() {}
+
+        @Override
+        public void advanceClock(long nowMs) throws InterruptedException {
+            assertThat(nowMs).isGreaterThan(clockMs == null ? Long.MIN_VALUE : clockMs);
+            clockMs = nowMs;
+            if (--movesLeft == 0) {
+                throw new InterruptedException();
+            }
+        }
+
+        @Override
+        public void closeWindows(long timeMs) {
+            closedMs = timeMs;
+        }
+    }
+
+    @TempDir
+    Path directory;
+
+    private final ManualStream stream = new ManualStream();
+    private final StringWriter refused = new StringWriter();
+    private final List<String> notes = new ArrayList<>();
+    private @Nullable Duration maxGap;
+
+    /** Sorts in so little memory that a few thousand rows fill hundreds of runs. */
+    private String replay(String... files) throws IOException, InterruptedException {
+        Replay.Settings settings =
+                new Replay.Settings(maxGap, false, 2000, directory, Instant.ofEpochSecond(1_800_000_000), notes::add);
+        VerdictLog log = new VerdictLog(directory.resolve("log"), notes::add);
+        try (Report report = new Report(SCHEMA, List.of("a", "b", "c"), refused);
+                Load load = new Replay(SCHEMA, stream.clockMs, stream, report, log, settings)) {
+            for (int file = 0; file < files.length; file++) {
+                InputStream in = new ByteArrayInputStream(files[file].getBytes(UTF_8));
+                TextReader reader = TextReader.open(TextReader.Format.CSV, in, SCHEMA, OPTIONS);
+                for (Chunk chunk = reader.read(4); chunk.rows() > 0; chunk = reader.read(4)) {
+                    load.add(file, chunk);
+                }
+            }
+            load.finish();
+            return report.summary();
+        }
+    }
+
+    private static String file(Stream<Long> secondsAfterStart) {
+        return secondsAfterStart.map(second -> (START + second) + ",a,1\n").collect(Collectors.joining("", HEADER, ""));
+    }
+
+    @Test
+    void rowsInAnyOrderAreSavedAndTheEarlierLineWins() throws IOException, InterruptedException {
+        Random random = new Random(1);
+        List<Reading> winners = new ArrayList<>();
+        Set<String> seen = new HashSet<>();
+        String[] files = new String[3];
+        for (int file = 0; file < files.length; file++) {
+            StringBuilder text = new StringBuilder(HEADER);
+            for (int row = 0; row < 2000; row++) {
+                Reading reading = new Reading(
+                        1000 * (START + random.nextInt(2000)), "é" + random.nextInt(3), 1000L * (file * 2000 + row));
+                text.append(reading.timeMs / 1000 + "," + reading.id + "," + reading.load / 1000 + "\n");
+                if (seen.add(reading.timeMs + reading.id)) {
+                    winners.add(reading);
+                }
+            }
+            files[file] = text.toString();
+        }
+        assertThat(replay(files)).contains("conflict").doesNotContain("late", "future");
+        winners.sort(Comparator.comparingLong(Reading::timeMs));
+        assertThat(stream.saved).isEqualTo(winners);
+        assertThat(stream.closedMs).isEqualTo(winners.getLast().timeMs);
+        assertThat(refused.toString().lines().skip(1).map(line -> line.split(",", -1)))
+                .hasSize(6000 - winners.size())
+                .allMatch(row ->
+                        Integer.parseInt(row[2]) == (row[3].charAt(0) - 'a') * 2000 + Integer.parseInt(row[4]) - 2);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            0 172800 1 2 3 4 5             | 6 | 1 future, first at a line 3
+            0 1 2 3 4 172800               | 6 |
+            -1699999988 0 1 2 3 4          | 5 | 1 late, first at a line 2
+            31536000 0 1                   | 2 | 1 future, first at a line 2
+            0 1 2 999999999 999999998      | 3 | 2 future
+            0 2600000 5200000 7900000 10500000 13000000 | 6 |
+            -2600000 0 1 2 3 4             | 6 |
+            10800 7200 3600 0              | 4 |
+            """)
+    void theClockFollowsTheDataAndNoWrongClock(String seconds, int saved, @Nullable String refusal)
+            throws IOException, InterruptedException {
+        assertThat(replay(file(Stream.of(seconds.split(" ")).map(Long::valueOf))))
+                .startsWith(saved + " saved")
+                .contains(refusal == null ? "0 refused" : refusal);
+        assertThat(stream.closedMs).isEqualTo(stream.saved.getLast().timeMs);
+    }
+
+    @Test
+    void rowsBeyondAGapCanBeLoadedAfterwards() throws IOException, InterruptedException {
+        String text = file(Stream.of(0L, 100L, 200L, 300L, 2_000_000L));
+        assertThat(replay(text)).startsWith("4 saved, 0 duplicate, 1 refused");
+        assertThat(notes).singleElement().asString().contains("--max-gap-days");
+        maxGap = Duration.ofDays(30);
+        assertThat(replay(text)).startsWith("1 saved, 4 duplicate, 0 refused");
+    }
+
+    @Test
+    void aResumedLoadKnowsWhatWasSavedAndClaimsNothingElse() throws IOException, InterruptedException {
+        String text = file(IntStream.range(0, 100).mapToObj(row -> 60L * row)) + START + ",a,2\n";
+        stream.movesLeft = 41;
+        assertThatThrownBy(() -> replay(text)).isInstanceOf(InterruptedException.class);
+        assertThat(replay(text)).startsWith("60 saved, 40 duplicate, 1 refused").contains("1 conflict");
+        assertThat(replay(text + (START + 9000) + ",a,1\n")).startsWith("1 saved, 100 duplicate, 1 refused");
+        assertThat(replay(text.replace(",a,", ",b,"))).startsWith("0 saved, 0 duplicate, 101 refused");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            20260301;a;1       | dates such as 1970-08-23
+            1700000000000;a;1  | centuries away
+            1700000000;a;1,500 | a line 2: column load: '1,500' could be read two ways
+            """)
+    void aFileThatMayBeMisreadLeavesTheClockAlone(String row, String message) {
+        assertThatThrownBy(() -> replay("ts;id;load\n" + row)).hasMessageContaining(message);
+        assertThat(stream.clockMs).isNull();
+    }
+
+    @Test
+    void refusedRowsKeepTheirTextAndAreRefusedAgainAsTheyAre() throws IOException, InterruptedException {
+        assertThat(replay(HEADER + "100,a,2\n\n100,b,1,5\n100,c,x\n100,d,\"41\"5\n"))
+                .startsWith("1 saved, 0 duplicate, 3 refused");
+        String written = refused.toString();
+        assertThat(written.lines())
+                .satisfiesExactly(
+                        line -> assertThat(line)
+                                .isEqualTo(
+                                        "ts,id,load,refused_file,refused_line,refused_reason,refused_detail,refused_text"),
+                        line -> assertThat(line).startsWith(",,,a,4,invalid,").endsWith(",\"100,b,1,5\""),
+                        line -> assertThat(line).isEqualTo("100,c,x,a,5,invalid,column load: 'x' is not a number,"),
+                        line -> assertThat(line).startsWith(",,,a,6,invalid,").endsWith(",\"100,d,\"\"41\"\"5\""));
+        assertThat(replay(written)).startsWith("0 saved, 0 duplicate, 3 refused");
+    }
+
+    @Test
+    void aFilesPathGivesColumns() {
+        Source source = new Source("data/house_12/fridge (2).csv.gz");
+        assertThat(source.columnsInPath("house_{home}/{plug} (*).csv*"))
+                .isEqualTo(Map.of("home", "12", "plug", "fridge"));
+        assertThatThrownBy(() -> source.columnsInPath("{plug}.txt")).hasMessageContaining("does not match");
+    }
+
+    @Test
+    void aDamagedLaterGzipMemberIsAnErrorAndNotTheEnd() throws IOException {
+        Path file = directory.resolve("in.csv.gz");
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
+            out.write("100,1\n".getBytes(UTF_8));
+        }
+        byte[] member = Files.readAllBytes(file);
+        Files.write(file, member, StandardOpenOption.APPEND);
+        try (InputStream in = new Source(file.toString()).open()) {
+            assertThat(in).hasContent("100,1\n100,1\n");
+        }
+        member[0] ^= 1;
+        Files.write(file, member, StandardOpenOption.APPEND);
+        try (InputStream in = new Source(file.toString()).open()) {
+            assertThatIOException().isThrownBy(in::readAllBytes);
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package io.surety.server.text;
+
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import java.io.IOException;
+import java.io.Reader;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Passes text to a parser, and keeps its current record, so that reading can go back to any line of that. */
+final class Lines extends Reader {
+    static final int MAX_RECORD_CHARS = 1 << 20;
+
+    private static final int FIRST_CAPACITY = 1 << 13;
+
+    /** A record has run on past the limit. It may be one long line, or a quote that never closes. */
+    static final class TooLongException extends IOException {}
+
+    private final @Nullable Reader in;
+    private char[] text;
+    private int end;
+    /** Where the parser reads next. */
+    private int next;
+
+    private long firstLine = 1;
+    /** Where {@link #firstLine} starts, or the line feed just before that if {@link #afterReturn}. */
+    private int start;
+
+    private boolean afterReturn;
+    private long keptLine = 1;
+
+    Lines(Reader in) {
+        this.in = in;
+        text = new char[FIRST_CAPACITY];
+    }
+
+    Lines(String whole) {
+        in = null;
+        text = whole.toCharArray();
+        end = text.length;
+    }
+
+    /** Lets go of the lines before this one. */
+    void keepFrom(long line) {
+        keptLine = line;
+    }
+
+    /** A line that has been kept or is yet to come, without its ending; null past the last. Lines count from 1. */
+    @Nullable
+    String get(long line) throws IOException {
+        keptLine = line;
+        try {
+            while (!reachKeptLine()) {
+                if (!fill()) {
+                    return null;
+                }
+            }
+            int length = 0;
+            while ((start + length < end || fill()) && text[start + length] != '\n' && text[start + length] != '\r') {
+                length++;
+            }
+            return new String(text, start, length);
+        } catch (TooLongException e) {
+            throw new SuretyException(
+                    ErrorCode.TOO_LARGE, "line " + firstLine + " is longer than " + MAX_RECORD_CHARS + " characters");
+        }
+    }
+
+    /** Has the next read start with this line. */
+    void rewindTo(long line) throws IOException {
+        next = get(line) == null ? end : start;
+    }
+
+    /** What is left to read, if it is all in memory. */
+    @Nullable
+    String rest() {
+        return in == null ? new String(text, next, end - next) : null;
+    }
+
+    @Override
+    public int read(char[] into, int offset, int length) throws IOException {
+        if (next == end && !fill()) {
+            return -1;
+        }
+        int count = Math.min(length, end - next);
+        System.arraycopy(text, next, into, offset, count);
+        next += count;
+        return count;
+    }
+
+    @Override
+    public void close() {}
+
+    /** Moves the start on, and returns whether the kept line's first character is there. */
+    private boolean reachKeptLine() {
+        int at = start;
+        long line = firstLine;
+        boolean returned = afterReturn;
+        for (; at < end && (line < keptLine || (returned && text[at] == '\n')); at++) {
+            line += text[at] == '\r' || (text[at] == '\n' && !returned) ? 1 : 0;
+            returned = text[at] == '\r';
+        }
+        start = at;
+        firstLine = line;
+        afterReturn = returned;
+        return at < end;
+    }
+
+    private boolean fill() throws IOException {
+        if (in == null) {
+            return false;
+        }
+        reachKeptLine();
+        if (start > 0) {
+            System.arraycopy(text, start, text, 0, end - start);
+            end -= start;
+            next = Math.max(0, next - start);
+            start = 0;
+        }
+        if (end >= MAX_RECORD_CHARS) {
+            throw new TooLongException();
+        } else if (end == text.length) {
+            text = Arrays.copyOf(text, 2 * end);
+        }
+        int count = in.read(text, end, text.length - end);
+        end += Math.max(0, count);
+        return count > 0;
+    }
+}
