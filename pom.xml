@@ -198,6 +198,12 @@
         <version>1.42.0</version>
       </dependency>
       <dependency>
+        <!-- Jackson's own choice fails on an emoji at the end of its buffer. -->
+        <groupId>org.snakeyaml</groupId>
+        <artifactId>snakeyaml-engine</artifactId>
+        <version>3.2</version>
+      </dependency>
+      <dependency>
         <groupId>de.siegmar</groupId>
         <artifactId>fastcsv</artifactId>
         <version>4.4.0</version>
