@@ -101,6 +101,7 @@ class PlannerTest {
             strings = {
                 "select HOME, sum(Load) from $W group by WINDOW_END, home;",
                 "SELECT r.home FROM TABLE($W) AS r WHERE plug != 3 AND home % 2 = 0 GROUP BY window_start, window_end, r.home",
+                "SELECT ALL SUM(ALL m) FROM $P p JOIN $F f ON p.window_end = f.window_end AND m > g GROUP BY p.window_end",
                 "SELECT * FROM $P p, $F f WHERE p.window_end = f.window_end AND m > g",
                 "SELECT * FROM $F NATURAL JOIN $P WHERE window_end > TIMESTAMP '2027-01-01 00:00:00'",
                 "SELECT window_end - INTERVAL '3600' SECOND, home FROM $P",
@@ -171,6 +172,9 @@ class PlannerTest {
             SELECT window_end + INTERVAL '613566757' WEEK(9) FROM $P                 | column 21: INTERVAL '613566757' WEEK(9) is too long
             SELECT CAST(home AS INTERVAL SECOND) FROM $P                             | column 8: CAST can give
             SELECT "PERCENTILE_DISC WITHIN GROUP"(load) FROM $W GROUP BY window_end  | column 8: write PERCENTILE_DISC(fraction)
+            SELECT /*+ fast */ m FROM $P                                             | column 8: fast is not supported here
+            SELECT m FROM $P\\nWINDOW w AS (ORDER BY 1)                               | line 2, column 13: w AS (ORDER BY 1) is not supported here
+            SELECT COUNT(*) FROM $F JOIN TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' SECOND, 5) USING (window_end) | Cannot apply 'TUMBLE'
             SELECT home FROM $P LIMIT ?                                              | a whole number
             SELECT COUNT(*) FROM $W JOIN $F USING (window_end) WHERE load > g GROUP BY window_end | single readings
             SELECT PERCENTILE_CONT(0.5) WITHIN GROUP (ORDER BY load) FROM $W GROUP BY window_end  | PERCENTILE_CONT is not
@@ -196,6 +200,35 @@ class PlannerTest {
                 "SELECT COUNT(*) FROM HOP(TABLE readings, DESCRIPTOR(ts), " + intervals
                         + ") JOIN $F USING (window_end) GROUP BY window_end",
                 detail);
+    }
+
+    @Test
+    void offsetsThatDifferByWholeSlidesAreTheSame() {
+        String query = """
+                SELECT a.n FROM (SELECT window_end, COUNT(*) AS n FROM TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' DAY,
+                  INTERVAL '-1' HOUR) GROUP BY window_end) a JOIN (SELECT window_end FROM HOP(TABLE readings, DESCRIPTOR(ts),
+                  INTERVAL '1' DAY, INTERVAL '7' DAY%s) GROUP BY window_end) USING (window_end)""";
+
+        assertThat(plan(query.formatted(", INTERVAL '47' HOUR")).offsetSeconds())
+                .isEqualTo(23 * 3600);
+        assertRefused(query.formatted(""), "share one offset");
+    }
+
+    @Test
+    void aDistinctCountSendsValuesOnlyIfPartitionsMayShareThem() {
+        String query = "SELECT COUNT(DISTINCT %s), MEDIAN(load) FROM $W GROUP BY window_end%s";
+        KeyedPlan loads = plan(query.formatted("load", "")).keyed();
+
+        assertThat(plan(query.formatted("home", "")).keyed().feeds().getFirst().keyCount())
+                .isZero();
+        assertThat(plan(query.formatted("load", ", home"))
+                        .keyed()
+                        .feeds()
+                        .getFirst()
+                        .keyCount())
+                .isOne();
+        assertThat(loads.windows().getFirst().valueGroups()).hasSize(1);
+        assertThat(loads.windows().getFirst().aggregates()).isEmpty();
     }
 
     @Test

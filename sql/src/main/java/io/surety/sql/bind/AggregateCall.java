@@ -56,14 +56,15 @@ record AggregateCall(
         };
     }
 
-    static AggregateCall of(SqlCall node) {
+    static AggregateCall of(SqlCall node, Consumed consumed) {
         SqlCall call = node;
         SqlNode filter = null;
         while (call.getKind() == SqlKind.FILTER || call.getKind() == SqlKind.WITHIN_GROUP) {
             filter = call.getKind() == SqlKind.FILTER ? call.operand(1) : filter;
-            call = call.operand(0);
+            call = consumed.node(call.operand(0));
         }
         if (call.getOperator().equals(Respelling.PERCENTILE)) {
+            call.getOperandList().subList(1, 3).forEach(consumed::node);
             return percentile(call, filter);
         }
         String function = name(call);
@@ -71,7 +72,7 @@ record AggregateCall(
             throw new Refusal(function + " is not supported; the aggregates are " + String.join(", ", FUNCTIONS));
         }
         boolean distinct = call.getFunctionQuantifier() != null
-                && call.getFunctionQuantifier().getValue() == SqlSelectKeyword.DISTINCT;
+                && consumed.node(call.getFunctionQuantifier()).getValue() == SqlSelectKeyword.DISTINCT;
         if (distinct && !function.equals("COUNT")) {
             throw new Refusal("DISTINCT is supported only in COUNT");
         }
@@ -81,7 +82,8 @@ record AggregateCall(
         if (call.operandCount() != 1) {
             throw new Refusal(function + " takes one argument");
         }
-        SqlNode argument = call.operand(0) instanceof SqlIdentifier name && name.isStar() ? null : call.operand(0);
+        SqlNode argument =
+                consumed.node(call.operand(0)) instanceof SqlIdentifier name && name.isStar() ? null : call.operand(0);
         if (function.equals("MEDIAN")) {
             return new AggregateCall(function, Kind.QUANTILE, argument, filter, new BigDecimal("0.5"), false);
         }

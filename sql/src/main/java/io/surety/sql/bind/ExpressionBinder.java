@@ -22,16 +22,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns SQL's scalar operators into expressions. */
 final class ExpressionBinder {
+    private final Consumed consumed;
     private final Function<SqlNode, @Nullable Expression> leaves;
 
     /** Takes the meaning of columns and aggregates from {@code leaves}, which gives null for any other node. */
-    ExpressionBinder(Function<SqlNode, @Nullable Expression> leaves) {
+    ExpressionBinder(Consumed consumed, Function<SqlNode, @Nullable Expression> leaves) {
+        this.consumed = consumed;
         this.leaves = leaves;
     }
 
     Expression bind(SqlNode node) {
         try {
-            Expression bound = leaves.apply(node);
+            Expression bound = leaves.apply(consumed.node(node));
             if (bound == null) {
                 bound = switch (node) {
                     case SqlLiteral literal -> Literals.of(literal);
@@ -58,7 +60,11 @@ final class ExpressionBinder {
             case TIMES -> Terms.arithmetic(Operator.MULTIPLY, operand(call, 0), operand(call, 1));
             case DIVIDE -> Terms.arithmetic(Operator.DIVIDE, operand(call, 0), operand(call, 1));
             case MOD -> Terms.arithmetic(Operator.REMAINDER, operand(call, 0), operand(call, 1));
-            case AS, PLUS_PREFIX -> operand(call, 0);
+            case AS -> {
+                consumed.node(call.operand(1));
+                yield operand(call, 0);
+            }
+            case PLUS_PREFIX -> operand(call, 0);
             case MINUS_PREFIX -> Terms.negate(operand(call, 0));
             case EQUALS -> compare(Operator.EQUAL, call);
             case NOT_EQUALS -> compare(Operator.NOT_EQUAL, call);
@@ -102,7 +108,9 @@ final class ExpressionBinder {
             return Call.of(Operator.ABS, Terms.numeric(value.type()), value);
         }
         if (name.equals("ROUND")) {
-            int places = call.operandCount() == 1 ? 0 : Literals.wholeNumber(call.operand(1), Terms.MAX_SCALE);
+            int places = call.operandCount() == 1
+                    ? 0
+                    : Literals.wholeNumber(consumed.node(call.operand(1)), Terms.MAX_SCALE);
             Expression value = operand(call, 0);
             boolean unchanged = Terms.isExact(value.type()) && value.type().scale() <= places;
             return unchanged ? value : Terms.cast(value, Terms.decimal(places));
@@ -120,7 +128,7 @@ final class ExpressionBinder {
 
     private Expression sum(Operator operator, SqlNode left, SqlNode right) {
         if (right instanceof SqlIntervalLiteral) {
-            Literal millis = Literal.of(Literals.intervalMs(right), ColumnType.BIGINT);
+            Literal millis = Literal.of(Literals.intervalMs(consumed.node(right)), ColumnType.BIGINT);
             return Call.of(operator, ColumnType.TIMESTAMP, Terms.cast(bind(left), ColumnType.TIMESTAMP), millis);
         }
         if (left instanceof SqlIntervalLiteral && operator == Operator.ADD) {
@@ -130,14 +138,15 @@ final class ExpressionBinder {
     }
 
     private Expression timestampDifference(SqlCall call) {
-        long unitMs = switch (call.<SqlIntervalQualifier>operand(0).getUnit()) {
-            case MILLISECOND -> 1;
-            case SECOND -> 1000;
-            case MINUTE -> 60_000;
-            case HOUR -> 3_600_000;
-            case DAY -> 86_400_000;
-            default -> throw new Refusal("the unit must be MILLISECOND, SECOND, MINUTE, HOUR or DAY");
-        };
+        long unitMs =
+                switch (consumed.node(call.<SqlIntervalQualifier>operand(0)).getUnit()) {
+                    case MILLISECOND -> 1;
+                    case SECOND -> 1000;
+                    case MINUTE -> 60_000;
+                    case HOUR -> 3_600_000;
+                    case DAY -> 86_400_000;
+                    default -> throw new Refusal("the unit must be MILLISECOND, SECOND, MINUTE, HOUR or DAY");
+                };
         Expression millis = Call.of(
                 Operator.SUBTRACT,
                 ColumnType.BIGINT,
@@ -202,7 +211,8 @@ final class ExpressionBinder {
         if (call.operandCount() > 2) {
             throw new Refusal("CAST with a FORMAT is not supported");
         }
-        if (!(call.operand(1) instanceof SqlDataTypeSpec target)) {
+        if (!(consumed.node(call.operand(1)) instanceof SqlDataTypeSpec target)
+                || !(target.getTypeNameSpec() instanceof SqlBasicTypeNameSpec spec)) {
             throw unknownType();
         }
         Expression value = operand(call, 0);
@@ -210,8 +220,8 @@ final class ExpressionBinder {
             case "BIGINT" -> ColumnType.BIGINT;
             case "DOUBLE", "FLOAT" -> ColumnType.DOUBLE;
             case "BOOLEAN" -> ColumnType.BOOLEAN;
-            case "TIMESTAMP" -> timestamp((SqlBasicTypeNameSpec) target.getTypeNameSpec());
-            case "DECIMAL" -> decimal((SqlBasicTypeNameSpec) target.getTypeNameSpec());
+            case "TIMESTAMP" -> timestamp(spec);
+            case "DECIMAL" -> decimal(spec);
             default -> throw unknownType();
         };
         return Terms.cast(value, type);

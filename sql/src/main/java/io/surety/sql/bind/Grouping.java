@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One GROUP BY. It collects the aggregates of the expressions that are bound through it. */
 final class Grouping {
+    private final Consumed consumed;
     private final Relation input;
     private final ExpressionBinder inputBinder;
     private final boolean overReadings;
@@ -33,9 +34,10 @@ final class Grouping {
     /** The grouped rows, and the rule that makes an expression from {@link #binder} refer to them. */
     record Result(Relation relation, UnaryOperator<Expression> adapt) {}
 
-    Grouping(SqlSelect select, Scope scope, StreamSchema schema) {
+    Grouping(SqlSelect select, Scope scope, StreamSchema schema, Consumed consumed) {
+        this.consumed = consumed;
         input = scope.relation();
-        inputBinder = scope.binder();
+        inputBinder = scope.binder(consumed);
         overReadings = input.source() instanceof Source.Readings;
         if (input.source() instanceof Source.Readings(long windowSeconds) && windowSeconds == 0) {
             throw new Refusal(Objects.requireNonNull(select.getFrom()), "a stream is read through HOP or TUMBLE");
@@ -67,9 +69,9 @@ final class Grouping {
 
     /** Binds what follows the grouping: the select list, HAVING and ORDER BY. */
     ExpressionBinder binder() {
-        return new ExpressionBinder(node -> {
+        return new ExpressionBinder(consumed, node -> {
             if (AggregateCall.isAggregate(node)) {
-                return aggregate(AggregateCall.of((SqlCall) node), node);
+                return aggregate(AggregateCall.of((SqlCall) node, consumed), node);
             }
             return AggregateCall.occursIn(node) ? null : overKeys(inputBinder.bind(node));
         });

@@ -24,7 +24,9 @@ final class Joins {
     private Joins() {}
 
     /** Joins two scopes. A join with no condition of its own may have it in the query's {@code where}. */
-    static Scope join(SqlJoin join, Scope left, Scope right, @Nullable SqlNode where) {
+    static Scope join(SqlJoin join, Scope left, Scope right, @Nullable SqlNode where, Consumed consumed) {
+        List.of(join, join.isNaturalNode(), join.getJoinTypeNode(), join.getConditionTypeNode())
+                .forEach(consumed::node);
         boolean outer = join.getJoinType() == JoinType.LEFT;
         if (!outer && !List.of(JoinType.INNER, JoinType.COMMA, JoinType.CROSS).contains(join.getJoinType())) {
             throw new Refusal(join, "only JOIN and LEFT JOIN are supported");
@@ -38,7 +40,8 @@ final class Joins {
         Scope rows = right.relation().isGlobal() ? left : right;
         Scope globals = right.relation().isGlobal() ? right : left;
         Scope both = new Scope(rows.relation(), concat(left.tables(), right.tables()));
-        Expression condition = Terms.andThen(globals.relation().guard(), condition(join, left, right, both, where));
+        Expression condition =
+                Terms.andThen(globals.relation().guard(), condition(join, left, right, both, where, consumed));
         if (!outer) {
             return new Scope(rows.relation().where(condition), both.tables());
         }
@@ -55,10 +58,11 @@ final class Joins {
 
     /** What the join asks for besides equal window ends, which it must ask for. */
     private static @Nullable Expression condition(
-            SqlJoin join, Scope left, Scope right, Scope both, @Nullable SqlNode where) {
+            SqlJoin join, Scope left, Scope right, Scope both, @Nullable SqlNode where, Consumed consumed) {
         boolean onWindowEnd = false;
         Expression rest = null;
         if (join.isNatural() || join.getConditionType() == JoinConditionType.USING) {
+            consumed.whole(join.getCondition());
             for (SqlIdentifier name : sharedColumns(join, left, right)) {
                 if (join.isNatural() && SqlUtil.isGeneratedAlias(name.getSimple())) {
                     // In SQL such columns have no name to match by, but Calcite gives both the same one.
@@ -74,15 +78,16 @@ final class Joins {
                 }
             }
         } else {
-            for (SqlNode part : conjuncts(join.getCondition())) {
+            for (SqlNode part : conjuncts(join.getCondition(), consumed)) {
                 if (linksWindowEnds(part, left, right)) {
+                    consumed.whole(part);
                     onWindowEnd = true;
                 } else {
-                    rest = Expression.both(rest, both.binder().condition(part));
+                    rest = Expression.both(rest, both.binder(consumed).condition(part));
                 }
             }
             onWindowEnd |= join.getCondition() == null
-                    && conjuncts(where).stream().anyMatch(part -> linksWindowEnds(part, left, right));
+                    && conjuncts(where, consumed).stream().anyMatch(part -> linksWindowEnds(part, left, right));
         }
         if (!onWindowEnd) {
             throw new Refusal(join, "a join must be on window_end");
@@ -110,9 +115,10 @@ final class Joins {
         return node instanceof SqlIdentifier name && side.find(name) instanceof Expression.WindowEnd;
     }
 
-    private static List<SqlNode> conjuncts(@Nullable SqlNode condition) {
+    private static List<SqlNode> conjuncts(@Nullable SqlNode condition, Consumed consumed) {
         if (condition instanceof SqlCall call && call.getKind() == SqlKind.AND) {
-            return concat(conjuncts(call.operand(0)), conjuncts(call.operand(1)));
+            consumed.node(call);
+            return concat(conjuncts(call.operand(0), consumed), conjuncts(call.operand(1), consumed));
         }
         return condition == null ? List.of() : List.of(condition);
     }

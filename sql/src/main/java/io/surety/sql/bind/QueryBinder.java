@@ -19,6 +19,7 @@ import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlSelectKeyword;
 import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.SqlWithItem;
 import org.apache.calcite.sql.validate.SqlValidatorUtil;
@@ -29,6 +30,7 @@ final class QueryBinder {
     private static final int MAX_LIMIT = 1_000_000;
 
     private final ValidatedSql sql;
+    private final Consumed consumed = new Consumed();
     private final Windows windows;
     private final List<GlobalValue> globals = new ArrayList<>();
     private final List<Field> shown = new ArrayList<>();
@@ -39,11 +41,12 @@ final class QueryBinder {
 
     QueryBinder(ValidatedSql sql, List<StreamDefinition> streams) {
         this.sql = sql;
-        this.windows = new Windows(streams);
+        this.windows = new Windows(streams, consumed);
     }
 
     BoundQuery bind() {
         Relation result = query(sql.root());
+        consumed.refuseRest(sql.root());
         if (result.source() instanceof Source.Readings) {
             throw new Refusal(sql.root(), "a task must aggregate its readings: GROUP BY window_end over HOP or TUMBLE");
         }
@@ -55,7 +58,7 @@ final class QueryBinder {
     }
 
     private Relation query(SqlNode node) {
-        return switch (node) {
+        return switch (consumed.node(node)) {
             case SqlSelect select -> select(select);
             case SqlWith with -> with(with);
             case SqlIdentifier name -> {
@@ -63,11 +66,13 @@ final class QueryBinder {
                 yield named == null ? windows.read(name) : named;
             }
             case SqlCall call
-            when call.getKind() == SqlKind.AS ->
-                renamed(query(call.operand(0)), call.getOperandList().subList(2, call.operandCount()));
+            when call.getKind() == SqlKind.AS -> {
+                consumed.node(call.operand(1));
+                yield renamed(query(call.operand(0)), call.getOperandList().subList(2, call.operandCount()));
+            }
             case SqlCall call
             when call.getKind() == SqlKind.COLLECTION_TABLE -> {
-                SqlCall function = call.operand(0);
+                SqlCall function = consumed.node(call.operand(0));
                 Windows.check(function);
                 yield windows.window(function, query(function.operand(0)));
             }
@@ -82,6 +87,7 @@ final class QueryBinder {
         Set<String> declared = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         for (SqlNode node : with.withList) {
             SqlWithItem item = (SqlWithItem) node;
+            List.of(item, item.name, item.recursive).forEach(consumed::node);
             if (item.recursive.booleanValue()) {
                 throw new Refusal(item.name, "WITH RECURSIVE is not supported");
             }
@@ -103,7 +109,7 @@ final class QueryBinder {
             for (Scope side : List.of(left, right)) {
                 side.tables().forEach(table -> show(side.relation().withFields(table.fields())));
             }
-            return Joins.join(join, left, right, where);
+            return Joins.join(join, left, right, where, consumed);
         }
         return Scope.of(SqlValidatorUtil.alias(node, 0), query(node));
     }
@@ -112,6 +118,7 @@ final class QueryBinder {
         if (select.isDistinct()) {
             throw new Refusal(select, "SELECT DISTINCT is not supported; use GROUP BY");
         }
+        consumed.whole(select.getModifierNode(SqlSelectKeyword.ALL));
         if (select.getFrom() == null) {
             throw new Refusal(select, "a query needs a FROM clause");
         }
@@ -119,14 +126,14 @@ final class QueryBinder {
             throw new Refusal(select.getQualify(), "QUALIFY is not supported; use ORDER BY with LIMIT");
         }
         Scope scope = from(select.getFrom(), select.getWhere());
-        Relation relation = scope.relation().where(condition(scope.binder(), select.getWhere()));
+        Relation relation = scope.relation().where(condition(scope.binder(consumed), select.getWhere()));
         scope = new Scope(relation, scope.tables());
         boolean groups = select.getGroup() != null
                 || select.getHaving() != null
                 || select.getSelectList().stream().anyMatch(AggregateCall::occursIn);
         Grouping grouping =
-                groups ? new Grouping(select, scope, windows.stream().schema()) : null;
-        ExpressionBinder binder = grouping == null ? scope.binder() : grouping.binder();
+                groups ? new Grouping(select, scope, windows.stream().schema(), consumed) : null;
+        ExpressionBinder binder = grouping == null ? scope.binder(consumed) : grouping.binder();
 
         List<Field> fields = new ArrayList<>();
         for (SqlNode item : select.getSelectList()) {
@@ -154,10 +161,14 @@ final class QueryBinder {
     /** Rows come in any order, so an ORDER BY matters only to a LIMIT. */
     private List<Source.SortKey> order(SqlSelect select, Scope scope, ExpressionBinder binder) {
         List<Source.SortKey> order = new ArrayList<>();
+        // An item is bound as it is expanded, and checked in that form.
+        consumed.whole(select.getOrderList());
         if (select.getOrderList() != null && (select.getFetch() != null || select.getOffset() != null)) {
             for (SqlNode node : select.getOrderList()) {
                 OrderItem item = OrderItem.of(node);
-                Expression value = binder.bind(sql.expandOrder(select, item.value(), scope));
+                SqlNode expanded = sql.expandOrder(select, item.value(), scope);
+                Expression value = binder.bind(expanded);
+                consumed.refuseRest(expanded);
                 if (value.readsInput()) {
                     order.add(new Source.SortKey(value, item.descending(), item.nullsFirst()));
                 }
@@ -173,8 +184,9 @@ final class QueryBinder {
             }
             return relation;
         }
-        int limit = Literals.wholeNumber(select.getFetch(), MAX_LIMIT);
-        int offset = select.getOffset() == null ? 0 : Literals.wholeNumber(select.getOffset(), MAX_LIMIT);
+        int limit = Literals.wholeNumber(consumed.node(select.getFetch()), MAX_LIMIT);
+        int offset =
+                select.getOffset() == null ? 0 : Literals.wholeNumber(consumed.node(select.getOffset()), MAX_LIMIT);
         if (relation.source() instanceof Source.Readings) {
             throw new Refusal(select.getFetch(), "LIMIT applies to aggregated rows, not to readings");
         }
@@ -202,13 +214,13 @@ final class QueryBinder {
         }
     }
 
-    private static Relation renamed(Relation relation, List<SqlNode> names) {
+    private Relation renamed(Relation relation, List<SqlNode> names) {
         List<Field> fields = new ArrayList<>(relation.fields());
         for (int index = 0; index < names.size(); index++) {
             fields.set(
                     index,
                     new Field(
-                            ((SqlIdentifier) names.get(index)).getSimple(),
+                            ((SqlIdentifier) consumed.node(names.get(index))).getSimple(),
                             fields.get(index).value()));
         }
         return relation.withFields(fields);

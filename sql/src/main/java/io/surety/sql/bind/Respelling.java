@@ -54,7 +54,11 @@ final class Respelling extends SqlShuttle {
         OrderItem item = OrderItem.of(order.get(0));
         SqlParserPos place = function.getParserPosition();
         return PERCENTILE.createCall(
-                place, item.value(), function.operand(0), SqlLiteral.createBoolean(item.descending(), place));
+                function.getFunctionQuantifier(),
+                place,
+                item.value(),
+                function.operand(0),
+                SqlLiteral.createBoolean(item.descending(), place));
     }
 
     /** The validator finds a USING column ambiguous in WHERE and HAVING. All are equal, so name the first. */

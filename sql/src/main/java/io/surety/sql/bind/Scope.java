@@ -33,8 +33,8 @@ record Scope(Relation relation, List<Table> tables) {
         return tables.stream().flatMap(table -> table.fields().stream());
     }
 
-    ExpressionBinder binder() {
-        return new ExpressionBinder(this::column);
+    ExpressionBinder binder(Consumed consumed) {
+        return new ExpressionBinder(consumed, this::column);
     }
 
     private @Nullable Expression column(SqlNode node) {

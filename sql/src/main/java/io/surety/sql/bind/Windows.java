@@ -20,11 +20,13 @@ final class Windows {
     private static final Duration LONGEST = Duration.ofDays(366);
 
     private final List<StreamDefinition> streams;
+    private final Consumed consumed;
     private @Nullable StreamDefinition stream;
     private long slideSeconds;
     private long offsetSeconds;
 
-    Windows(List<StreamDefinition> streams) {
+    Windows(List<StreamDefinition> streams, Consumed consumed) {
+        this.consumed = consumed;
         this.streams = streams;
     }
 
@@ -76,6 +78,7 @@ final class Windows {
             throw new Refusal(call, "a window is taken over a stream's readings, not over other windows");
         }
         SqlCall descriptor = call.operand(1);
+        consumed.whole(descriptor);
         int timeColumn = stream().schema().timeColumn();
         if (descriptor.operandCount() != 1
                 || !new Expression.Input(timeColumn, ColumnType.TIMESTAMP)
@@ -113,16 +116,16 @@ final class Windows {
         return isHop(call) ? 3 : 2;
     }
 
-    private static long offset(SqlNode interval) {
-        long millis = Literals.intervalMs(interval);
+    private long offset(SqlNode interval) {
+        long millis = Literals.intervalMs(consumed.node(interval));
         if (millis % 1000 != 0 || Math.abs(millis) > LONGEST.toMillis()) {
             throw new Refusal(interval, "an offset is whole seconds, up to " + LONGEST.toDays() + " days either way");
         }
         return millis / 1000;
     }
 
-    private static long seconds(SqlNode interval) {
-        long millis = Literals.intervalMs(interval);
+    private long seconds(SqlNode interval) {
+        long millis = Literals.intervalMs(consumed.node(interval));
         if (millis <= 0 || millis % 1000 != 0 || millis > LONGEST.toMillis()) {
             throw new Refusal(
                     interval, "windows and slides are whole seconds, from 1 second to " + LONGEST.toDays() + " days");
