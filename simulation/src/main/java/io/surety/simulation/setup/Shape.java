@@ -29,13 +29,13 @@ public enum Shape {
         return keyColumns;
     }
 
-    String sql(int slideSeconds, int rowSeconds, int fleetSeconds) {
-        return template.replace("$rows", hop(slideSeconds, rowSeconds))
-                .replace("$fleet", hop(slideSeconds, fleetSeconds));
+    String sql(int slideSeconds, int offsetSeconds, int rowSeconds, int fleetSeconds) {
+        return template.replace("$rows", hop(slideSeconds, rowSeconds, offsetSeconds))
+                .replace("$fleet", hop(slideSeconds, fleetSeconds, offsetSeconds));
     }
 
-    private static String hop(int slideSeconds, int seconds) {
-        return "HOP(TABLE readings, DESCRIPTOR(ts), INTERVAL '%d' SECOND, INTERVAL '%d' SECOND)"
-                .formatted(slideSeconds, seconds);
+    private static String hop(int slideSeconds, int seconds, int offsetSeconds) {
+        return "HOP(TABLE readings, DESCRIPTOR(ts), INTERVAL '%d' SECOND, INTERVAL '%d' SECOND, INTERVAL '%d' SECOND)"
+                .formatted(slideSeconds, seconds, offsetSeconds);
     }
 }

@@ -29,7 +29,7 @@ public record Task(
     private static final Map<String, QueryPlan> PLANS = new ConcurrentHashMap<>();
 
     public TaskDefinition definition(StreamDefinition stream) {
-        String sql = shape.sql(slideSeconds, rowSeconds, fleetSeconds);
+        String sql = shape.sql(slideSeconds, offsetSeconds(), rowSeconds, fleetSeconds);
         QueryPlan plan = PLANS.computeIfAbsent(sql, _ -> plan(sql, stream));
         return new TaskDefinition(name, sql, contract, retainSeconds * 1000L, stream.name(), plan);
     }
@@ -40,7 +40,12 @@ public record Task(
 
     /** The first window_end at or after a slide. */
     public long resultFrom(long slide) {
-        return Math.ceilDiv(slide, slideSeconds) * slideSeconds;
+        return slide + Math.floorMod(offsetSeconds() - slide, slideSeconds);
+    }
+
+    /** Not drawn by itself, so that a seed keeps its other draws. */
+    private int offsetSeconds() {
+        return retainSeconds % slideSeconds;
     }
 
     private static QueryPlan plan(String sql, StreamDefinition stream) {
