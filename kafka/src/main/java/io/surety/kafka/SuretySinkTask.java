@@ -69,7 +69,6 @@ public final class SuretySinkTask extends SinkTask {
         if (!records.isEmpty()) {
             task.backlog()
                     .add(new Delivery(records, writer.schema(), task.settings().format(), writer::send));
-            writer.flush();
         }
     }
 
