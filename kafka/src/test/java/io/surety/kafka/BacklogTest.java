@@ -150,7 +150,7 @@ class BacklogTest {
         String json = "{\"ts\":1.5,\"home\":9223372036854775807,\"load\":2.0005}";
         put(
                 json,
-                json.getBytes(UTF_8),
+                json.replace(",", ",\n  ").getBytes(UTF_8),
                 Map.of("ts", "1970-01-01T00:00:01.5Z", "home", Long.MAX_VALUE, "load", 2.0005, "extra", List.of(1)),
                 new Struct(schema).put("ts", time).put("home", Long.MAX_VALUE).put("load", new BigDecimal("2.0005")),
                 new Struct(schema).put("ts", time).put("home", 1L));
