@@ -20,6 +20,9 @@ public interface Platform {
     /** A loop of its own for the write-ahead log, so that operators never delay an acknowledgement. */
     Loop logLoop();
 
+    /** A loop of its own for the controller's plans, since every result waits for its commits. */
+    Loop controllerLoop();
+
     /** One of a fixed set of loops for writing results, so that a subscriber's first 60,000 rows delay no partition. */
     Loop subscriberLoop(int number);
 

@@ -34,6 +34,19 @@ class LargeClusterTest {
         assertThat(live.refused()).isZero();
     }
 
+    /** In the simulation, subscribers are served on the workers. */
+    @Test
+    void aBusySubscriberLoopAtTheControllerDelaysNoResult() {
+        LiveCluster live = start(6, 24);
+        String controller = live.status().controller();
+        IntStream.range(0, 24)
+                .filter(node -> live.cluster.id(node).equals(controller))
+                .forEach(node -> live.cluster.machine(node).stallWorker(0, 10_000));
+        live.run(14);
+
+        assertThat(live.checkedLabels(TASK)).containsOnly("exact");
+    }
+
     @Test
     void aLostZoneStopsNoResultAndComesBack() {
         LiveCluster live = start(2, 30);

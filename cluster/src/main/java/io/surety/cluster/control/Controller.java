@@ -62,7 +62,7 @@ final class Controller {
         this.replica = replica;
         this.roots = roots;
         this.loop = replica.loop();
-        this.edits = new Edits(replica, links.platform().subscriberLoop(0));
+        this.edits = new Edits(replica, links.platform().controllerLoop());
         this.adoptions = new Adoptions(links, replica);
         this.joins = new SharedCommits(loop, this::editMembers);
         this.barriers = new SharedCommits(loop, this::edit);

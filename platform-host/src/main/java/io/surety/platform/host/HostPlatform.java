@@ -40,6 +40,7 @@ public final class HostPlatform implements Platform, AutoCloseable {
     private final HostDisk disk;
     private final HostLoop mainLoop;
     private final HostLoop logLoop;
+    private final HostLoop controllerLoop;
     private final List<HostLoop> workers;
     private final List<HostLoop> subscriberLoops;
     private final HostNetwork network;
@@ -61,6 +62,7 @@ public final class HostPlatform implements Platform, AutoCloseable {
         EventLoop eventLoop = Transport.newEventLoop(threads("main"));
         this.mainLoop = new HostLoop(eventLoop, halt);
         this.logLoop = new HostLoop(new DefaultEventExecutor(threads("log")), halt);
+        this.controllerLoop = new HostLoop(new DefaultEventExecutor(threads("controller")), halt);
         this.workers = loopPerCore("worker");
         this.subscriberLoops = loopPerCore("results");
         this.network = new HostNetwork(eventLoop, mainLoop, blockingCalls, tls, halt);
@@ -137,6 +139,11 @@ public final class HostPlatform implements Platform, AutoCloseable {
     }
 
     @Override
+    public Loop controllerLoop() {
+        return controllerLoop;
+    }
+
+    @Override
     public Disk disk() {
         return disk;
     }
@@ -156,6 +163,7 @@ public final class HostPlatform implements Platform, AutoCloseable {
     public void close() {
         mainLoop.stop();
         logLoop.stop();
+        controllerLoop.stop();
         workers.forEach(HostLoop::stop);
         subscriberLoops.forEach(HostLoop::stop);
         blockingCalls.close();

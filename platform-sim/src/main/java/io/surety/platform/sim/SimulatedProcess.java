@@ -19,7 +19,8 @@ final class SimulatedProcess implements Platform, Clock, Cpu, Network {
     private static final int MAIN_LOOP = 0;
     private static final int LOG_LOOP = 1;
     private static final int DISK_COMPLETIONS = 2;
-    private static final int FIRST_WORKER = 3;
+    private static final int CONTROLLER_LOOP = 3;
+    private static final int FIRST_WORKER = 4;
 
     private final SimulatedMachine machine;
     private final long heapBytes;
@@ -154,6 +155,11 @@ final class SimulatedProcess implements Platform, Clock, Cpu, Network {
     @Override
     public SimulatedLoop workerLoop(int number) {
         return loops.get(FIRST_WORKER + Math.floorMod(number, loops.size() - FIRST_WORKER));
+    }
+
+    @Override
+    public Loop controllerLoop() {
+        return loops.get(CONTROLLER_LOOP);
     }
 
     @Override
