@@ -70,6 +70,7 @@ public final class Scenario {
         machines = new Machines(calls, history);
         faults = new Faults(calls, machines, random);
         clients = new Clients(calls, history);
+        machines.onCut(clients::linksWereCut);
     }
 
     public static Outcome run(long seed) {

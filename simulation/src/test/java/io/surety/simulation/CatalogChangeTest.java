@@ -187,6 +187,60 @@ class CatalogChangeTest {
     }
 
     @Test
+    void aRateThatNoFaultDelaysBeginsExactlyAtTheNamedSlide() {
+        start(3);
+        StreamRoute route = create(0, "wall\n    max_rate: 100000");
+
+        long from = fromSlide(apply(1, STREAM.formatted("max_rate: 20")));
+
+        simulation.runFor(from * 1000 - 1_500 - simulation.nowMs());
+        assertThat(savedOf(send(2, route, 400))).isEqualTo(400);
+        simulation.runFor(1_000);
+        assertThat(savedOf(send(2, route, 400))).isBetween(16, 20);
+    }
+
+    /** From 24 nodes a change is prepared on the controller's loop, while results go on. */
+    @Test
+    void aContractHoldsFromTheNamedSlideThoughItsCommitIsSlow() {
+        start(24);
+        apply(0, STREAM.formatted("max_rate: 50") + TASK.formatted(EARLY));
+        StreamRoute route = simulation.await(gateway(0).route("readings"));
+        sendEverySecond(route, 20);
+        simulation.runFor(12_000);
+        int controller = controller();
+
+        cluster.machine(controller).stallController(2_900);
+        long from = Objects.requireNonNull(apply(controller, STREAM.formatted("max_rate: 50") + TASK.formatted(EXACT))
+                .tasks()
+                .getFirst()
+                .fromSlide());
+
+        assertThat(Results.read(cluster, 0, "middle", query(from - 3, from + 1)))
+                .map(result -> result.at("/quality/level").asString())
+                .startsWith("approximate")
+                .endsWith("exact", "exact");
+    }
+
+    @Test
+    void aNodeAtEitherEndOfAnyCutLinkSavesEverything() {
+        start(5);
+        StreamRoute route = create(0, "wall");
+        for (int one = 0; one < cluster.size(); one++) {
+            for (int other = 0; other < one; other++) {
+                cut(List.of(one), List.of(other));
+                for (int round = 0; round < 4; round++) {
+                    assertThat(savedOf(send(one, route, 40)) + savedOf(send(other, route, 40)))
+                            .as("nodes %d and %d, round %d", one, other, round)
+                            .isEqualTo(80);
+                    simulation.runFor(700);
+                }
+                simulation.network().healAll();
+                simulation.runFor(1_000);
+            }
+        }
+    }
+
+    @Test
     void anApplyWhoseFirstReplyIsLostSaysWhatItDid() {
         start(5);
         apply(0, STREAM.formatted("max_rate: 5000"));
@@ -299,6 +353,10 @@ class CatalogChangeTest {
                 .map(part -> gateway(node)
                         .ingest(route.id(), part.partition(), part.readings().encode()))
                 .toList();
+    }
+
+    private void sendEverySecond(StreamRoute route, int seconds) {
+        IntStream.range(0, seconds).forEach(second -> simulation.schedule(second * 1_000L, () -> send(0, route, 40)));
     }
 
     private int savedOf(List<CompletableFuture<Verdicts>> replies) {

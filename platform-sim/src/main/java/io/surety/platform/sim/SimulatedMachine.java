@@ -86,6 +86,13 @@ public final class SimulatedMachine {
         }
     }
 
+    /** Freezes the controller's loop, as a long plan would. */
+    public void stallController(long ms) {
+        if (process != null) {
+            process.controllerLoop().stall(ms);
+        }
+    }
+
     /** Sets the CPU time of each heavy task, as a slower machine or heavier traffic would. */
     public void setTaskCostUs(long us) {
         taskCostUs = us;

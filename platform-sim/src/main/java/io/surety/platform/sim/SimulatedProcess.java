@@ -158,7 +158,7 @@ final class SimulatedProcess implements Platform, Clock, Cpu, Network {
     }
 
     @Override
-    public Loop controllerLoop() {
+    public SimulatedLoop controllerLoop() {
         return loops.get(CONTROLLER_LOOP);
     }
 

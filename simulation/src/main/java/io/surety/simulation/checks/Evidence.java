@@ -42,6 +42,7 @@ public final class Evidence {
     public static Map<Sighting, Long> check(History history) {
         Evidence evidence = new Evidence(history);
         CutOffNodesFallSilent.check(evidence);
+        AnsweredDeletionsHold.check(evidence);
         Set<Reading> counted = AcknowledgedReadingsCountOnce.check(evidence);
         counted.forEach(evidence.truth::save);
         LateReadingsAreRefused.check(evidence, counted);

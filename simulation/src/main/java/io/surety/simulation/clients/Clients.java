@@ -25,6 +25,7 @@ public final class Clients {
     private final History history;
     private final Setup setup;
     private final StreamClock clock;
+    private final Moments moments;
     private final Operator operator;
     private final Fleet fleet;
     private final List<Sender> senders = new ArrayList<>();
@@ -41,7 +42,8 @@ public final class Clients {
         this.history = history;
         this.setup = history.setup;
         this.clock = new StreamClock(calls, history);
-        this.operator = new Operator(calls, history, clock);
+        this.moments = new Moments(calls);
+        this.operator = new Operator(calls, history, clock, moments);
         this.fleet = new Fleet(dice, setup);
     }
 
@@ -79,6 +81,10 @@ public final class Clients {
 
     public void changeManifestWithin(int ms) {
         operator.plan(ms, this::subscribe);
+    }
+
+    public void linksWereCut() {
+        moments.linksWereCut();
     }
 
     public void stopSending() {

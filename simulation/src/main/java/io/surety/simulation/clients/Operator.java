@@ -29,20 +29,23 @@ final class Operator {
     private final History history;
     private final Setup setup;
     private final StreamClock clock;
+    private final Moments moments;
     private final Set<String> deleted = new HashSet<>();
     private int unfinished;
     private int partitions;
 
-    Operator(Calls calls, History history, StreamClock clock) {
+    Operator(Calls calls, History history, StreamClock clock, Moments moments) {
         this.calls = calls;
         this.history = history;
         this.setup = history.setup;
         this.clock = clock;
+        this.moments = moments;
     }
 
     void plan(int withinMs, Consumer<Task> onAdded) {
         Dice dice = calls.dice();
         List<Runnable> steps = new ArrayList<>();
+        List<Runnable> atCuts = new ArrayList<>();
         if (dice.chance(0.5)) {
             steps.add(() -> add(setup.added(), onAdded));
         }
@@ -50,20 +53,25 @@ final class Operator {
             if (dice.chance(0.15)) {
                 steps.add(() -> delete(task));
             } else if (dice.chance(0.2)) {
-                steps.add(() -> changeContract(task));
+                atCuts.add(() -> changeContract(task));
             }
         }
         partitions = dice.chance(0.5) ? 2 * setup.nodes() + dice.between(1, 4) : 0;
         if (setup.clock() == Setup.ClockMode.BACKFILL_THEN_WALL) {
             steps.add(() -> clock.stop(this::goLive));
-        } else if (setup.stream().maxRate() > 0 && dice.chance(0.25)) {
-            steps.add(this::changeRate);
+        } else if (setup.stream().maxRate() > 0 && dice.chance(0.4)) {
+            atCuts.add(this::changeRate);
         } else if (partitions > 0) {
             // These may undo each other, which only means fewer splits.
             steps.add(this::askForMorePartitions);
             steps.add(this::askForMorePartitions);
         }
-        unfinished = steps.size();
+        unfinished = steps.size() + atCuts.size();
+        if (dice.chance(0.35)) {
+            unfinished++;
+            new Recreator(calls, history, moments, withinMs, () -> unfinished--).create();
+        }
+        atCuts.forEach(step -> moments.atNextCut(withinMs, step));
         steps.forEach(step -> calls.after(dice.between(0, withinMs), step));
     }
 
@@ -104,10 +112,18 @@ final class Operator {
 
     private void changeRate() {
         StreamDefinition stream = setup.stream();
-        long rate = calls.dice().between(setup.plugs() / 2, setup.plugs() * 2);
+        long rate = calls.dice().roughlyBetween(2, setup.plugs() * 2);
         StreamDefinition changed = new StreamDefinition(stream.name(), stream.schema(), stream.wallClock(), rate)
                 .withPartitions(partitions);
-        change(new Manifest(List.of(changed), List.of()), stream.maxRate(), rate, change -> history.maxRate = change);
+        // A partition that hears late puts off the named slide, while the others begin at the one that was intended.
+        long intended =
+                StreamSchema.slideOf(clock.earliestMs() + setup.schema().aheadMs()) + (stream.wallClock() ? 4 : 1);
+        change(
+                new Manifest(List.of(changed), List.of()),
+                stream.maxRate(),
+                rate,
+                change -> history.maxRate = new Changing<>(
+                        change.before(), change.after(), Math.min(intended, change.earliest()), change.latest()));
     }
 
     private void askForMorePartitions() {

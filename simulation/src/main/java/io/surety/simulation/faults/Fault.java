@@ -14,6 +14,8 @@ public enum Fault {
     SPLIT,
     ONE_WAY_CUT,
     BRIDGE,
+    PARTIAL_CUT,
+    CUT_FROM_CONTROL,
     PARTITION_QUORUM_LOST,
     BAD_NETWORK,
     SLOW_DISK,

@@ -141,6 +141,17 @@ public final class Faults {
                 int middle = order.size() / 2;
                 machines.split(order.subList(0, middle), order.subList(middle + 1, order.size()), ms);
             }
+            case PARTIAL_CUT ->
+                machines.split(one, order.subList(1, dice.between(2, Math.max(2, order.size() - 1))), ms);
+            case CUT_FROM_CONTROL -> {
+                // The control group starts on the first three nodes. Two of them can commit until their lease ends.
+                List<Integer> control =
+                        dice.shuffled(machines.nodes().stream().limit(3).toList());
+                List<Integer> inner = control.subList(0, dice.between(2, control.size()));
+                List<Integer> outer =
+                        order.stream().filter(each -> !inner.contains(each)).toList();
+                machines.split(inner, outer.subList(dice.between(0, outer.size() / 2), outer.size()), ms);
+            }
             case PARTITION_QUORUM_LOST -> {
                 // Neighbours share partitions, and the control group starts on the first three nodes.
                 List<Integer> last = machines.nodes().reversed().subList(0, (order.size() - 1) / 2);

@@ -28,12 +28,18 @@ public final class Machines {
     private final long[][] inTouchAtMs = new long[MAX_NODES][MAX_NODES];
     private final Set<Integer> lost = new HashSet<>();
 
+    private Runnable onCut = () -> {};
+
     public Machines(Calls calls, History history) {
         this.calls = calls;
         this.cluster = calls.cluster();
         this.history = history;
         Arrays.stream(inTouchAtMs).forEach(row -> Arrays.fill(row, calls.nowMs()));
         calls.after(WATCH_MS, this::watch);
+    }
+
+    public void onCut(Runnable listener) {
+        onCut = listener;
     }
 
     /** Every node but those that are lost for good. */
@@ -83,6 +89,7 @@ public final class Machines {
     /** Loses what some nodes send to others. */
     void cut(List<Integer> senders, List<Integer> receivers, long forMs) {
         noteContacts();
+        onCut.run();
         for (int from : senders) {
             for (int to : receivers) {
                 cutUntilMs[from][to] = Math.max(cutUntilMs[from][to], calls.nowMs() + forMs);

@@ -31,6 +31,7 @@ public final class History {
     public final List<Reply> replies = new ArrayList<>();
     public final List<Session> sessions = new ArrayList<>();
     public final List<CutOff> cutOffs = new ArrayList<>();
+    public final List<Deletion> deletions = new ArrayList<>();
 
     /** The nodes that each process has named in its status. */
     public final Map<Gateway, List<String>> listedMembers = new HashMap<>();

@@ -10,9 +10,10 @@ import java.util.TreeMap;
 public final class Layout {
     private final Map<Integer, ClusterStatus.PartitionStatus> partitions = new TreeMap<>();
 
-    /** Takes in a node's view, which may be an old one. */
+    /** Takes in a node's view of the first stream, which may be an old one. */
     public void learn(ClusterStatus status) {
         status.streams().stream()
+                .limit(1)
                 .flatMap(stream -> stream.partitions().stream())
                 .filter(seen -> !seen.state().equals("preparing"))
                 .forEach(seen -> partitions.merge(

@@ -22,6 +22,7 @@ public enum Sighting {
     GONE,
     SPLIT,
     BOUNDARIES_MOVED,
+    DELETED,
     CUT_OFF;
 
     public void countIn(Map<Sighting, Long> counts) {
