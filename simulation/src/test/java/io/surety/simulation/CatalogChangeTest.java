@@ -222,17 +222,20 @@ class CatalogChangeTest {
     }
 
     @Test
-    void aNodeAtEitherEndOfAnyCutLinkSavesEverything() {
+    void aNodeAtEitherEndOfAnyCutLinkAnswersSendsAndResends() {
         start(5);
         StreamRoute route = create(0, "wall");
         for (int one = 0; one < cluster.size(); one++) {
             for (int other = 0; other < one; other++) {
                 cut(List.of(one), List.of(other));
-                for (int round = 0; round < 4; round++) {
-                    assertThat(savedOf(send(one, route, 40)) + savedOf(send(other, route, 40)))
-                            .as("nodes %d and %d, round %d", one, other, round)
-                            .isEqualTo(80);
-                    simulation.runFor(700);
+                simulation.runFor(1_500);
+                for (int node : List.of(one, other)) {
+                    ReadingBatch batch = batchOf(route, 40);
+                    assertThat(List.of(
+                                    count(Verdict.SAVED, send(node, route, batch)),
+                                    count(Verdict.DUPLICATE, send(node, route, batch))))
+                            .as("at node %d, with no link between %d and %d", node, one, other)
+                            .containsOnly(40);
                 }
                 simulation.network().healAll();
                 simulation.runFor(1_000);
@@ -340,8 +343,12 @@ class CatalogChangeTest {
         return new ResultQuery(from, until, ResultQuery.Rows.ALL, Long.MAX_VALUE, 1, List.of(), false);
     }
 
-    /** Sends a reading of the present moment from each of so many new homes. */
     private List<CompletableFuture<Verdicts>> send(int node, StreamRoute route, int readings) {
+        return send(node, route, batchOf(route, readings));
+    }
+
+    /** A reading of the present moment from each of so many new homes. */
+    private ReadingBatch batchOf(StreamRoute route, int readings) {
         ReadingBatch batch = new ReadingBatch(route.schema(), readings);
         for (int row = 0; row < readings; row++) {
             batch.addRow();
@@ -349,6 +356,10 @@ class CatalogChangeTest {
             batch.longs(1)[row] = ++homes;
             batch.longs(2)[row] = homes;
         }
+        return batch;
+    }
+
+    private List<CompletableFuture<Verdicts>> send(int node, StreamRoute route, ReadingBatch batch) {
         return route.split(batch).stream()
                 .map(part -> gateway(node)
                         .ingest(route.id(), part.partition(), part.readings().encode()))
@@ -360,9 +371,13 @@ class CatalogChangeTest {
     }
 
     private int savedOf(List<CompletableFuture<Verdicts>> replies) {
+        return count(Verdict.SAVED, replies);
+    }
+
+    private int count(Verdict verdict, List<CompletableFuture<Verdicts>> replies) {
         return replies.stream()
-                .mapToInt(reply -> simulation.await(
-                        reply.handle((verdicts, _) -> verdicts == null ? 0 : verdicts.count(Verdict.SAVED))))
+                .mapToInt(reply ->
+                        simulation.await(reply.handle((verdicts, _) -> verdicts == null ? 0 : verdicts.count(verdict))))
                 .sum();
     }
 

@@ -9,9 +9,11 @@ import io.surety.protocol.SuretyException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Carries requests to whichever replica leads a group, through failovers. Any loop may call. */
@@ -109,11 +111,12 @@ public final class Leaders {
 
     /** The best guess at a group's leader, which is always a replica that seems reachable if there is one. */
     public String guess(String group, List<String> replicas) {
-        String known = known(group);
-        if (known != null && peers.reachable(known)) {
-            return known;
-        }
-        return firstReachable(replicas);
+        // A local replica that is cut off from the leader knows less than the one that last passed a request on.
+        return Stream.of(known(group), lastAnsweredBy.get(group))
+                .filter(Objects::nonNull)
+                .filter(peers::reachable)
+                .findFirst()
+                .orElseGet(() -> firstReachable(replicas));
     }
 
     /** Tries until the request gets an answer or a refusal, or until {@code patienceMs} has passed. */
