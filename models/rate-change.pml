@@ -7,10 +7,10 @@
  *
  * Each -D flag below takes out one part of the rule. models/check shows that each part is needed.
  */
-#define SLIDES 3
+#define SLIDES 2
 #define OLD_SHARE 2
 #define NEW_SHARE 1
-#define INTENDED 1 /* the slide from which the controller means the new limit to hold */
+#define INTENDED 0 /* the slide from which the controller means the new limit to hold */
 #define NOT_YET SLIDES
 
 typedef Partition {
