@@ -5,7 +5,6 @@ import io.surety.protocol.ColumnType;
 import io.surety.protocol.ReadingBatch;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
 
@@ -52,12 +51,10 @@ public final class Rows {
             }
             for (int row = 0; row < batch.size(); row++) {
                 String text = batch.strings(index)[row];
-                if (text == null
-                        || (text.length() > ReadingBatch.MAX_TEXT_BYTES / 3
-                                && text.getBytes(StandardCharsets.UTF_8).length > ReadingBatch.MAX_TEXT_BYTES)) {
+                String problem = text == null ? "is null" : ReadingBatch.problemWithText(text);
+                if (problem != null) {
                     throw new IllegalArgumentException(
-                            "column " + columns.get(index).name() + " of row " + row + " is null or longer than "
-                                    + ReadingBatch.MAX_TEXT_BYTES + " bytes");
+                            "column " + columns.get(index).name() + " of row " + row + " " + problem);
                 }
             }
         }

@@ -5,12 +5,14 @@ import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.MalformedBytesException;
 import io.surety.protocol.bytes.PackedLongs;
 import io.surety.protocol.bytes.PackedStrings;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Readings of one stream, column by column. Not thread-safe. */
 public final class ReadingBatch {
@@ -44,6 +46,21 @@ public final class ReadingBatch {
         longs = new long[columns][0];
         strings = new String[columns][0];
         grow(expectedRows);
+    }
+
+    /** Why a batch cannot carry a text, completing a sentence that starts with it; null if it can. */
+    public static @Nullable String problemWithText(String text) {
+        if (text.length() > MAX_TEXT_BYTES / 3 && text.getBytes(StandardCharsets.UTF_8).length > MAX_TEXT_BYTES) {
+            return "is longer than " + MAX_TEXT_BYTES + " bytes";
+        }
+        // UTF-8 would hold a question mark for it, which would merge different keys.
+        for (int at = 0, code; at < text.length(); at += Character.charCount(code)) {
+            code = text.codePointAt(at);
+            if (code >= Character.MIN_SURROGATE && code <= Character.MAX_SURROGATE) {
+                return "has half of a surrogate pair, which is not text";
+            }
+        }
+        return null;
     }
 
     public StreamSchema schema() {

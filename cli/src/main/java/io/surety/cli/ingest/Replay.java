@@ -22,8 +22,8 @@ public final class Replay implements Load {
 
     private static final int MANY_CLOCK_MOVES = 1000;
     private static final long YEAR_1973_MS = 94_694_400_000L;
-    /** A trace may count from 0, but a number this large is a date's digits, or a time in another unit. */
-    private static final double LONG_NUMBER = 1e7;
+    /** A trace may count from 0, but one that starts this high is a spreadsheet's days, a date's digits or another unit. */
+    private static final double LONG_NUMBER = 30_000;
 
     /**
      * How to replay.
@@ -108,7 +108,7 @@ public final class Replay implements Load {
             return;
         }
         if (clockMs == null) {
-            checkStart(span.middleMs());
+            checkStart(span);
             destination.advanceClock(span.firstMs());
             clockMs = span.firstMs();
         }
@@ -124,8 +124,9 @@ public final class Replay implements Load {
         }
     }
 
-    private void checkStart(long timeMs) {
-        boolean tooOld = timeMs < YEAR_1973_MS && timeMs * 1e6 / (double) schema.timeUnitNanos() >= LONG_NUMBER;
+    private void checkStart(Timeline.Span span) {
+        long timeMs = span.middleMs();
+        boolean tooOld = timeMs < YEAR_1973_MS && span.firstMs() * 1e6 / (double) schema.timeUnitNanos() >= LONG_NUMBER;
         if (tooOld || Math.abs(timeMs) >= Timeline.YEAR_2200_MS) {
             throw new IllegalArgumentException("the times read as "
                     + (tooOld ? "dates such as " + Instant.ofEpochMilli(timeMs) : "dates that are centuries away")

@@ -211,6 +211,7 @@ class LoadTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
+            46095.4;a;1        | dates such as 1970-01-01
             20260301;a;1       | dates such as 1970-08-23
             1700000000000;a;1  | centuries away
             1700000000;a;1,500 | a line 2: column load: '1,500' could be read two ways

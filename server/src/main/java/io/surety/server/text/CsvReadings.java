@@ -10,6 +10,7 @@ import io.surety.protocol.SuretyException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -45,7 +46,16 @@ final class CsvReadings implements TextReader {
         this.lines = lines;
         this.rows = rows;
         this.options = options;
-        header = options.columns().isEmpty() ? null : CsvHeader.of(options.columns(), rows, true);
+        if (!options.columns().isEmpty()) {
+            setHeader(CsvHeader.of(options.columns(), rows, true));
+        }
+    }
+
+    private void setHeader(CsvHeader found) {
+        header = found;
+        fields.plainFields = Arrays.stream(found.columnOfField())
+                .takeWhile(column -> column >= 0)
+                .toArray();
     }
 
     @Override
@@ -56,6 +66,7 @@ final class CsvReadings implements TextReader {
         while (rows.rows() < maxRows) {
             try {
                 if (!Objects.requireNonNull(records).hasNext()) {
+                    rows.cancel();
                     break;
                 }
                 records.next();
@@ -116,7 +127,8 @@ final class CsvReadings implements TextReader {
         } else if (fields.lastFilled < 0) {
             rows.cancel();
         } else if (header == null) {
-            header = CsvHeader.of(fields.names, rows, false);
+            rows.cancel();
+            setHeader(CsvHeader.of(fields.names, rows, false));
         } else if (fields.count >= header.namedFields()
                 && fields.lastFilled < header.columnOfField().length
                 && !fields.holdsRows(header)) {
@@ -162,6 +174,9 @@ final class CsvReadings implements TextReader {
     /** Takes each record's fields from the parser. */
     private final class Fields extends CsvCallbackHandler<Boolean> {
         final List<String> names = new ArrayList<>();
+        /** The columns of the leading fields that each fill one. */
+        int[] plainFields = {};
+
         int count;
         int lastFilled;
         boolean spaceBeforeQuote;
@@ -178,6 +193,8 @@ final class CsvReadings implements TextReader {
         protected void beginRecord(long startingLine) {
             line = linesBeforeParser + startingLine;
             lines.keepFrom(line);
+            rows.begin(line);
+            timeParts.setLength(0);
             count = 0;
             lastFilled = -1;
             spaceBeforeQuote = false;
@@ -187,6 +204,21 @@ final class CsvReadings implements TextReader {
 
         @Override
         protected void addField(char[] text, int offset, int length, boolean quoted) {
+            int to = offset + length;
+            if (count < plainFields.length && length > 0 && !quoted && isPlain(text[offset]) && isPlain(text[to - 1])) {
+                lastFilled = count;
+                rows.set(plainFields[count++], text, offset, to);
+            } else {
+                addAnyField(text, offset, length, quoted);
+            }
+        }
+
+        /** Whether it is surely neither a space nor a quote. */
+        private static boolean isPlain(char character) {
+            return (char) (character - '#') < 0x80 - '#';
+        }
+
+        private void addAnyField(char[] text, int offset, int length, boolean quoted) {
             int from = RowBuilder.skipSpaces(text, offset, offset + length);
             int to = RowBuilder.trimSpaces(text, from, offset + length);
             if (quoted) {
@@ -229,10 +261,6 @@ final class CsvReadings implements TextReader {
         }
 
         private void addValue(CsvHeader header, char[] text, int from, int to) {
-            if (count == 0) {
-                rows.begin(line);
-                timeParts.setLength(0);
-            }
             int column = count < header.columnOfField().length ? header.columnOfField()[count] : RowBuilder.IGNORED;
             if (column == CsvHeader.PART_OF_TIME) {
                 timeParts.append(text, from, to - from).append(' ');

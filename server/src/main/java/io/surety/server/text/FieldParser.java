@@ -4,7 +4,6 @@ import io.surety.protocol.ColumnType;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import java.math.RoundingMode;
-import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,19 +65,9 @@ final class FieldParser {
     }
 
     private static @Nullable String checkText(String text) {
-        if (text.length() > ReadingBatch.MAX_TEXT_BYTES / 3
-                && text.getBytes(StandardCharsets.UTF_8).length > ReadingBatch.MAX_TEXT_BYTES) {
-            return "is longer than " + ReadingBatch.MAX_TEXT_BYTES + " bytes";
-        }
-        // Both would be saved as a stand-in character, which would merge different keys.
-        for (int at = 0, code; at < text.length(); at += Character.charCount(code)) {
-            code = text.codePointAt(at);
-            if (code == 0xFFFD) {
-                return "has bytes that are not text in this encoding: use the option encoding";
-            } else if (code >= Character.MIN_SURROGATE && code <= Character.MAX_SURROGATE) {
-                return "has half of a surrogate pair, which is not text";
-            }
-        }
-        return null;
+        // The decoder puts the replacement character for bytes that it cannot read, which would merge different keys.
+        return text.indexOf(0xFFFD) >= 0
+                ? "has bytes that are not text in this encoding: use the option encoding"
+                : ReadingBatch.problemWithText(text);
     }
 }

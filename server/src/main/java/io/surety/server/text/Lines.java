@@ -79,8 +79,11 @@ final class Lines extends Reader {
 
     @Override
     public int read(char[] into, int offset, int length) throws IOException {
-        if (next == end && !fill()) {
-            return -1;
+        if (next == end) {
+            jumpToKeptLine();
+            if (!fill()) {
+                return -1;
+            }
         }
         int count = Math.min(length, end - next);
         System.arraycopy(text, next, into, offset, count);
@@ -90,6 +93,23 @@ final class Lines extends Reader {
 
     @Override
     public void close() {}
+
+    /**
+     * Spares counting the lines. A parser that has used up a text with no quote in it has begun a record after each line
+     * feed, so the kept line follows the last one.
+     */
+    private void jumpToKeptLine() {
+        int at = end;
+        while (at > start && text[at - 1] != '\n' && text[at - 1] != '\r') {
+            at--;
+        }
+        // A string is searched many characters at a time.
+        if (in != null && at > start && text[at - 1] == '\n' && new String(text, start, at - start).indexOf('"') < 0) {
+            start = at;
+            firstLine = keptLine;
+            afterReturn = false;
+        }
+    }
 
     /** Moves the start on, and returns whether the kept line's first character is there. */
     private boolean reachKeptLine() {

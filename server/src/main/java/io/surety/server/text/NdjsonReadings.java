@@ -4,6 +4,9 @@ import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import tools.jackson.core.JacksonException;
@@ -27,6 +30,8 @@ final class NdjsonReadings implements TextReader {
     private static final int FREE_BROKEN_LINES = 1000;
     private static final int LINES_PER_BROKEN_LINE = 100;
     private static final String NOT_WHOLE = "the line is not one whole JSON object";
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long EACH_BYTE = 0x0101010101010101L;
     // Python writes NaN bare. Reading it lets the refusal name the column.
     private static final JsonFactory JSON = JsonFactory.builder()
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
@@ -34,6 +39,8 @@ final class NdjsonReadings implements TextReader {
 
     private final InputStream in;
     private final RowBuilder rows;
+    private final String[] recentNames = new String[16];
+    private final int[] recentColumns = new int[recentNames.length];
     private JsonParser parser = newParser();
     private byte[] buffer;
     /** The parser has been fed buffer[start, fed). That is a line, or a piece of one that is too long to hold. */
@@ -46,6 +53,7 @@ final class NdjsonReadings implements TextReader {
     private int indent;
     private boolean opensValue;
     private boolean hadToken;
+    private boolean drained;
     private long brokenLines;
 
     /** The line on which the array of rows began; 0 outside one. */
@@ -55,6 +63,7 @@ final class NdjsonReadings implements TextReader {
 
     private long rowLine;
     private int rowIndent;
+    private int member;
     private int column = RowBuilder.IGNORED;
     /** The text of the row's first line, if it goes on past that. */
     private String firstLine = "";
@@ -71,7 +80,7 @@ final class NdjsonReadings implements TextReader {
     public Chunk read(int maxRows) throws IOException {
         while (rows.rows() < maxRows) {
             try {
-                JsonToken token = parser.nextToken();
+                JsonToken token = drained ? JsonToken.NOT_AVAILABLE : parser.nextToken();
                 if (token != JsonToken.NOT_AVAILABLE) {
                     take(token);
                 } else if (!feed()) {
@@ -87,50 +96,69 @@ final class NdjsonReadings implements TextReader {
     private void take(JsonToken token) {
         hadToken = true;
         if (depth > 0) {
-            takeMember(token);
+            takeMembers(token);
         } else if (token == JsonToken.START_ARRAY && arrayLine == 0) {
             arrayLine = line;
-            return;
         } else if (token == JsonToken.END_ARRAY) {
             arrayLine = 0;
-            return;
         } else if (token == JsonToken.START_OBJECT || arrayLine > 0) {
             rows.begin(line);
             rowLine = line;
+            member = 0;
             rowIndent = indent;
             column = RowBuilder.IGNORED;
             if (token != JsonToken.START_OBJECT) {
                 rows.refuseRow(
                         "the array's item is not a JSON object", token.isScalarValue() ? parser.getString() : "");
             }
+            takeMembers(token);
         } else {
             refuse(NOT_WHOLE);
-            return;
         }
-        int deeper = depth + (token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0);
-        if (deeper == 0 && arrayLine == 0 && parser.nextToken() != JsonToken.NOT_AVAILABLE) {
-            refuse(NOT_WHOLE);
-            return;
-        }
-        depth = deeper;
-        if (depth == 0) {
-            rows.end();
+    }
+
+    /** Reads on to the end of the row, or of what the parser has been fed. */
+    private void takeMembers(JsonToken first) {
+        for (JsonToken token = first; token != JsonToken.NOT_AVAILABLE; token = parser.nextToken()) {
+            takeMember(token);
+            int deeper = depth + (token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0);
+            if (deeper == 0 && arrayLine == 0 && parser.nextToken() != JsonToken.NOT_AVAILABLE) {
+                refuse(NOT_WHOLE);
+                return;
+            }
+            depth = deeper;
+            if (depth == 0) {
+                rows.end();
+                drained = arrayLine == 0;
+                return;
+            }
         }
     }
 
     private void takeMember(JsonToken token) {
         if (token == JsonToken.PROPERTY_NAME) {
-            column = depth == 1 ? rows.column(parser.currentName()) : RowBuilder.IGNORED;
+            column = depth == 1 ? columnOf(parser.currentName()) : RowBuilder.IGNORED;
             return;
         } else if (column != RowBuilder.IGNORED && (token.isNumeric() || token == JsonToken.VALUE_STRING)) {
             char[] text = parser.getStringCharacters();
-            int to = parser.getStringOffset() + parser.getStringLength();
-            int from = RowBuilder.skipSpaces(text, parser.getStringOffset(), to);
+            int offset = parser.getStringOffset();
+            int to = offset + parser.getStringLength();
+            int from = RowBuilder.skipSpaces(text, offset, to);
             rows.set(column, text, from, RowBuilder.trimSpaces(text, from, to));
         } else if (column != RowBuilder.IGNORED) {
             rows.refuse(column, token == JsonToken.VALUE_NULL ? "is null" : "is neither a number nor a string");
         }
         column = RowBuilder.IGNORED;
+    }
+
+    /** Rows mostly have the same names in the same order, and the parser gives the same string for each. */
+    private int columnOf(String name) {
+        int slot = member++ % recentNames.length;
+        if (!name.equals(recentNames[slot])) {
+            recentNames[slot] = name;
+            recentColumns[slot] = rows.column(name);
+        }
+        return recentColumns[slot];
     }
 
     /** Makes the current row, or else the line, invalid, and drops what is left of the line. */
@@ -190,6 +218,7 @@ final class NdjsonReadings implements TextReader {
             skipping &= !startsAnother;
         } while (skipping);
         hadToken = false;
+        drained = false;
         if (more) {
             ((ByteArrayFeeder) parser.nonBlockingInputFeeder()).feedInput(buffer, start, fed);
         }
@@ -213,10 +242,7 @@ final class NdjsonReadings implements TextReader {
         int length = 0;
         boolean ended = false;
         while (!ended && length < MAX_LINE_BYTES && (start + length < end || refill())) {
-            int at = start + length;
-            while (at < end && buffer[at] != '\n') {
-                at++;
-            }
+            int at = findLineFeed(start + length);
             ended = at < end;
             length = at - start + (ended ? 1 : 0);
         }
@@ -229,6 +255,22 @@ final class NdjsonReadings implements TextReader {
         }
         opensValue = indent < length && (buffer[start + indent] == '{' || buffer[start + indent] == '[');
         return length > 0;
+    }
+
+    /** Its index, or {@link #end}. Looks at eight bytes at a time. */
+    private int findLineFeed(int from) {
+        int at = from;
+        for (; at <= end - Long.BYTES; at += Long.BYTES) {
+            long word = (long) LONGS.get(buffer, at) ^ (EACH_BYTE * '\n');
+            long zeros = (word - EACH_BYTE) & ~word & (EACH_BYTE << 7);
+            if (zeros != 0) {
+                return at + Long.numberOfTrailingZeros(zeros) / Byte.SIZE;
+            }
+        }
+        while (at < end && buffer[at] != '\n') {
+            at++;
+        }
+        return at;
     }
 
     /** Ends the last line if the input does not. Returns whether there are more bytes. */

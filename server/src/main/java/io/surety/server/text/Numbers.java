@@ -28,6 +28,7 @@ final class Numbers {
     private char plainMark;
 
     private boolean eitherMark;
+    private boolean sawComma;
 
     Numbers(DecimalMark stated) {
         this.stated = stated;
@@ -102,8 +103,9 @@ final class Numbers {
         if (mark == plainMark) {
             return null;
         } else if (eitherMark) {
-            // Whoever writes decimal commas may write points between thousands.
-            plainMark = 0;
+            // Whoever writes decimal commas may write points between thousands, and whoever writes 1.5 does not.
+            sawComma |= mark == ',';
+            plainMark = sawComma || mayGroup ? 0 : '.';
             return mayGroup ? TWO_WAYS : null;
         }
         return mark == ','

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.StringJoiner;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Collects fields into rows and rows into chunks, whatever the format. */
@@ -23,9 +22,6 @@ final class RowBuilder {
     // After this many, details leave out the value, so that rows with one cause form one run and replies stay small.
     private static final int INVALID_ROWS_QUOTED = 1000;
     private static final int QUOTED_CHARS = 40;
-    /** Details are shown in terminals, which obey control characters. */
-    private static final Pattern UNPRINTABLE = Pattern.compile("[\\p{Cc}\\p{Cs}&&[^\t]]");
-
     private static final int MIN_CAPACITY = 16;
     private static final int MAX_FIRST_CAPACITY = 1 << 14;
     /** A guess that is a little low, since growing a chunk costs more than room to spare. */
@@ -37,6 +33,7 @@ final class RowBuilder {
     private final Map<String, Integer> columnsByName = new HashMap<>();
     private final char[][] constants;
     private final boolean anySupplied;
+    private final boolean keepText;
     /** For each column, the value of {@link #begun} when it was last filled. */
     private final long[] filledIn;
 
@@ -70,6 +67,7 @@ final class RowBuilder {
         makeRoom((int) Math.min(textBytes / BYTES_PER_FIELD / columns, MAX_FIRST_CAPACITY));
         filledIn = new long[columns];
         texts = new String[columns + 1];
+        keepText = options.keepText();
         timeColumn = schema.timeColumn();
         repeatedTimes = new RepeatedTimes(options.repeatedHour() == TextOptions.RepeatedHour.NEWEST_FIRST);
         constants = new char[columns][];
@@ -149,7 +147,7 @@ final class RowBuilder {
         rowOfReading[reading] = rows;
         problem = null;
         filled = 0;
-        if (options.keepText()) {
+        if (keepText) {
             Arrays.fill(texts, "");
         }
         if (anySupplied) {
@@ -170,17 +168,22 @@ final class RowBuilder {
     }
 
     void set(int column, char[] text, int from, int to) {
+        String cause = parser.parse(text, from, to, readings, reading, column);
+        if (cause != null || filledIn[column] == begun || keepText) {
+            note(column, text, from, to, cause);
+        }
+        filledIn[column] = begun;
+        filled++;
+    }
+
+    private void note(int column, char[] text, int from, int to, @Nullable String cause) {
         boolean twice = filledIn[column] == begun;
-        if (options.keepText()) {
+        if (keepText) {
             texts[column] = twice ? "" : new String(text, from, to - from);
         }
         if (twice) {
             refuse(column, "is given twice");
-        }
-        filledIn[column] = begun;
-        filled++;
-        String cause = parser.parse(text, from, to, readings, reading, column);
-        if (cause != null && problem == null) {
+        } else if (cause != null && problem == null) {
             boolean quote = from < to && quotedValues < INVALID_ROWS_QUOTED;
             quotedValues += quote ? 1 : 0;
             refuse(column, quote ? quoted(new String(text, from, to - from)) + " " + cause : cause);
@@ -229,7 +232,7 @@ final class RowBuilder {
         } else if (parser.times.repeatMs() != 0) {
             repeatedTimes.place(readings, reading, parser.times.repeatMs());
         }
-        if (options.keepText()) {
+        if (keepText) {
             textOfRow.add(List.of(texts));
         }
         open = false;
@@ -259,9 +262,18 @@ final class RowBuilder {
         lineOfRow = new long[capacity];
     }
 
+    /** Details are shown in terminals, which obey control characters. */
     static String quoted(String text) {
-        String start = text.length() > QUOTED_CHARS ? text.substring(0, QUOTED_CHARS) + "..." : text;
-        return "'" + UNPRINTABLE.matcher(start).replaceAll("?") + "'";
+        StringBuilder shown = new StringBuilder("'");
+        int at = 0;
+        while (at < Math.min(text.length(), QUOTED_CHARS)) {
+            int code = text.codePointAt(at);
+            boolean unprintable = (Character.isISOControl(code) && code != '\t')
+                    || (code >= Character.MIN_SURROGATE && code <= Character.MAX_SURROGATE);
+            shown.appendCodePoint(unprintable ? '?' : code);
+            at += Character.charCount(code);
+        }
+        return shown.append(at < text.length() ? "...'" : "'").toString();
     }
 
     private void setConstant(String name, String value) {

@@ -112,6 +112,19 @@ final class TimeFormat {
         return parsed == null ? parseEndOfDay(text) : (TemporalAccessor) parsed;
     }
 
+    /** False for a text that surely cannot be parsed, as when its day and month are swapped. */
+    boolean hasFieldsInRange(String text) {
+        TemporalAccessor fields = formatter.parseUnresolved(text, new ParsePosition(0));
+        return fields != null
+                && isWithin(fields, ChronoField.MONTH_OF_YEAR, 12)
+                && isWithin(fields, ChronoField.DAY_OF_MONTH, 31)
+                && isWithin(fields, ChronoField.CLOCK_HOUR_OF_AMPM, 12);
+    }
+
+    private static boolean isWithin(TemporalAccessor fields, ChronoField field, int most) {
+        return !fields.isSupported(field) || (fields.getLong(field) >= 1 && fields.getLong(field) <= most);
+    }
+
     /** A date alone is the start of that day. Null if some part is missing. */
     @Nullable
     LocalDateTime localTime(TemporalAccessor parsed) {

@@ -9,6 +9,7 @@ import java.time.ZoneOffset;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.time.zone.ZoneOffsetTransition;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -38,9 +39,14 @@ final class Times {
     private final @Nullable RepeatedHour repeatedHour;
     private final TimeFormat format;
     private final @Nullable ZoneId zone;
-    // java.time takes longer than a whole row may, and many readings share each second.
+    // java.time takes longer than a whole row may, and many readings share each minute.
     private final Map<String, Meaning> cache = new HashMap<>();
-    private final char[] wholeSecond = new char[MAX_CHARS];
+    private final char[] wholeMinute = new char[MAX_CHARS];
+    // Neighbouring rows often have one time.
+    private final char[] lastText = new char[MAX_CHARS];
+    private int lastLength;
+    private long lastMs;
+    private @Nullable String lastProblem;
     private long repeatMs;
 
     Times(StreamSchema schema, TextOptions options, Numbers numbers) {
@@ -56,6 +62,17 @@ final class Times {
     /** Sets {@code timesMs[row]} and returns null, or returns why the text cannot be read. */
     @Nullable
     String parse(char[] text, int from, int to, long[] timesMs, int row) {
+        if (!Arrays.equals(text, from, to, lastText, 0, lastLength)) {
+            lastProblem = parseNew(text, from, to, timesMs, row);
+            lastMs = timesMs[row];
+            lastLength = to - from > MAX_CHARS ? 0 : to - from;
+            System.arraycopy(text, from, lastText, 0, lastLength);
+        }
+        timesMs[row] = lastMs;
+        return lastProblem;
+    }
+
+    private @Nullable String parseNew(char[] text, int from, int to, long[] timesMs, int row) {
         repeatMs = 0;
         if (to - from > MAX_CHARS) {
             return "is too long for a time";
@@ -83,19 +100,35 @@ final class Times {
                 : problem + ", and not an ISO 8601 time: check the stream's time_unit, or use the option time-format";
     }
 
+    /** Takes the seconds and their fraction out, so that the rest is the same for a whole minute. */
     private @Nullable String parseIso(char[] text, int from, int to, long[] timesMs, int row) {
-        int pointAt = from + (text[from + 4] == '-' ? "0000-00-00T00:00:00".length() : "00000000T000000".length());
-        if (pointAt + 1 >= to || (text[pointAt] != '.' && text[pointAt] != ',') || !isDigit(text[pointAt + 1])) {
+        boolean extended = text[from + 4] == '-';
+        int hourAt = from + (extended ? "0000-00-00T" : "00000000T").length();
+        int secondsAt = hourAt + (extended ? "00:00:" : "0000").length();
+        int at = secondsAt + 2;
+        if (at > to
+                || (extended ? text[secondsAt - 1] != ':' || text[hourAt + 2] != ':' : !isDigit(text[secondsAt - 1]))
+                || !isDigit(text[secondsAt])
+                || text[secondsAt] > '5'
+                || !isDigit(text[secondsAt + 1])) {
             return lookUp(new String(text, from, to - from), 0, timesMs, row);
         }
-        int milliseconds = 0;
-        int at = pointAt + 1;
-        for (int weight = 100; at < to && isDigit(text[at]); weight /= 10) {
-            milliseconds += weight * (text[at++] - '0');
+        int extraMs = 10_000 * (text[secondsAt] - '0') + 1000 * (text[secondsAt + 1] - '0');
+        if (at + 1 < to && (text[at] == '.' || text[at] == ',') && isDigit(text[at + 1])) {
+            at++;
+            for (int weight = 100; at < to && isDigit(text[at]); weight /= 10) {
+                extraMs += weight * (text[at++] - '0');
+            }
         }
-        System.arraycopy(text, from, wholeSecond, 0, pointAt - from);
-        System.arraycopy(text, at, wholeSecond, pointAt - from, to - at);
-        return lookUp(new String(wholeSecond, 0, pointAt - from + to - at), milliseconds, timesMs, row);
+        if (extraMs > 0 && text[hourAt] == '2' && text[hourAt + 1] == '4') {
+            return format.mismatch();
+        }
+        int kept = secondsAt - from;
+        System.arraycopy(text, from, wholeMinute, 0, kept);
+        wholeMinute[kept++] = '0';
+        wholeMinute[kept++] = '0';
+        System.arraycopy(text, at, wholeMinute, kept, to - at);
+        return lookUp(new String(wholeMinute, 0, kept + to - at), extraMs, timesMs, row);
     }
 
     private @Nullable String lookUp(String text, int extraMs, long[] timesMs, int row) {
@@ -113,7 +146,8 @@ final class Times {
     }
 
     private Meaning resolve(String text) {
-        TemporalAccessor parsed = format.parse(text);
+        // A field out of range costs java.time an exception, and a file has many if it has one.
+        TemporalAccessor parsed = lastProblem != null && !format.hasFieldsInRange(text) ? null : format.parse(text);
         LocalDateTime local = parsed == null ? null : format.localTime(parsed);
         if (parsed == null || local == null) {
             return new Meaning(format.mismatch());

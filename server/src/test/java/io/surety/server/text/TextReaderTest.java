@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.ReadingBatch;
@@ -15,12 +16,17 @@ import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -296,6 +302,84 @@ class TextReaderTest {
     void blamesAWrongPatternAndNotTheRows(String format, String advice) {
         assertThatThrownBy(() -> read(CSV, HEADER.getBytes(UTF_8), timeOptions(List.of(), format, null, null)))
                 .hasMessageContaining(advice);
+    }
+
+    @Test
+    void aSemicolonFileThatHasShownItsDecimalPointIsReadSoUntilItShowsAComma() throws IOException {
+        assertThat(read(CSV, "ts;site;id;load\n1;a;1;0.5\n1;a;1;1.500\n1;a;1;0,5\n1;a;1;0.5\n1;a;1;1.500").stream()
+                        .map(row -> row.contains(Chunk.TWO_WAYS)))
+                .containsExactly(false, false, false, false, true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\n", "\r\n", "\r"})
+    void findsARefusedLineHoweverTheTextArrives(String lineEnd) throws IOException {
+        Random random = new Random(4);
+        List<String> lines = new ArrayList<>(List.of(HEADER.strip()));
+        for (int row = 0; row < 20_000; row++) {
+            lines.add(
+                    row % 9 == 0
+                            ? ""
+                            : "1,a," + row + (random.nextInt(300) > 0 ? ",1" : row > 10_000 ? ",\"1" : ",1,1"));
+        }
+        InputStream trickle =
+                new ByteArrayInputStream(String.join(lineEnd, lines).getBytes(UTF_8)) {
+                    @Override
+                    public synchronized int read(byte[] into, int offset, int length) {
+                        return super.read(into, offset, Math.min(length, 1 + random.nextInt(60)));
+                    }
+
+                    @Override
+                    public synchronized int available() {
+                        return 0;
+                    }
+                };
+        TextOptions keepText = new TextOptions(
+                UTF_8, List.of(), null, 0, TextOptions.DecimalMark.UNSTATED, null, null, null, Map.of(), false, true);
+        Chunk chunk = TextReader.open(CSV, trickle, SCHEMA, keepText).read(lines.size());
+        List<String> found = new ArrayList<>(List.of(HEADER.strip()));
+        for (int row = 0; row < chunk.rows(); row++) {
+            found.addAll(Collections.nCopies((int) chunk.lineOfRow()[row] - found.size() - 1, ""));
+            List<String> text = chunk.textOfRow().get(row);
+            found.add(text.getLast().isEmpty() ? String.join(",", text.subList(0, 4)) : text.getLast());
+        }
+        assertThat(found).isEqualTo(lines);
+    }
+
+    @Test
+    void isoTimesAgreeWithJavaTime() throws IOException {
+        Random random = new Random(5);
+        StringBuilder text = new StringBuilder(HEADER);
+        List<String> expected = new ArrayList<>();
+        List<DateTimeFormatter> forms =
+                List.of(DateTimeFormatter.ISO_OFFSET_DATE_TIME, DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSSxx"));
+        for (long timeMs = 0; expected.size() < 20_000; timeMs += random.nextInt(3) * random.nextInt(20) * 250L) {
+            ZoneOffset offset = ZoneOffset.ofTotalSeconds(1800 * random.nextInt(-1, 2));
+            text.append(forms.get(random.nextInt(2))
+                            .format(Instant.ofEpochMilli(timeMs).atOffset(offset)))
+                    .append(",a,1,1\n");
+            expected.add(timeMs + " a 1 1000");
+        }
+        assertThat(read(CSV, text.toString())).isEqualTo(expected);
+    }
+
+    /** An exception for each row, with its stack trace, is what made such files slow, and it shows in the garbage. */
+    @ParameterizedTest
+    @ValueSource(strings = {"dd/MM/uuuu HH:mm:ss", "dd.MM.uuuu", "uuuu-dd-MM HH:mm:ss"})
+    void aFileWithTheWrongDateFormatMakesLittleGarbage(String pattern) throws IOException {
+        int rows = 100_000;
+        DateTimeFormatter wrong = DateTimeFormatter.ofPattern(pattern);
+        StringBuilder text = new StringBuilder(HEADER);
+        for (int row = 0; row < rows; row++) {
+            text.append(wrong.format(LocalDateTime.of(2027, 1, 15, 0, 0).plusSeconds(row)))
+                    .append(",a,1,1\n");
+        }
+        InputStream in = new ByteArrayInputStream(text.toString().getBytes(UTF_8));
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        Chunk chunk = TextReader.open(CSV, in, SCHEMA, TextOptions.DEFAULTS).read(rows);
+        assertThat((threads.getCurrentThreadAllocatedBytes() - before) / rows).isLessThan(500);
+        assertThat(chunk.invalid()).hasSize(rows);
     }
 
     @Test
