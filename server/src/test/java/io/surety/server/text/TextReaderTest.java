@@ -353,7 +353,7 @@ class TextReaderTest {
         List<String> expected = new ArrayList<>();
         List<DateTimeFormatter> forms =
                 List.of(DateTimeFormatter.ISO_OFFSET_DATE_TIME, DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSSxx"));
-        for (long timeMs = 0; expected.size() < 20_000; timeMs += random.nextInt(3) * random.nextInt(20) * 250L) {
+        for (long timeMs = 0; expected.size() < 20_000; timeMs += 250L * random.nextInt(3) * random.nextInt(20)) {
             ZoneOffset offset = ZoneOffset.ofTotalSeconds(1800 * random.nextInt(-1, 2));
             text.append(forms.get(random.nextInt(2))
                             .format(Instant.ofEpochMilli(timeMs).atOffset(offset)))
