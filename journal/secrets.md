@@ -34,3 +34,14 @@ Handshakes are the larger cost. With 9,000 homes reconnecting at once over TLS (
 We expected far more from BoringSSL, and it did nothing for the steady job. The homes' own handshakes use the JDK's TLS on the same five
 cores, which probably hides much of the gain. It stays for the reconnection, on that thin evidence. [mqtt.md](mqtt.md#the-whole-fleet) has the later
 profile, with 60,000 homes.
+
+## Your own authority, and shared names
+
+The obvious way to use a company's authority is to put its files in place of `ca.pem` and `node.pem`. But a node accepts any peer that its authority has
+certified, so every server in the company could then join as a fully trusted node. A second certificate, shown to clients only, avoids that, and needs no
+client-authentication purpose either.
+
+Trying it with OpenSSL as a user would showed two faults. A node started with a key that was not its certificate's, since Netty does not compare them;
+it now shakes hands with itself in memory first. And a secured node on loopback refused its own shared name as a `Host`.
+
+Shared names are kept in a file, so that a node added a year later is not the one that fails behind the balancer.
