@@ -12,7 +12,8 @@ import io.surety.cluster.control.ControlView;
 import io.surety.cluster.control.NodeReport;
 import io.surety.cluster.dataflow.FanIn;
 import io.surety.cluster.dataflow.NodeServices;
-import io.surety.cluster.dataflow.StateBudget;
+import io.surety.cluster.dataflow.OperatorHeap;
+import io.surety.cluster.dataflow.PartitionHeap;
 import io.surety.cluster.feed.FeedStore;
 import io.surety.cluster.gateway.ClientRequests;
 import io.surety.cluster.gateway.StatusReport;
@@ -60,7 +61,8 @@ final class Member {
                 new BackgroundPace(platform.clock(), platform.cpu().cores());
         FeedStore feeds = new FeedStore(links, control, settings.fileSizes().feeds(), pace);
         FanIn fanIn = new FanIn(links, control, feeds.reader(), new CombiningTree(settings.fanIn()));
-        this.services = new NodeServices(links, control, feeds, fanIn, pace, new StateBudget(platform.heapBytes()));
+        this.services = new NodeServices(
+                links, control, feeds, fanIn, pace, new PartitionHeap(links, control), new OperatorHeap(platform));
         this.replicas = new Replicas(services);
         this.requests = new ClientRequests(services);
         links.rpc().serve(NodeReport.ASK, ceilingNear -> {

@@ -104,6 +104,10 @@ final class Judge {
         return new Ruling.Judged(unsaved, findings, numbered.select(unsaved, keys), clockMs, lastSlide);
     }
 
+    long openReadings() {
+        return openReadings;
+    }
+
     void keepWithin(Room heapRoom) {
         room = heapRoom;
     }

@@ -35,6 +35,9 @@ public final class Partition {
         /** A snapshot has replaced the state, so the key table is new and the block log may have a hole. */
         void restored();
 
+        /** The heap that the replica holds, and the weight of its keys, after an entry or a snapshot. */
+        default void resized(long heapBytes, int keys) {}
+
         /** Whether a snapshot that has closed up to a slide may be taken: see {@link ReplicatedMachine#prepareFor}. */
         default CompletableFuture<Boolean> maySkipTo(long slide, String sender) {
             return CompletableFuture.completedFuture(true);
@@ -167,6 +170,11 @@ public final class Partition {
 
     public int readingsIn(long openSlide) {
         return machine.store().rowsIn(openSlide);
+    }
+
+    /** Gives up its caches, unless readings have come or closed since the last call. */
+    public void shrinkIfIdle() {
+        machine.shrinkIfIdle();
     }
 
     /** Stops timers and fails what is waiting. The caller deletes the group and the block log. */

@@ -25,6 +25,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     private final Tenure tenure;
     private final Allowances allowances;
     private final Judge judge;
+    private final Footprint footprint;
     private long clockMs;
     private boolean stopped;
 
@@ -36,6 +37,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         tenure = new Tenure(spec);
         allowances = new Allowances(spec, store, tenure);
         judge = new Judge(spec, store, allowances, tenure);
+        footprint = new Footprint(store);
         clockMs = closeTimeMs(spec.origin());
     }
 
@@ -114,6 +116,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         }
         advanceClock(entry.clockMs());
         store.raiseFloor(safeFloor(entry.floor()));
+        reportSize();
         if (store.closedThrough() > closedBefore) {
             listener.slidesClosed();
         }
@@ -155,7 +158,17 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         allowances.restore(in);
         store.restore(in);
         judge.recount();
+        reportSize();
         listener.restored();
+    }
+
+    void shrinkIfIdle() {
+        footprint.shrinkIfIdle();
+        reportSize();
+    }
+
+    private void reportSize() {
+        listener.resized(footprint.bytes(judge.openReadings()), store.keys().weight());
     }
 
     /** A snapshot starts with its newest closed slide. */

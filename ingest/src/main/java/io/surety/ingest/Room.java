@@ -12,11 +12,23 @@ public record Room(int keys, int openReadings) {
     /** What the formats allow. */
     public static final Room MOST = new Room(Integer.MAX_VALUE, 1 << 24);
 
+    /** About what a key takes at most in its partition, and again in a task's keyed operators. */
+    private static final int BYTES_PER_KEY = 120;
+
+    /** A flood of new keys is refused before it stops so many tasks. More tasks than that take no keys from ingest. */
+    private static final int TASKS_IN_A_KEYS_PRICE = 2;
+
     /** Shares some heap between keys and open readings. Keys last for hours, so they leave readings a quarter at least. */
-    public static Room within(StreamSchema schema, long heapBytes, int bytesPerKey, int presentKeys) {
-        long forReadings = Math.max(heapBytes / 4, heapBytes - (long) presentKeys * bytesPerKey);
-        return new Room((int) Math.min(MOST.keys, heapBytes * 3 / 4 / bytesPerKey), (int)
+    public static Room within(StreamSchema schema, long heapBytes, int presentKeys, long mostKeys) {
+        long forReadings = Math.max(heapBytes / 4, heapBytes - (long) presentKeys * BYTES_PER_KEY);
+        long keys = Math.min(mostKeys, heapBytes * 3 / 4 / BYTES_PER_KEY);
+        return new Room((int) Math.min(MOST.keys, keys), (int)
                 Math.min(MOST.openReadings, forReadings / bytesPerOpenReading(schema)));
+    }
+
+    /** What a key counts as, on a stream with so many keyed tasks. */
+    public static int bytesPerKey(int keyedTasks) {
+        return BYTES_PER_KEY * (1 + Math.min(keyedTasks, TASKS_IN_A_KEYS_PRICE));
     }
 
     /** A second is sorted, encoded and searched whole, which takes several times its own size. */
@@ -28,7 +40,7 @@ public record Room(int keys, int openReadings) {
      * A stamp, an index entry and a long for each other column, in arrays that may be a third empty. A quarter of the
      * readings may also be in the sorter and, decoded, in two caches.
      */
-    private static int bytesPerOpenReading(StreamSchema schema) {
+    static int bytesPerOpenReading(StreamSchema schema) {
         int otherColumns = schema.columns().size() - schema.keyColumns().size() - 1;
         return 32 + 16 * Math.max(1, otherColumns);
     }

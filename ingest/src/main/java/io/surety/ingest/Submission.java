@@ -101,7 +101,7 @@ final class Submission {
                 if (judged.findings().contains(Finding.NO_ROOM)) {
                     fail(
                             ErrorCode.OVERLOADED,
-                            "holds as many keys, or readings of open seconds, as its share of the heap allows;"
+                            "holds as many keys, or readings of open seconds, as the heap allows;"
                                     + " wait for seconds to close, or give the nodes more memory");
                 } else {
                     read(judged);

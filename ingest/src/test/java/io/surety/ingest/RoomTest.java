@@ -20,9 +20,9 @@ class RoomTest {
         }
         StreamSchema wide = new StreamSchema(columns, 0, List.of(1, 2), -1, 1_000_000_000, null, 0, 0, 0);
 
-        assertThat(Room.within(TestStream.PLUGS, HEAP_BYTES, 120, 0).openReadings())
+        assertThat(Room.within(TestStream.PLUGS, HEAP_BYTES, 0, 0).openReadings())
                 .isEqualTo(HEAP_BYTES / 48);
-        assertThat(Room.within(wide, HEAP_BYTES, 120, 0).openReadings() * 29L * Long.BYTES)
+        assertThat(Room.within(wide, HEAP_BYTES, 0, 0).openReadings() * 29L * Long.BYTES)
                 .isBetween(HEAP_BYTES / 3, HEAP_BYTES / 2);
     }
 }

@@ -54,6 +54,7 @@ public final class HeapBudget {
     private final AtomicLongArray used = new AtomicLongArray(Use.values().length);
     private final Set<Claim> claims = new LinkedHashSet<>();
     private volatile long evictedBytes;
+    private volatile long keptForReadings;
 
     /** The rest of the heap is for garbage, for the unused ends of the collector's regions, and for what does not grow. */
     public HeapBudget(long heapBytes) {
@@ -80,7 +81,16 @@ public final class HeapBudget {
     public long room(Use use) {
         long claimed = usedBytes(Use.TASKS) + usedBytes(Use.SUBSCRIBERS);
         long free = share(ADMITS) - usedBytes() - Math.max(0, share(LEFT_FOR_CLAIMS) - claimed);
-        return Math.max(0, Math.max(free, share(use.guaranteed) - usedBytes(use)));
+        long guaranteed = Math.max(share(use.guaranteed), use == Use.READINGS ? keptForReadings : 0);
+        return Math.max(0, Math.max(free, guaranteed - usedBytes(use)));
+    }
+
+    /**
+     * Keeps up to so many bytes for readings, out of those that they could have now. Their seconds close all the time, and
+     * a growing claim would otherwise take what each one gives back.
+     */
+    public void keepForReadings(long bytes) {
+        keptForReadings = Math.min(Math.min(bytes, mostForIngest()), usedBytes(Use.READINGS) + room(Use.READINGS));
     }
 
     /** The most that a part of ingest could hold if nothing else were charged. */

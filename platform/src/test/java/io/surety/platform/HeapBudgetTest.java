@@ -75,6 +75,15 @@ class HeapBudgetTest {
     }
 
     @Test
+    void readingsKeepWhatTheyHadButGainNothingByAskingAgain() {
+        assertThat(first.hold(400, 0)).isTrue();
+        budget.keepForReadings(1_000);
+        budget.keepForReadings(1_000);
+        assertThat(first.hold(900, 0)).isTrue();
+        assertThat(budget.room(Use.READINGS)).isEqualTo(500);
+    }
+
+    @Test
     void somethingNewMayDisplaceOnlyLowerPriorities() {
         assertThat(first.hold(800, 0)).isTrue();
         assertThat(budget.admits(100, 0)).isTrue();

@@ -1,9 +1,11 @@
 package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.ResultQuery;
+import io.surety.platform.HeapBudget;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.Verdict;
@@ -11,6 +13,7 @@ import io.surety.sql.ManifestCompiler;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
@@ -24,7 +27,7 @@ class SmallHeapTest {
 
     @BeforeEach
     void start() {
-        restartAllWithHeap(32 << 20);
+        restartAllWithHeap(64 << 20);
         live.start("outliers priority: 0");
     }
 
@@ -33,7 +36,7 @@ class SmallHeapTest {
             delimiter = '|',
             value = {
                 "SELECT meter, region, MEDIAN(load) a, MEDIAN(load + 1) b, MEDIAN(load + 2) c, MEDIAN(load + 3) d"
-                        + " FROM %s GROUP BY window_end, meter, region | 8000",
+                        + " FROM %s GROUP BY window_end, meter, region | 12000",
                 "SELECT region, MEDIAN(load) AS m FROM %s GROUP BY window_end, region | 20"
             })
     void aTaskThatOutgrowsTheHeapWaitsForALargerOneWhileOthersCarryOn(String sql, int rows) {
@@ -41,7 +44,7 @@ class SmallHeapTest {
         addTask("medians", sql);
         for (int second = 0; second < 12; second++) {
             advanceTo(second);
-            assertThat(send(second, 8_000, row -> row)).isEqualTo(8_000);
+            assertThat(send(second, 12_000, row -> row)).isEqualTo(12_000);
         }
         advanceTo(20);
         live.run(20);
@@ -51,6 +54,115 @@ class SmallHeapTest {
         assertThat(results("medians", 1, 12))
                 .hasSize(12)
                 .allMatch(result -> result.get("rows").size() == rows);
+    }
+
+    @Test
+    void aMedianOfTooManyDistinctValuesWaitsWhileASumOfTheSameWindowCarriesOn() {
+        restartAllWithHeap(48 << 20);
+        createMeters("");
+        addTask("median", "SELECT MEDIAN(load) AS m FROM %s GROUP BY window_end");
+        addTask("total", "SELECT COUNT(load) AS n FROM %s GROUP BY window_end");
+        for (int second = 0; second < 80; second++) {
+            // Eleven seconds are open, which is more of the budget than ingest is sure of from the start.
+            advanceTo(Math.max(0, second - 9));
+            assertThat(send(second, 13_000, row -> row)).isEqualTo(13_000);
+            live.simulation.runFor(250);
+        }
+        live.run(20);
+        assertOnlyItWaits("median");
+        assertThat(results("total", 69, 69).getFirst().at("/rows/0/0").asLong()).isEqualTo(897_000);
+
+        restartAll(_ -> 48 << 20);
+        live.simulation.runFor(10_000);
+        live.forgetClosedSlides();
+        live.run(20);
+        assertThat(live.status().reasons()).anyMatch(reason -> reason.contains("median need more heap"));
+        assertThat(live.checkedLabels("outliers")).containsOnly("exact");
+
+        restartAllWithHeap(1L << 30);
+        assertThat(results("median", 1, 69)).hasSize(69);
+    }
+
+    @Test
+    void aStoppedTaskStartsAgainWhenAnotherIsDeleted() {
+        createMeters("");
+        String sql = "SELECT region, MEDIAN(load) AS m FROM %s GROUP BY window_end, region";
+        addTask("cheap", sql);
+        apply("tasks: {dear: {sql: \"%s\", contract: {ceiling: 4s, priority: 1}}}".formatted(sql.formatted(HOUR)));
+        for (int second = 0; second < 10; second++) {
+            advanceTo(second);
+            assertThat(send(second, 6_000, row -> row)).isEqualTo(6_000);
+        }
+        advanceTo(20);
+        live.run(10);
+        assertOnlyItWaits("cheap");
+        assertThat(results("dear", 1, 19)).hasSize(19);
+
+        live.simulation.await(gateway().deleteTask("dear"));
+        live.run(10);
+        assertThat(live.status().reasons()).isEmpty();
+        assertThat(results("cheap", 1, 19)).hasSize(19);
+    }
+
+    @Test
+    void idleStreamsTakeNothingFromABusyOne() {
+        restartAllWithHeap(128 << 20);
+        createMeters("");
+        for (int stream = 0; stream < 6; stream++) {
+            apply(
+                    "streams: {idle%d: {columns: {ts: TIMESTAMP, k: BIGINT, v: BIGINT}, time: ts, key: [k], lateness: 1s}}"
+                            .formatted(stream));
+        }
+        advanceTo(0);
+        assertThat(send(0, 100_000, row -> row)).isEqualTo(100_000);
+    }
+
+    @Test
+    void keysThatNothingNeedsMakeRoomForNewOnes() {
+        createMeters("remember: 10s");
+        addTask(
+                "recent",
+                "SELECT region, COUNT(*) AS n FROM " + HOUR.replace("'1' HOUR", "'10' SECOND")
+                        + " GROUP BY window_end, region");
+        for (long second = 0; second < 1_500; second += 100) {
+            long first = second * 1_000;
+            advanceTo(second);
+            live.run(6);
+            assertThat(send(second, 10_000, row -> first + row)).isEqualTo(10_000);
+        }
+        assertThat(results("recent", 1_301, 1_301).getFirst().get("rows"))
+                .hasSize(20)
+                .allMatch(row -> row.get(1).asLong() == 500);
+    }
+
+    @Test
+    void aFloodIsRefusedBeforeTheReplicaWithTheLeastHeapIsFull() {
+        createMeters("partitions: 1");
+        advanceTo(0);
+        String last = live.status().streams().stream()
+                .filter(stream -> stream.name().equals("meters"))
+                .flatMap(stream -> stream.partitions().getFirst().replicas().stream())
+                .toList()
+                .getLast();
+        restartAll(node -> live.cluster.id(node).equals(last) ? 32 << 20 : 1L << 30);
+        live.cluster.awaitServing();
+        live.forgetClosedSlides();
+
+        assertThatThrownBy(() -> {
+                    for (int batch = 0; batch < 100; batch++) {
+                        long first = batch / 10 * 5_000L;
+                        send(batch % 10, 5_000, row -> first + row);
+                        live.simulation.runFor(100);
+                    }
+                })
+                .hasStackTraceContaining("give the nodes more memory");
+        live.run(10);
+        for (int node = 0; node < 3; node++) {
+            HeapBudget heap = live.cluster.gateway(node).heap();
+            assertThat(heap.usedBytes()).isLessThan(heap.limitBytes());
+        }
+        assertThat(live.checkedLabels("outliers")).containsOnly("exact");
+        assertThat(live.refused()).isZero();
     }
 
     private void assertOnlyItWaits(String task) {
@@ -129,11 +241,15 @@ class SmallHeapTest {
     }
 
     private void restartAllWithHeap(long bytes) {
+        restartAll(_ -> bytes);
+        live.cluster.awaitServing();
+    }
+
+    private void restartAll(IntToLongFunction heapBytesOfNode) {
         for (int node = 0; node < live.cluster.size(); node++) {
             live.cluster.machine(node).kill();
-            live.cluster.machine(node).setHeapBytes(bytes);
+            live.cluster.machine(node).setHeapBytes(heapBytesOfNode.applyAsLong(node));
             live.cluster.restart(node);
         }
-        live.cluster.awaitServing();
     }
 }

@@ -31,6 +31,11 @@ public record GlobalWindow(Measure measure, long seconds) {
                 .toList();
     }
 
+    /** Tasks that need only its totals use it apart from those that rank it, so that they never wait for its trees. */
+    public boolean isRankedBy(TaskEntry task) {
+        return !quantilesFor(List.of(task)).isEmpty();
+    }
+
     /** The quantiles that these tasks ask of this window. */
     public List<BigDecimal> quantilesFor(List<TaskEntry> tasks) {
         return List.copyOf(tasks.stream()

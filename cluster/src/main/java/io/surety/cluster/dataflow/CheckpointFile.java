@@ -1,8 +1,10 @@
 package io.surety.cluster.dataflow;
 
+import io.surety.platform.HeapBudget;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
 import io.surety.storage.CheckedFile;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public final class CheckpointFile {
     private static final int FORMAT_VERSION = 1;
     private static final long MIN_MS_BETWEEN = 15_000;
+
+    /** About how many times larger a state is on the heap than in its checkpoint. */
+    private static final int EXPANSION = 4;
 
     private final Platform platform;
     private final Loop loop;
@@ -29,8 +34,10 @@ public final class CheckpointFile {
         this.dueAtMs = platform.clock().monotonicMs() + MIN_MS_BETWEEN;
     }
 
+    /** Null also if its state might not fit. That is then loaded slice by slice, and can be stopped in time. */
     public byte @Nullable [] read() {
-        return CheckedFile.read(platform.disk(), path, FORMAT_VERSION);
+        byte[] stored = CheckedFile.read(platform.disk(), path, FORMAT_VERSION);
+        return stored != null && isFree((EXPANSION + 1L) * stored.length) ? stored : null;
     }
 
     /** Notes the slide of what was read. */
@@ -43,11 +50,17 @@ public final class CheckpointFile {
         return savedSlide;
     }
 
-    public void maybeSave(long slide, Supplier<byte[]> content) {
+    /** The copies that are made on the way to the disk take about as much heap as the state, and only if that is free. */
+    public void maybeSave(long slide, LongSupplier stateBytes, Supplier<byte[]> content) {
         long nowMs = platform.clock().monotonicMs();
         if (saving || slide < dueAtSlide || nowMs < dueAtMs) {
             return;
         }
+        long copyBytes = stateBytes.getAsLong();
+        if (!isFree(copyBytes)) {
+            return;
+        }
+        platform.heap().charge(HeapBudget.Use.TASKS, copyBytes);
         saving = true;
         // Spread out, so that replicas do not all stall on the same slide.
         dueAtSlide = slide + minSlidesBetween + platform.random().nextLong(minSlidesBetween / 4 + 1);
@@ -55,10 +68,12 @@ public final class CheckpointFile {
         loop.when(
                 CheckedFile.write(platform.disk(), path, FORMAT_VERSION, content.get()),
                 _ -> {
+                    platform.heap().charge(HeapBudget.Use.TASKS, -copyBytes);
                     saving = false;
                     savedSlide = slide;
                 },
                 failure -> {
+                    platform.heap().charge(HeapBudget.Use.TASKS, -copyBytes);
                     if (!deleted) {
                         throw new IllegalStateException("cannot write " + path, failure);
                     }
@@ -68,5 +83,9 @@ public final class CheckpointFile {
     public void delete() {
         deleted = true;
         platform.disk().delete(path);
+    }
+
+    private boolean isFree(long bytes) {
+        return platform.heap().admits(bytes, Integer.MIN_VALUE);
     }
 }

@@ -7,4 +7,10 @@ import io.surety.cluster.net.Links;
 
 /** What every operator on a node works with. */
 public record NodeServices(
-        Links links, ControlView control, FeedStore feeds, FanIn fanIn, BackgroundPace pace, StateBudget stateBudget) {}
+        Links links,
+        ControlView control,
+        FeedStore feeds,
+        FanIn fanIn,
+        BackgroundPace pace,
+        PartitionHeap partitionHeap,
+        OperatorHeap operatorHeap) {}

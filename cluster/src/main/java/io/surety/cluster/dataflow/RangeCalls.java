@@ -17,13 +17,13 @@ import java.util.function.LongUnaryOperator;
 /** What a root asks of the owners of a value range. Every request names its slides, so any owner answers alike. */
 public final class RangeCalls {
     /** A window over one range's ring. */
-    public record Window(FeedId ring, long seconds) {
+    public record Window(FeedId ring, long seconds, boolean ranks) {
         ByteWriter write(ByteWriter out) {
-            return ring.write(out).putVarint(seconds);
+            return ring.write(out).putVarint(seconds).putBoolean(ranks);
         }
 
         static Window read(ByteReader in) {
-            return new Window(FeedId.read(in), in.getVarint());
+            return new Window(FeedId.read(in), in.getVarint(), in.getBoolean());
         }
     }
 

@@ -6,6 +6,7 @@ import io.surety.cluster.feed.Feed;
 import io.surety.ingest.Partition;
 import io.surety.operators.counts.SlideCounts;
 import io.surety.operators.counts.ValueRange;
+import io.surety.platform.HeapBudget;
 import io.surety.protocol.SuretyException;
 import io.surety.storage.Span;
 import io.surety.storage.block.Block;
@@ -25,10 +26,15 @@ final class BlockCounter {
     private static final int MAX_SLIDES_PER_REPLY = 1_024;
     private static final int RECOUNT_AT_ONE_IN = 64;
     private static final int CACHE_BYTES = 2 << 20;
+
+    /** So the caches shrink before readings are refused. */
+    private static final int CACHE_SHARE_OF_FREE_HEAP = 128;
+
     private static final int ENTRY_OVERHEAD_BYTES = 128;
 
     private final Partition partition;
     private final Feed blocks;
+    private final HeapBudget heap;
     private final LinkedHashMap<Key, Counted> cache = new LinkedHashMap<>();
     private long cachedBytes;
 
@@ -44,13 +50,25 @@ final class BlockCounter {
         }
     }
 
-    BlockCounter(Partition partition, Feed blocks) {
+    BlockCounter(Partition partition, Feed blocks, HeapBudget heap) {
+        this.heap = heap;
         this.partition = partition;
         this.blocks = blocks;
     }
 
     CompletableFuture<Span> counts(CountsEntry counts, ValueRange range, long after) {
         return whenClosedPast(after, through -> count(counts, range, after, through));
+    }
+
+    long cachedBytes() {
+        return cachedBytes;
+    }
+
+    void trimCache() {
+        long mostBytes = Math.min(CACHE_BYTES, heap.room(HeapBudget.Use.READINGS) / CACHE_SHARE_OF_FREE_HEAP);
+        while (cachedBytes > mostBytes) {
+            cachedBytes -= cache.pollFirstEntry().getValue().bytes();
+        }
     }
 
     /** Waits until blocks past a slide can be read, then answers from how far they reach. */
@@ -143,9 +161,7 @@ final class BlockCounter {
                 counted = new Counted(
                         block.size(), SlideCounts.of(counts.measure(), source.schema(), block, source.keys()));
             }
-            while (cachedBytes > CACHE_BYTES) {
-                cachedBytes -= cache.pollFirstEntry().getValue().bytes();
-            }
+            trimCache();
             cache.put(key, counted);
             cachedBytes += counted.bytes();
         }

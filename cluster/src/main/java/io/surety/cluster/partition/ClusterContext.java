@@ -5,6 +5,7 @@ import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.dataflow.PartitionCalls;
+import io.surety.cluster.dataflow.PartitionHeap;
 import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.net.Async;
@@ -13,27 +14,30 @@ import io.surety.cluster.net.Links;
 import io.surety.ingest.PartitionContext;
 import io.surety.ingest.RateLimit;
 import io.surety.ingest.Room;
+import io.surety.query.plan.KeyedPlan;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What a partition needs of the control state. The clock and the rate limits always come from the same version. */
 final class ClusterContext implements PartitionContext {
     private static final long BORROW_PATIENCE_MS = 600;
 
-    /** About what a key takes in its partition, and again in each task's keyed operators. */
-    private static final int BYTES_PER_KEY = 120;
-
     private final Links links;
+    private final PartitionHeap.Account heap;
+    private final int number;
     private ControlState state;
     private StreamEntry stream;
     private long blocksFloor;
-    private long sizedAtVersion = -1;
-    private long heapShareBytes;
+    private long followedVersion = -1;
+    private List<String> hosts = List.of();
+    private long holdSlides;
     private int bytesPerKey;
 
-    ClusterContext(Links links, ControlState state, StreamEntry stream) {
+    ClusterContext(Links links, PartitionHeap.Account heap, ControlState state, StreamEntry stream, int number) {
+        this.heap = heap;
+        this.number = number;
         this.links = links;
         this.state = state;
         this.stream = stream;
@@ -73,32 +77,42 @@ final class ClusterContext implements PartitionContext {
 
     @Override
     public long floor() {
-        // A replica whose operators lag may hold blocks past the floor, and their key ids must still be good.
-        return blocksFloor - Feed.MAX_HOLD_SLIDES;
+        followMap();
+        return blocksFloor - holdSlides;
     }
 
-    /** Each partition gets an equal share of half the heap. The rest is for logs, requests and subscribers. */
     @Override
     public Room room(int keys) {
+        followMap();
+        PartitionHeap.Amount most = heap.allowance(hosts);
+        return Room.within(stream.schema(), most.bytes(), keys, most.keyBytes() / bytesPerKey);
+    }
+
+    /** Charges the replica's present size. */
+    void hold(long bytes, int keys) {
+        followMap();
+        heap.hold(new PartitionHeap.Amount(bytes, (long) keys * bytesPerKey));
+    }
+
+    private void followMap() {
         ClusterMap map = state.map();
-        if (sizedAtVersion != map.version()) {
-            sizedAtVersion = map.version();
-            // A follower must hold whatever its leader lets in, so the busiest node sets the share.
-            long mostPartitions = map.startedStreams().stream()
-                    .flatMap(other -> other.partitions().stream())
-                    .flatMap(partition -> partition.placement().hosts().stream())
-                    .collect(Collectors.groupingBy(node -> node, Collectors.counting()))
-                    .values()
-                    .stream()
-                    .reduce(1L, Math::max);
-            heapShareBytes = links.platform().heapBytes() / 2 / mostPartitions;
-            bytesPerKey = BYTES_PER_KEY
-                    * (1
-                            + (int) map.tasksOf(stream.id()).stream()
-                                    .filter(task -> task.plan().keyed() != null)
-                                    .count());
+        if (followedVersion == map.version()) {
+            return;
         }
-        return Room.within(stream.schema(), heapShareBytes, bytesPerKey, keys);
+        followedVersion = map.version();
+        hosts = stream.partition(number)
+                .map(entry -> List.copyOf(entry.placement().hosts()))
+                .orElse(List.of());
+        List<KeyedPlan> keyed = map.tasksOf(stream.id()).stream()
+                .flatMap(task -> Stream.ofNullable(task.plan().keyed()))
+                .toList();
+        bytesPerKey = Room.bytesPerKey(keyed.size());
+        // A replica whose operators lag, or start from a checkpoint, holds blocks past the floor, whose key ids should
+        // still
+        // be good. Half a window behind, it does better to start afresh.
+        long longestWindow =
+                keyed.stream().mapToLong(KeyedPlan::longestWindowSeconds).max().orElse(0);
+        holdSlides = Math.min(Feed.MAX_HOLD_SLIDES, longestWindow / 2);
     }
 
     @Override

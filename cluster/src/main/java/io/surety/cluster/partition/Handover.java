@@ -77,6 +77,7 @@ final class Handover {
     }
 
     /** A parent's slides for one of its children. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The inner future is composed at once.
     CompletableFuture<Extract> extract(BlockCounter blocks, PartitionCalls.ExtractRequest request) {
         return blocks.whenClosedPast(request.after(), through -> {
                     long startedMs = nowMs();

@@ -39,6 +39,8 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
     /** Long enough to even out fleets that report once a minute. */
     private static final int WEIGHED_SLIDES = 60;
 
+    private static final long IDLE_MS = 30_000;
+
     private final NodeServices services;
     private final PartLoop loop;
     private final int index;
@@ -62,7 +64,12 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         this.index = entry.number();
         this.groupName = stream.groupOf(index);
         Links links = services.links();
-        this.context = new ClusterContext(links, services.control().state(), stream);
+        this.context = new ClusterContext(
+                links,
+                services.partitionHeap().new Account(),
+                services.control().state(),
+                stream,
+                index);
         this.blocks = services.feeds().open(FeedId.blocks(stream.id(), index), loop, this);
         GroupSpec group = new GroupSpec(
                 groupName,
@@ -79,9 +86,10 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
                 blocks::log,
                 this,
                 machine -> links.consensus().open(group, machine, loop));
-        this.counter = new BlockCounter(partition, blocks);
+        this.counter = new BlockCounter(partition, blocks, links.platform().heap());
         this.headStart = new HeadStart(loop, context, partition, counter);
         this.handover = new Handover(services, loop, stream.id(), entry, partition);
+        loop.execute(this::shrinkIfIdle);
         Leaders.Office office = links.leaders().open(groupName, partition.group(), loop);
         office.serve(PartitionCalls.INGEST, send -> {
             DiskSpace.requireRoom(links.platform());
@@ -198,6 +206,19 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
     }
 
     @Override
+    public void resized(long heapBytes, int keys) {
+        context.hold(heapBytes + counter.cachedBytes(), keys);
+    }
+
+    private void shrinkIfIdle() {
+        if (!deleted) {
+            counter.trimCache();
+            partition.shrinkIfIdle();
+            loop.schedule(IDLE_MS, this::shrinkIfIdle);
+        }
+    }
+
+    @Override
     public void restored() {
         blocks.repair();
         producers.values().forEach(RowProducer::restart);
@@ -216,10 +237,12 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
 
     @Override
     public long keepAfter() {
-        return producers.values().stream()
+        long wanted = producers.values().stream()
                 .mapToLong(RowProducer::blocksKeptAfter)
                 .min()
                 .orElse(Long.MAX_VALUE);
+        // Older blocks are of no use, since their key ids may have been given to other keys.
+        return Math.max(wanted, partition.floor());
     }
 
     @Override
@@ -269,6 +292,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         headStart.stop();
         handover.stop();
         partition.stop();
+        context.hold(0, 0);
         producers.values().forEach(RowProducer::delete);
         producers.clear();
         blocks.delete();

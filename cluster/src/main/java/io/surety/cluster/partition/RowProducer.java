@@ -7,9 +7,9 @@ import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.dataflow.CheckpointFile;
 import io.surety.cluster.dataflow.Milestone;
 import io.surety.cluster.dataflow.NodeServices;
+import io.surety.cluster.dataflow.OperatorHeap;
 import io.surety.cluster.dataflow.PartitionCalls;
 import io.surety.cluster.dataflow.Slices;
-import io.surety.cluster.dataflow.StateBudget;
 import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.Mark;
@@ -19,6 +19,7 @@ import io.surety.cluster.net.Async;
 import io.surety.ingest.Partition;
 import io.surety.operators.Globals;
 import io.surety.operators.keyed.KeyedOperators;
+import io.surety.operators.keyed.OutOfRoomException;
 import io.surety.operators.rows.RowChanges;
 import io.surety.protocol.SuretyException;
 import io.surety.storage.MissingSlidesException;
@@ -29,17 +30,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Runs one task's keyed operators at one replica of a partition: blocks and decided globals in, row changes out. Its
  * state is all derived, so when it cannot go on it starts afresh from the slide that peers are known to hold.
  */
 final class RowProducer implements Feed.Owner, RowCopier.Producer {
-    private static final Logger LOG = LoggerFactory.getLogger(RowProducer.class);
-    private static final long HEAP_RETRY_MS = 60_000;
-
     /** A restart then replays about a twentieth of what a load would read. */
     private static final int CHECKPOINTS_PER_WINDOW = 24;
 
@@ -54,13 +50,12 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
     private final Slices slices;
     private final CheckpointFile checkpoints;
     private final long start;
-    private final StateBudget.Claim heap;
+    private OperatorHeap.Part heap;
     private PartitionEntry entry;
     private final RowCopier copier;
     private int priority;
     private boolean restoring;
     private Run run;
-    private boolean shortOfHeap;
     private boolean deleted;
 
     /** The operators between two restarts. Replies to an earlier run are ignored. */
@@ -75,6 +70,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         boolean pulling;
         boolean caughtUp;
         boolean ignoresCheckpoint;
+        long expiresFrom = Long.MAX_VALUE;
 
         Run(long position) {
             this.from = position;
@@ -97,7 +93,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         this.entry = entry;
         this.start = entry.rowsStart(task);
         this.task = task;
-        this.heap = services.stateBudget().new Claim();
+        this.heap = joinHeap();
         this.windowSeconds = Objects.requireNonNull(task.plan().keyed()).longestWindowSeconds();
         this.rows = services.feeds().open(FeedId.rows(task.id(), entry.number()), loop, this);
         this.run = new Run(resumePoint());
@@ -113,8 +109,15 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
     }
 
     void update(PartitionEntry newer, ClusterMap map) {
+        boolean promoted = entry.pending() && !newer.pending();
         entry = newer;
         priority = map.task(task.id()).orElse(task).definition().contract().priority();
+        if (promoted) {
+            heap.leave();
+            heap = joinHeap();
+            heapChanged();
+        }
+        heap.describe("the groups of " + task.name(), entry.pending() ? Integer.MIN_VALUE : priority);
         restoring = !map.overload().lightens(task.id()) && (copier.copying() || (restoring && !run.caughtUp));
         copier.update(map.overload().lightens(task.id()) && !finished(), entry.placement());
         if (copier.copying()) {
@@ -218,8 +221,8 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         if (copier.copying()) {
             return rows.waitingFor();
         }
-        if (shortOfHeap) {
-            return heapShortage();
+        if (heap.isStopped() && !finished()) {
+            return heap.shortage();
         }
         Mark decided = services.control().mark(FeedId.globals(task.id()));
         boolean behind = decided != null && run.position < decided.safe();
@@ -229,7 +232,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
 
     void delete() {
         deleted = true;
-        heap.release();
+        heap.leave();
         copier.stop();
         checkpoints.delete();
         rows.delete();
@@ -265,42 +268,38 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         return rows.log().heldThrough(mark == null ? start : mark.safe());
     }
 
-    /** Drops the state if it is too large, which delays one task. Keeping it would end every replica's node. */
-    private boolean staysWithinHeap() {
-        long bytes = run.operators == null ? 0 : run.operators.heapBytes();
-        if (!heap.hold(bytes, entry.pending() ? Integer.MIN_VALUE : priority)) {
-            LOG.warn("Stopped {}: {}", rows.id(), heapShortage());
-            startRun(run.position);
-            shortOfHeap = true;
-            loop.schedule(HEAP_RETRY_MS, () -> {
-                shortOfHeap = false;
-                wake();
-            });
-        }
-        return !shortOfHeap;
+    /** A child that is being prepared has a claim of its own, which gives way to all that is running. */
+    private OperatorHeap.Part joinHeap() {
+        return services.operatorHeap().join(task.id() + (entry.pending() ? " pending" : ""), loop, this::heapChanged);
     }
 
-    private String heapShortage() {
-        return "the keys of " + task.name() + " need more heap than is left for tasks;"
-                + " give the nodes more memory, add nodes, or delete a task";
+    private void heapChanged() {
+        if (!deleted && heap.isStopped()) {
+            startRun(run.position);
+        }
+        wake();
     }
 
     private void startRun(long position) {
         run = new Run(position);
-        heap.release();
+        heap.hold(0);
     }
 
     private boolean work() {
-        if (deleted || shortOfHeap || copier.copying()) {
+        if (deleted || heap.isStopped() || copier.copying()) {
             return false;
         }
         if (finished()) {
             run.operators = null;
-            heap.release();
+            heap.hold(0);
             return false;
         }
         if (inputsAreGone(false)) {
             startRun(resumePoint());
+        }
+        if (checkpointNeedsRecycledKeys()) {
+            restart();
+            run.ignoresCheckpoint = true;
         }
         if (keysMayBeRecycled()) {
             // This node's marks are older than its partition. Newer ones will wake this, and move it on.
@@ -308,7 +307,10 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         }
         try {
             boolean more = advance(run);
-            return staysWithinHeap() && more;
+            return heap.hold(run.operators == null ? 0 : run.operators.heapBytes()) && more;
+        } catch (OutOfRoomException stopped) {
+            startRun(run.position);
+            return false;
         } catch (MissingSlidesException hole) {
             // A hole above the floor is being repaired, and the repair wakes this again.
             if (inputsAreGone(true)) {
@@ -334,6 +336,14 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         return Math.max(origin, blocksNeededAfter()) < partition.floor();
     }
 
+    /** Operators that were restored must first expire the blocks that their checkpoint counted. */
+    private boolean checkpointNeedsRecycledKeys() {
+        if (run.operators == null || !run.operators.needsOlderBlocks()) {
+            run.expiresFrom = Long.MAX_VALUE;
+        }
+        return run.expiresFrom < partition.floor();
+    }
+
     private boolean advance(Run current) {
         KeyedOperators operators = current.operators;
         if (operators == null || current.position == current.globals.through()) {
@@ -356,7 +366,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
             rows.append(changes);
             Milestone.ROWS_MADE.passed(services, rows.id(), current.position);
             if (operators.canCheckpoint()) {
-                checkpoints.maybeSave(current.position, operators::checkpoint);
+                checkpoints.maybeSave(current.position, operators::heapBytes, operators::checkpoint);
             }
         }
         return true;
@@ -405,6 +415,8 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         byte[] checkpoint = current.ignoresCheckpoint ? null : checkpoints.read();
         if (checkpoint != null) {
             current.operators.restore(checkpoint);
+            current.expiresFrom = Math.max(origin, KeyedOperators.slideOf(checkpoint) - windowSeconds);
         }
+        current.operators.growOnlyIf(bytes -> heap.hold(bytes));
     }
 }

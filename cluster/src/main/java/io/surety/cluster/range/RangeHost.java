@@ -15,13 +15,15 @@ import io.surety.cluster.net.Async;
 import io.surety.platform.Loop;
 import io.surety.protocol.SuretyException;
 import io.surety.storage.Span;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One owner of a value range: its ring of per-slide counts, and a prefix-count tree for each window over it. */
@@ -33,7 +35,8 @@ public final class RangeHost implements Hosted, Feed.Owner {
     private final Feed ring;
     private final CountsCollector collector;
     private final OpenCounts open;
-    private final Map<Long, WindowOperator> windows = new TreeMap<>();
+    private final Map<RangeCalls.Window, WindowReplica> windows = new LinkedHashMap<>();
+    private long floor;
 
     /** Called on the main loop. */
     public RangeHost(NodeServices services, Loop shared, StreamEntry stream, CountsEntry counts, int range) {
@@ -57,6 +60,7 @@ public final class RangeHost implements Hosted, Feed.Owner {
         if (mark == null) {
             return;
         }
+        floor = mark.floor();
         CountsEntry counts = state.map().counts(countsId).orElseThrow();
         long addedAfter = counts.addedAfter().get(ring.id().part());
         if (ring.log().heldThrough(mark.floor()) < addedAfter) {
@@ -66,34 +70,26 @@ public final class RangeHost implements Hosted, Feed.Owner {
         collector.skipTo(Math.max(mark.safe(), addedAfter));
         open.follow(counts);
         List<TaskEntry> tasks = state.map().tasksOf(streamId);
-        Set<Long> unwanted = new TreeSet<>(windows.keySet());
+        Set<RangeCalls.Window> unwanted = new LinkedHashSet<>(windows.keySet());
         for (GlobalWindow window : state.map().windowsOf(streamId, counts.measure())) {
-            boolean ranks = !window.quantilesFor(tasks).isEmpty();
-            unwanted.remove(window.seconds());
-            WindowOperator operator = windows.get(window.seconds());
-            if (operator == null || (ranks && !operator.keepsRanks())) {
-                if (operator != null) {
-                    operator.stop();
-                }
-                operator = new WindowOperator(
-                        services.links().platform(),
-                        loop,
-                        ring,
-                        collector::position,
-                        mark.floor(),
-                        window.seconds(),
-                        ranks);
-                windows.put(window.seconds(), operator);
-            }
-            operator.keepUpWith(tasks.stream()
+            tasks.stream()
                     .filter(task -> GlobalWindow.allOf(task.plan()).contains(window))
-                    .flatMap(task -> state.startedTask(task.id()).stream())
-                    .mapToLong(task -> task.globals().safe())
-                    .min()
-                    .orElseThrow());
+                    .collect(Collectors.groupingBy(window::isRankedBy, TreeMap::new, Collectors.toList()))
+                    .forEach((ranks, users) -> {
+                        RangeCalls.Window id = new RangeCalls.Window(ring.id(), window.seconds(), ranks);
+                        unwanted.remove(id);
+                        windows.computeIfAbsent(id, this::newWindow).update(users, decidedThrough(state, users));
+                    });
         }
-        unwanted.forEach(
-                seconds -> Objects.requireNonNull(windows.remove(seconds)).stop());
+        unwanted.forEach(id -> Objects.requireNonNull(windows.remove(id)).stop());
+    }
+
+    private static long decidedThrough(ControlState state, List<TaskEntry> tasks) {
+        return tasks.stream()
+                .flatMap(task -> state.startedTask(task.id()).stream())
+                .mapToLong(task -> task.globals().safe())
+                .min()
+                .orElseThrow();
     }
 
     public CompletableFuture<RangeCalls.Totals> totals(RangeCalls.Window window, long after) {
@@ -130,12 +126,27 @@ public final class RangeHost implements Hosted, Feed.Owner {
                 window(request.window()).overlays().ranked(request.token(), request.questions()));
     }
 
+    private WindowReplica newWindow(RangeCalls.Window id) {
+        return new WindowReplica(
+                mayHoldBytes -> new WindowOperator(
+                        services.links().platform(),
+                        loop,
+                        ring,
+                        collector::position,
+                        floor,
+                        id.seconds(),
+                        id.ranks(),
+                        mayHoldBytes),
+                onChange ->
+                        services.operatorHeap().join(countsId + "/" + id.seconds() + "/" + id.ranks(), loop, onChange));
+    }
+
     private WindowOperator window(RangeCalls.Window window) {
-        WindowOperator operator = windows.get(window.seconds());
-        if (operator == null) {
+        WindowReplica replica = windows.get(window);
+        if (replica == null) {
             throw SuretyException.unavailable(window + " is not known here");
         }
-        return operator;
+        return replica.operator();
     }
 
     @Override
@@ -146,6 +157,7 @@ public final class RangeHost implements Hosted, Feed.Owner {
     @Override
     public long keepAfter() {
         return windows.values().stream()
+                .flatMap(WindowReplica::running)
                 .mapToLong(WindowOperator::ringNeededAfter)
                 .min()
                 .orElse(Long.MAX_VALUE);
@@ -159,7 +171,7 @@ public final class RangeHost implements Hosted, Feed.Owner {
     @Override
     public List<String> waitingFor() {
         return Stream.concat(
-                        Stream.of(ring.waitingFor()), windows.values().stream().map(WindowOperator::waitingFor))
+                        Stream.of(ring.waitingFor()), windows.values().stream().map(WindowReplica::waitingFor))
                 .filter(Objects::nonNull)
                 .toList();
     }
@@ -167,13 +179,13 @@ public final class RangeHost implements Hosted, Feed.Owner {
     @Override
     public void delete() {
         collector.stop();
-        windows.values().forEach(WindowOperator::stop);
+        windows.values().forEach(WindowReplica::stop);
         windows.clear();
         ring.delete();
     }
 
     private void ringGrew() {
         open.dropThrough(collector.position());
-        windows.values().forEach(WindowOperator::wake);
+        windows.values().stream().flatMap(WindowReplica::running).forEach(WindowOperator::wake);
     }
 }

@@ -41,6 +41,7 @@ final class WindowCheckpoints {
     void maybeSave(RangeWindow window, long slide) {
         file.maybeSave(
                 slide,
+                window::heapBytes,
                 () -> new ByteWriter()
                         .putSigned(origin)
                         .putBytes(window.checkpoint())

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,7 @@ final class WindowOperator {
     private final Feed ring;
     private final LongSupplier ringEnd;
     private final long seconds;
-    private final boolean ranks;
+    private final LongPredicate mayHoldBytes;
     private final WindowCheckpoints checkpoints;
     private final RangeWindow window;
     private final Overlays overlays;
@@ -47,22 +48,26 @@ final class WindowOperator {
             List<List<RangeCalls.Ranked>> values,
             CompletableFuture<List<List<RangeCalls.Ranked>>> reply) {}
 
+    /** @param mayHoldBytes told the tree's size, and says whether it may go on. */
     WindowOperator(
-            Platform platform, Loop loop, Feed ring, LongSupplier ringEnd, long floor, long seconds, boolean ranks) {
+            Platform platform,
+            Loop loop,
+            Feed ring,
+            LongSupplier ringEnd,
+            long floor,
+            long seconds,
+            boolean ranks,
+            LongPredicate mayHoldBytes) {
         this.platform = platform;
         this.ring = ring;
         this.ringEnd = ringEnd;
         this.seconds = seconds;
-        this.ranks = ranks;
+        this.mayHoldBytes = mayHoldBytes;
         this.checkpoints = new WindowCheckpoints(platform, loop, ring.sideFile((ranks ? "tree-" : "total-") + seconds));
         this.window = checkpoints.open(floor, origin -> new RangeWindow(ring.log(), origin, seconds, ranks));
         this.overlays = new Overlays(ring, window, platform.random());
         this.slices = new Slices(loop, this::work);
         this.waiters = new Waiters(loop);
-    }
-
-    boolean keepsRanks() {
-        return ranks;
     }
 
     /** Follows what has been decided, in case the root's requests do not reach this owner. */
@@ -107,7 +112,7 @@ final class WindowOperator {
     }
 
     CompletableFuture<List<List<RangeCalls.Ranked>>> values(List<RangeCalls.Question> wanted) {
-        if (!ranks || queries.size() >= MAX_WAITING_QUERIES) {
+        if (!window.keepsRanks() || queries.size() >= MAX_WAITING_QUERIES) {
             throw SuretyException.unavailable("this owner cannot answer ranks just now");
         }
         Query query = new Query(wanted, new ArrayList<>(), new CompletableFuture<>());
@@ -136,7 +141,7 @@ final class WindowOperator {
     }
 
     private boolean work() {
-        if (stopped) {
+        if (stopped || !fitsHeap()) {
             return false;
         }
         try {
@@ -155,8 +160,14 @@ final class WindowOperator {
         }
         loaded = true;
         waiters.wake();
-        checkpoints.maybeSave(window, lastArrival);
+        if (fitsHeap()) {
+            checkpoints.maybeSave(window, lastArrival);
+        }
         return false;
+    }
+
+    private boolean fitsHeap() {
+        return mayHoldBytes.test(window.heapBytes());
     }
 
     private void answer(Query query) {

@@ -14,10 +14,13 @@ import java.util.stream.IntStream;
 final class RangeDirectory {
     private final ControlReplica control;
     private final long streamId;
+    private final boolean ranks;
     private CountsEntry counts;
     private long settledThrough = Long.MIN_VALUE;
 
-    RangeDirectory(ControlReplica control, long streamId, CountsEntry counts) {
+    /** @param ranks whether its windows are those with trees */
+    RangeDirectory(ControlReplica control, long streamId, CountsEntry counts, boolean ranks) {
+        this.ranks = ranks;
         this.control = control;
         this.streamId = streamId;
         this.counts = counts;
@@ -30,7 +33,7 @@ final class RangeDirectory {
     List<RangeCalls.Window> windows(long seconds) {
         refresh();
         return IntStream.range(0, counts.ranges().size())
-                .mapToObj(range -> new RangeCalls.Window(FeedId.counts(counts.id(), range), seconds))
+                .mapToObj(range -> new RangeCalls.Window(FeedId.counts(counts.id(), range), seconds, ranks))
                 .toList();
     }
 

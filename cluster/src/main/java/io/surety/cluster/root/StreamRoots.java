@@ -6,6 +6,7 @@ import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.control.ControlReplica;
 import io.surety.cluster.dataflow.NodeServices;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,8 +16,11 @@ import java.util.TreeMap;
 /** The roots of one stream's tasks, and the window series that they share. */
 final class StreamRoots {
     private final List<Long> taskIds;
-    private final Map<GlobalWindow, WindowSeries> series = new LinkedHashMap<>();
+    private final Map<Use, WindowSeries> series = new LinkedHashMap<>();
+    private final Map<WindowSeries, List<TaskRoot>> users = new LinkedHashMap<>();
     private final Map<Long, TaskRoot> roots = new TreeMap<>();
+
+    private record Use(GlobalWindow window, boolean ranks) {}
 
     StreamRoots(NodeServices services, ControlReplica control, StreamEntry stream, List<TaskEntry> tasks) {
         this.taskIds = idsOf(tasks);
@@ -24,20 +28,23 @@ final class StreamRoots {
             Map<GlobalWindow, WindowSeries> used = new LinkedHashMap<>();
             for (GlobalWindow window : GlobalWindow.allOf(task.plan())) {
                 CountsEntry counts = stream.countsOf(window.measure()).orElseThrow();
+                boolean ranks = window.isRankedBy(task);
                 used.put(
                         window,
                         series.computeIfAbsent(
-                                window,
+                                new Use(window, ranks),
                                 _ -> new WindowSeries(
                                         services,
-                                        new RangeDirectory(control, stream.id(), counts),
+                                        new RangeDirectory(control, stream.id(), counts, ranks),
                                         window.seconds(),
-                                        window.quantilesFor(tasks),
+                                        ranks ? window.quantilesFor(tasks) : List.of(),
                                         this::advance)));
             }
-            roots.put(
-                    task.id(),
-                    new TaskRoot(services, control, task, new TaskWindows(task.plan(), used), this::advance));
+            TaskRoot root = new TaskRoot(services, control, task, new TaskWindows(task.plan(), used), this::advance);
+            roots.put(task.id(), root);
+            used.values()
+                    .forEach(found ->
+                            users.computeIfAbsent(found, _ -> new ArrayList<>()).add(root));
         }
     }
 
@@ -51,11 +58,8 @@ final class StreamRoots {
 
     void advance() {
         roots.values().forEach(TaskRoot::advance);
-        series.forEach((window, found) -> found.consumedThrough(roots.values().stream()
-                .filter(root -> root.uses(window))
-                .mapToLong(TaskRoot::globalsThrough)
-                .min()
-                .orElseThrow()));
+        users.forEach((found, using) -> found.consumedThrough(
+                using.stream().mapToLong(TaskRoot::globalsThrough).min().orElseThrow()));
     }
 
     void stop() {

@@ -5,6 +5,7 @@ import io.surety.consensus.model.Members;
 import io.surety.consensus.model.Position;
 import io.surety.consensus.model.Snapshot;
 import io.surety.consensus.raft.RaftCore;
+import io.surety.platform.HeapBudget;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -20,12 +21,17 @@ final class Compaction {
 
     private static final int MAX_KEPT_ENTRIES = 4096;
 
+    /** The ring of a group's log, which is made at its full size. */
+    private static final int RING_BYTES = 5 * RaftCore.MAX_LOG_ENTRIES;
+
     private final Seat seat;
 
     private final Deque<Long> recentCommitIndexes = new ArrayDeque<>();
     private long savedIndex;
     private long savingIndex;
     private long unsavedBytes;
+    private long keptBytes;
+    private long chargedBytes;
     private long dueAtBytes;
     private long dueAtEntries;
     private long nextSweepMs;
@@ -58,7 +64,8 @@ final class Compaction {
     }
 
     /** Entries from {@code neededIndex} on stay in memory for a follower, within limits. */
-    void tick(long neededIndex) {
+    void tick(long neededIndex, long proposedBytes) {
+        charge(closed ? 0 : RING_BYTES + keptBytes + unsavedBytes + proposedBytes);
         long commitIndex = seat.core().commitIndex();
         if (seat.nowMs() >= nextSweepMs) {
             nextSweepMs = seat.nowMs() + 1000;
@@ -93,6 +100,12 @@ final class Compaction {
 
     void close() {
         closed = true;
+        charge(0);
+    }
+
+    private void charge(long bytes) {
+        seat.host().platform().heap().charge(HeapBudget.Use.LOGS, bytes - chargedBytes);
+        chargedBytes = bytes;
     }
 
     private void take(long commitIndex) {
@@ -142,7 +155,7 @@ final class Compaction {
         // The snapshot's own entry stays, since an append names the entry before its first.
         long index = Math.min(savedIndex, core.commitIndex()) - 1;
         long floor = Math.max(core.trimmedIndex(), index - MAX_KEPT_ENTRIES);
-        for (long keptBytes = 0;
+        for (keptBytes = 0;
                 index > floor && index >= neededIndex && keptBytes < seat.host().logBytes();
                 index--) {
             keptBytes += core.entry(index).sizeBytes();

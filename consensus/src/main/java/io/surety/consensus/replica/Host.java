@@ -2,6 +2,7 @@ package io.surety.consensus.replica;
 
 import io.surety.consensus.store.SnapshotFiles;
 import io.surety.consensus.store.WriteAheadLog;
+import io.surety.platform.HeapBudget;
 import io.surety.platform.Platform;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
@@ -27,10 +28,11 @@ public record Host(
         IntSupplier groupCount) {
     /**
      * A group's unit of log on the heap. It holds six at most: two waiting, three past its snapshot and one behind it.
-     * All groups together then take under a fifth of the heap.
+     * The unit shrinks as the node's budget runs out, so groups then take snapshots sooner.
      */
     long logBytes() {
-        return Math.clamp(platform.heapBytes() / 32 / Math.max(1, groupCount.getAsInt()), 2 << 20, 32 << 20);
+        long unit = Math.clamp(platform.heapBytes() / 32 / Math.max(1, groupCount.getAsInt()), 2 << 20, 32 << 20);
+        return Math.clamp(platform.heap().room(HeapBudget.Use.LOGS) / 4, 256 << 10, unit);
     }
 
     public void deleteStored(String group) {

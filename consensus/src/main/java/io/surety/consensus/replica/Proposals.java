@@ -36,9 +36,7 @@ final class Proposals<R> {
 
     /** Queues a command for {@link #appendHeld}, or refuses it. */
     void admit(byte[] command, CompletableFuture<R> result, boolean logIsFull) {
-        while (!unapplied.isEmpty() && unapplied.getFirst().result().isDone()) {
-            pendingBytes -= unapplied.remove().bytes();
-        }
+        forgetApplied();
         long pendingEntries = seat.core().last().index() - seat.core().commitIndex() + held.size() + unapplied.size();
         long maxBytes = Math.min(MAX_PENDING_BYTES, 2 * seat.host().logBytes());
         if (logIsFull || pendingBytes >= maxBytes || pendingEntries >= MAX_PENDING_ENTRIES) {
@@ -47,6 +45,17 @@ final class Proposals<R> {
         } else {
             pendingBytes += command.length;
             held.add(new Held<>(command, result));
+        }
+    }
+
+    long pendingBytes() {
+        forgetApplied();
+        return pendingBytes;
+    }
+
+    private void forgetApplied() {
+        while (!unapplied.isEmpty() && unapplied.getFirst().result().isDone()) {
+            pendingBytes -= unapplied.remove().bytes();
         }
     }
 

@@ -198,7 +198,7 @@ public final class Replica<R> implements Group<R> {
             steering.step(leadership);
         }
         appendProposals();
-        compaction.tick(leadership == null ? Long.MAX_VALUE : leadership.neededIndex());
+        compaction.tick(leadership == null ? Long.MAX_VALUE : leadership.neededIndex(), proposals.pendingBytes());
         publishStatus();
     }
 
