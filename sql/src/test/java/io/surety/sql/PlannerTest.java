@@ -229,6 +229,12 @@ class PlannerTest {
                 .isOne();
         assertThat(loads.windows().getFirst().valueGroups()).hasSize(1);
         assertThat(loads.windows().getFirst().aggregates()).isEmpty();
+        assertThat(plan(query.formatted("plug", ""))
+                        .keyed()
+                        .windows()
+                        .getFirst()
+                        .keyPositions())
+                .containsExactly(1);
     }
 
     @Test

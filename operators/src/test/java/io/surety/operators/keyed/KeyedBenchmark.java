@@ -87,6 +87,7 @@ public final class KeyedBenchmark {
             case "plug-rows" ->
                 time(taskOf(manifest + read("plug-medians").replace("tasks:", ""), "plug_medians"), _ -> 0);
             case "earliest" -> time(plan(Kind.MIN, PlugStream.TIME), _ -> 0);
+            case String select when select.contains("(") -> time(planOf(manifest, select), _ -> 0);
             default -> time(plan(Kind.valueOf(name), PlugStream.LOAD), _ -> 0);
         };
     }
@@ -106,6 +107,15 @@ public final class KeyedBenchmark {
                 .findFirst()
                 .orElseThrow()
                 .plan();
+    }
+
+    /** Takes aggregates, and after a semicolon each key column. */
+    private static QueryPlan planOf(String manifest, String aggregatesAndKeys) {
+        String[] parts = aggregatesAndKeys.split(";", -1);
+        parts[0] = "SELECT " + parts[0] + " FROM HOP(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '"
+                + WINDOW + "' SECOND(9)) GROUP BY window_end";
+        return taskOf(
+                manifest + "  own: {sql: \"" + String.join(", ", parts) + "\", contract: {ceiling: 6s}}\n", "own");
     }
 
     /** An aggregate for each plug, summed by home. */

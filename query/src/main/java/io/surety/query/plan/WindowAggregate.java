@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.surety.protocol.ColumnType;
 import java.math.BigDecimal;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,13 @@ public record WindowAggregate(
 
     public WindowAggregate(Kind kind, Measure measure, BigDecimal quantile, @Nullable Bound bound, ColumnType type) {
         this(kind, measure, quantile, bound, type, 0);
+    }
+
+    public WindowAggregate withBoundRewritten(UnaryOperator<Expression> rule) {
+        return bound == null
+                ? this
+                : new WindowAggregate(
+                        kind, measure, quantile, new Bound(bound.value.rewrite(rule), bound.inclusive), type);
     }
 
     public ColumnType argumentType() {

@@ -23,6 +23,7 @@ final class StateEstimate {
     private static final double COUNTS_BYTES_PER_SLIDE = 45;
     private static final double TREE_BYTES = 8e6;
     private static final double SELECTED_BYTES_PER_READING = 1;
+    private static final double DISTINCT_BYTES_PER_VALUE = 40;
     private static final double BAND_BYTES_PER_GROUP = 350;
     private static final double LOG_BYTES_PER_GROUP = 1100;
     private static final double GROUP_BYTES = 150;
@@ -75,10 +76,15 @@ final class StateEstimate {
                 .distinct()
                 .count();
         groupBytes += selected * LOG_BYTES_PER_GROUP;
+        boolean countsDistinct = window.aggregates().stream()
+                .anyMatch(aggregate -> aggregate.kind() == WindowAggregate.Kind.COUNT_DISTINCT);
         double valueBytes = selected * SELECTED_BYTES_PER_READING * rate * window.windowSeconds();
         return "  groups over " + length(window.windowSeconds()) + ": " + size(groupBytes * 100_000)
                 + " of heap for each 100000"
-                + (selected > 0 ? ", and " + size(valueBytes) + " for their values" : "");
+                + (selected > 0 ? ", and " + size(valueBytes) + " for their values" : "")
+                + (countsDistinct
+                        ? ", and " + size(DISTINCT_BYTES_PER_VALUE) + " for each distinct value of each group"
+                        : "");
     }
 
     private static String length(long seconds) {

@@ -75,19 +75,26 @@ final class FlowBuilder {
                 ? new Partials(List.of(), used, List.of())
                 : Partials.split(keys.size(), used, this::isPartitionKey);
 
+        // Key columns are grouped by id, with no lookup for each reading, but only in the order of the stream's key.
+        List<Expression> groupedBy = concat(keys, parts.valueGroups());
+        int keyCount = keys.size();
+        while (keyCount < groupedBy.size()
+                && keyPosition(groupedBy.get(keyCount))
+                        > (keyCount == 0 ? -1 : keyPosition(groupedBy.get(keyCount - 1)))) {
+            keyCount++;
+        }
         WindowAggregation aggregation = new WindowAggregation(
                 readings.windowSeconds(),
                 groups.filter(),
-                keys.stream().map(this::keyPosition).toList(),
-                parts.valueGroups(),
-                parts.partial().stream().map(this::renumber).toList());
+                groupedBy.subList(0, keyCount).stream().map(this::keyPosition).toList(),
+                groupedBy.subList(keyCount, groupedBy.size()),
+                parts.partial().stream()
+                        .map(aggregate -> aggregate.withBoundRewritten(renumberGlobal))
+                        .toList());
         List<ColumnType> types = new ArrayList<>();
-        concat(keys, parts.valueGroups()).forEach(key -> types.add(key.type()));
+        groupedBy.forEach(key -> types.add(key.type()));
         parts.partial().forEach(aggregate -> types.add(aggregate.type()));
-        Flow flow = new Flow(
-                Wanted.place(windows, aggregation),
-                types,
-                keys.size() + parts.valueGroups().size());
+        Flow flow = new Flow(Wanted.place(windows, aggregation), types, groupedBy.size());
         if (local) {
             flow.partitionedBy(0);
         } else {
@@ -192,22 +199,13 @@ final class FlowBuilder {
         return used;
     }
 
-    private WindowAggregate renumber(WindowAggregate aggregate) {
-        WindowAggregate.Bound bound = aggregate.bound();
-        if (bound == null) {
-            return aggregate;
-        }
-        bound = new WindowAggregate.Bound(bound.value().rewrite(renumberGlobal), bound.inclusive());
-        return new WindowAggregate(
-                aggregate.kind(), aggregate.measure(), aggregate.quantile(), bound, aggregate.type());
-    }
-
     private boolean isPartitionKey(Expression overReadings) {
-        return overReadings instanceof Input && keyPosition(overReadings) == 0;
+        return keyPosition(overReadings) == 0;
     }
 
-    private int keyPosition(Expression key) {
-        return schema.keyColumns().indexOf(((Input) key).index());
+    /** Negative for anything but a key column. */
+    private int keyPosition(Expression overReadings) {
+        return overReadings instanceof Input column ? schema.keyColumns().indexOf(column.index()) : -1;
     }
 
     private static List<Expression> concat(List<Expression> first, List<Expression> second) {
