@@ -1,5 +1,6 @@
 """Whether each label is true, and is one that the contract allows."""
 
+import itertools
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
 from decimal import Decimal
@@ -53,6 +54,7 @@ def delay_is_labelled(evidence: Evidence) -> Iterator[str]:
 
 def rows_withheld_never_guessed(evidence: Evidence) -> Iterator[str]:
     """An approximate result's rows are those that its median gives: all of them, unless it says otherwise."""
+    homes = sorted({reading.home for reading in evidence.acknowledged}, key=_hash)
     for result in evidence.checked_results:
         quality, rows = result.quality, result.rows or frozenset()
         if quality["level"] == "exact":
@@ -62,5 +64,24 @@ def rows_withheld_never_guessed(evidence: Evidence) -> Iterator[str]:
             yield f"{result} has {len(guessed)} untrue rows, such as {sorted(guessed, key=str)[:4]}"
         elif quality["complete"] and (rows != true or quality["coverage"] != 1):
             yield f"{result} has {len(rows)} of {len(true)} rows, under the label {quality}"
-        elif not quality["complete"] and float(quality["coverage"]) < len(rows) / HOMES - 1e-6:
-            yield f"{result} has {len(rows)} of at most {HOMES} rows, under the label {quality}"
+        elif not quality["complete"]:
+            coverage = float(quality["coverage"])
+            least = min(len(rows) / HOMES, _share_of_hashes(homes, {row[0] for row in rows}))
+            most = 1 - _share_of_hashes(homes, {row[0] for row in true - rows})
+            if not least - 1e-6 <= coverage <= most + 1e-6 or coverage == 1 or (rows and not coverage):
+                yield f"{result} has {len(rows)} rows, and a coverage from {least} to {most}, under the label {quality}"
+
+
+def _hash(home: int) -> int:
+    """The hash by which a key is routed to its partition."""
+    mask = 2**64 - 1
+    mixed = home & mask
+    mixed = (mixed ^ mixed >> 30) * 0xBF58476D1CE4E5B9 & mask
+    mixed = (mixed ^ mixed >> 27) * 0x94D049BB133111EB & mask
+    return (mixed ^ mixed >> 31) >> 32
+
+
+def _share_of_hashes(homes: list[int], chosen: set[object]) -> float:
+    """What lies between chosen homes that are neighbours by hash, and so in partitions that have chosen homes."""
+    pairs = itertools.pairwise(homes)
+    return sum(_hash(upper) - _hash(lower) for lower, upper in pairs if {lower, upper} <= chosen) / 2**32

@@ -108,7 +108,17 @@ def every_owed_result_comes(evidence: Evidence) -> Iterator[str]:
 
 
 def results_stay_for_their_retain(evidence: Evidence) -> Iterator[str]:
+    """Counted back from the newest result, and on from each one's decision."""
     for each in evidence.all(Subscription):
+        kept_after = each.ended + 2 * evidence.clock_error_s - NAMED_MEMORY_S
+        for result in evidence.results if each.oldest else ():
+            if (
+                result.task.name == each.task
+                and result.slide < each.oldest
+                and result.header["decided_at"] > kept_after
+            ):
+                yield f"{result} was decided at {result.header['decided_at']}, and gone at {each.ended:.3f}"
+                break
         newest = each.ended + evidence.clock_error_s - LATENESS_S
         if each.oldest > newest - NAMED_MEMORY_S + evidence.task(each.task).slide_s:
             yield f"{each.task} from {each.first} at {each.url}, {each.ended:.3f}: {each.error}"

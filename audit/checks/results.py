@@ -62,8 +62,14 @@ def exact_results_are_true(evidence: Evidence) -> Iterator[str]:
     for result in evidence.checked_results:
         task, saw = result.task, result.header["slide_readings"]
         may_be_early = task.fallback_error is not None or not result.contract_known
+        if task.shape == "outliers" and result.quality["complete"]:
+            may_be_early = False  # Rows are made from whole slides.
         if saw > counts[result.slide] or (saw < counts[result.slide] and not may_be_early):
             yield f"{result} saw {saw} readings in a slide of {counts[result.slide]}"
+        elif task.shape == "outliers" and saw < counts[result.slide] and result.rows is not None:
+            shown = {row[0] for row in result.rows}
+            if saw != (seen := sum(reading.home in shown for reading in evidence.truth.window(result.slide, 1))):
+                yield f"{result} claims {saw} readings, and its rows' homes have {seen}"
         if result.quality["level"] != "exact" or task.shape == "ledger":
             continue
         true_median = median(evidence.truth.loads(result.slide, task.window_s))

@@ -82,6 +82,8 @@ DOCTORED: dict[str, dict[str, list[Event]]] = {
         "a missing row": [subscription("outliers", rows=[[1, 1, 2]])],
         "a repeated row": [subscription("outliers", rows=[[1, 1, 2], [1, 1, 2], [2, 1, 2]])],
         "a wrong count": [subscription("outliers", slide_readings=3)],
+        "a guessed count": [subscription("outliers_lenient", slide_readings=0)],
+        "not its homes' count": [subscription("outliers_lenient", WITHHELD, rows=[[1, 1, 2]], slide_readings=1)],
     },
     "same_result_everywhere": {
         "label": [subscription("outliers", decided_at=SLIDE + 2.1)],
@@ -108,6 +110,8 @@ DOCTORED: dict[str, dict[str, list[Event]]] = {
         "guessed": [subscription("outliers_lenient", WITHHELD, rows=[[1, 0, 1]])],
         "silently withheld": [subscription("outliers_lenient", DEGRADED, rows=[[1, 1, 2]])],
         "wrong coverage": [subscription("outliers_lenient", WITHHELD | {"coverage": 0}, rows=[[1, 1, 2]])],
+        "full coverage": [subscription("outliers_lenient", WITHHELD | {"coverage": 1}, rows=[[1, 1, 2]])],
+        "coverage of absent keys": [subscription("outliers_lenient", WITHHELD | {"coverage": 0.99}, rows=[])],
     },
     "cut_off_node_stops": {
         "saves": [CutOff(T - 3, T + 1, URL)],

@@ -157,7 +157,10 @@ DOCTORED: dict[str, dict[str, list[Event]]] = {
         "a share": [Owed("outliers", "2/3", SLIDE, since=0)],
         "not when read again": [Owed("guest", "", SLIDE, since=T + 1)],
     },
-    "results_stay_for_their_retain": {"gone too soon": [gone(SLIDE - 60)]},
+    "results_stay_for_their_retain": {
+        "gone too soon": [gone(SLIDE - 60)],
+        "soon after it was made": [following("busy_sites", window_end=SLIDE - 121), gone(SLIDE - 120)],
+    },
     "manual_clock_decides_every_verdict": {
         "saved after its close": replaying(3, T + 2, saved=1),
         "late before it": replaying(3, T, refused="late"),

@@ -25,6 +25,9 @@ public record Globals(
         long slideReadings,
         double rankError,
         @Nullable String failure) {
+    /** In place of {@code slideReadings}, where the partitions count them for the result's header. */
+    public static final long UNCOUNTED = -1;
+
     /** What a slide has when its windows are empty: counts of 0, and nulls. Such slides are left out of spans. */
     public static Globals ofEmptyWindows(QueryPlan plan) {
         List<@Nullable Long> values = new ArrayList<>();

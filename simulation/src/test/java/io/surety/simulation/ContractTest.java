@@ -2,6 +2,7 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.platform.sim.Simulation;
@@ -193,6 +194,7 @@ class ContractTest {
                 task,
                 new ResultQuery(from, until, ResultQuery.Rows.ALL, Long.MAX_VALUE, 1, List.of(), false));
         assertThat(results).hasSize((int) (until - from + 1));
+        ClusterStatus.StreamStatus stream = cluster.status(0).streams().getFirst();
         for (JsonNode result : results) {
             Window window = model.window(result.get("window_end").asLong(), WINDOW_SECONDS);
             long fleet = result.at("/globals/fleet").asLong();
@@ -206,9 +208,10 @@ class ContractTest {
                                 new Window.OutlierRow(
                                         row.get(1).asLong(), row.get(2).asLong())));
                 assertThat(window.outliers(fleet)).containsAllEntriesOf(rows);
-                assertThat(result.at("/quality/coverage").asDouble()).isEqualTo(rows.size() / 120.0);
+                Results.checkCoverage(result, 120, stream);
             }
         }
+
         return results;
     }
 

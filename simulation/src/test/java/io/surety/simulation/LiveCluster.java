@@ -61,6 +61,7 @@ final class LiveCluster {
 
     private final StreamModel model = new StreamModel(3_000);
     private final Set<ClusterStatus.Decision> decisions = new LinkedHashSet<>();
+    private List<ClusterStatus.StreamStatus> streams = List.of();
     private long from;
     private int refused;
     private long leastLoad;
@@ -105,6 +106,7 @@ final class LiveCluster {
     ClusterStatus status() {
         ClusterStatus status = cluster.status(contact);
         decisions.addAll(status.decisions());
+        streams = status.streams();
         return status;
     }
 
@@ -227,8 +229,9 @@ final class LiveCluster {
         }
         // Where readings were refused, a home may have no row at all.
         if (refused == 0) {
-            assertThat(quality.get("coverage").asDouble()).isEqualTo((double) rows.size() / HOMES);
+            Results.checkCoverage(result, HOMES, streams.getFirst());
         }
+
         return quality.get("level").asString()
                 + (quality.get("degraded").asBoolean() ? " degraded" : "")
                 + (quality.get("delayed").asBoolean() ? " delayed" : "")

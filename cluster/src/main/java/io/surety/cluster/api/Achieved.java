@@ -5,13 +5,16 @@ package io.surety.cluster.api;
  *
  * @param ceilingMs that of the newest; 0 where ceilings do not apply, and the delays are then 0 too
  * @param delayMs from the newest result's window_end to its decision
+ * @param failed those at which the query failed
  * @param cause why the last delayed or degraded one was so; empty if there is none
+ *
  */
 public record Achieved(
         int results,
         int approximate,
         int degraded,
         int delayed,
+        int failed,
         double maxRankError,
         double minCoverage,
         long ceilingMs,

@@ -84,10 +84,15 @@ public record ClusterStatus(
      */
     public record RangeLoad(long estimatedNsPerSlide, SortedMap<String, Long> cpuUs) {}
 
-    /** A task, whose state is running, warming_up, waiting or delayed. Lag counts closed seconds with no result yet. */
+    /**
+     * A task, whose state is running, warming_up, waiting, delayed or failing. Lag counts closed seconds with no result yet.
+     *
+     * @param cause why it is failing; null in the other states
+     */
     public record TaskStatus(
             String name,
             String state,
+            @Nullable String cause,
             @Nullable Long first,
             @Nullable Long newest,
             long lagSeconds,

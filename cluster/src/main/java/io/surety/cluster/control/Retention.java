@@ -66,14 +66,13 @@ final class Retention {
         long decided = machine.decidedThrough(results);
         long expired =
                 task.resultThrough(decided) - Math.ceilDiv(task.definition().retainMs(), 1000) - 1;
-        if (!stream.definition().wallClock()) {
-            expired = Math.min(
-                    expired,
-                    decidedBefore(
-                            machine.feed(results),
-                            draft.markOf(results).floor(),
-                            draft.clusterTimeMs() - task.definition().retainMs()));
-        }
+        // Results that are made late, after an outage or in a backfill, would otherwise go at once.
+        expired = decidedBefore(
+                machine.feed(results),
+                draft.markOf(results).floor(),
+                expired,
+                draft.clusterTimeMs() - task.definition().retainMs());
+
         draft.advanceMark(results, expired, decided);
         long oldestNeeded = draft.markOf(results).floor();
         long blocksNeeded = Long.MAX_VALUE;
@@ -84,7 +83,8 @@ final class Retention {
             long safe = draft.markOf(rows).safe();
             draft.advanceMark(rows, Math.min(base - 1, safe), safe);
             oldestNeeded = Math.min(oldestNeeded, task.resultThrough(safe) - 1);
-            blocksNeeded = KeyedOperators.readsAfter(task.plan(), safe);
+            // The partitions may yet be asked to count an undecided result's readings.
+            blocksNeeded = Math.min(KeyedOperators.readsAfter(task.plan(), safe), task.resultThrough(decided));
         }
         FeedId globals = FeedId.globals(task.id());
         draft.advanceMark(globals, oldestNeeded - MARGIN_SLIDES, machine.decidedThrough(globals));
@@ -106,18 +106,23 @@ final class Retention {
         return oldest;
     }
 
-    /** The newest slide past the floor whose result was decided before a wall time. */
-    private static long decidedBefore(Feed results, long floor, long timeMs) {
+    /** The newest slide in [floor, through] whose result was decided before a wall time. */
+    private static long decidedBefore(Feed results, long floor, long through, long timeMs) {
+        if (through <= floor) {
+            return floor;
+        }
         long slide = floor;
         try {
+            // A header stands at the last slide of its run.
+            long lastHeader = results.log().nextItem(through - 1);
             for (Span.Item item :
-                    results.log().read(floor, Long.MAX_VALUE, HEADER_SCAN_BYTES).items()) {
+                    results.log().read(floor, lastHeader, HEADER_SCAN_BYTES).items()) {
                 if (ResultHeader.decode(item.value()).decidedAtMs() >= timeMs) {
                     break;
                 }
                 slide = item.slide();
             }
-            return slide;
+            return Math.min(slide, through);
         } catch (MissingSlidesException noneYetOrUnderRepair) {
             return floor;
         }

@@ -5,6 +5,7 @@ import io.surety.cluster.net.Codec;
 import io.surety.cluster.net.Method;
 import io.surety.ingest.Extract;
 import io.surety.ingest.Receipt;
+import io.surety.operators.Globals;
 import io.surety.operators.counts.ValueRange;
 import io.surety.platform.Network;
 import io.surety.protocol.HashRange;
@@ -31,8 +32,13 @@ public final class PartitionCalls {
     /** Asks how far past {@code after} a task's rows are, up to a limit. */
     public record RowsRequest(FeedId blocks, long taskId, long after, long limit) {}
 
-    /** The slide that a partition's rows have reached, and how many it has there. */
-    public record RowsReached(long through, long rowCount) {}
+    /**
+     * The slide that a partition's rows have reached, how many it has there, and where the query failed on the way.
+     *
+     * @param slideReadings in the newest slide of the result there. Counted only for a request with a limit, and only by
+     *     a replica that has closed that slide; otherwise {@link Globals#UNCOUNTED}.
+     */
+    public record RowsReached(long through, long rowCount, long slideReadings, List<FailedSlides> failures) {}
 
     /** Asks a parent for the readings of a child's keys in the closed slides past {@code after}, but for the first {@code skipped}. */
     public record ExtractRequest(FeedId blocks, HashRange keys, long after, int skipped) {}
@@ -113,8 +119,12 @@ public final class PartitionCalls {
                             .putSigned(request.limit),
                     in -> new RowsRequest(FeedId.read(in), in.getVarint(), in.getSigned(), in.getSigned())),
             new Codec<>(
-                    (out, reached) -> out.putSigned(reached.through).putVarint(reached.rowCount),
-                    in -> new RowsReached(in.getSigned(), in.getVarint())));
+                    (out, reached) -> FailedSlides.LIST.write(
+                            out.putSigned(reached.through)
+                                    .putVarint(reached.rowCount)
+                                    .putSigned(reached.slideReadings),
+                            reached.failures),
+                    in -> new RowsReached(in.getSigned(), in.getVarint(), in.getSigned(), FailedSlides.LIST.read(in))));
 
     /** For a reader who has all earlier rows. Unlike a read of the feed, it may give a base slide's changes alone. */
     public static final Method<RowsRequest, Span> NEXT_ROWS =

@@ -20,8 +20,6 @@ import io.surety.ingest.Partition;
 import io.surety.operators.Globals;
 import io.surety.operators.keyed.KeyedOperators;
 import io.surety.operators.keyed.OutOfRoomException;
-import io.surety.operators.rows.RowChanges;
-import io.surety.protocol.SuretyException;
 import io.surety.storage.MissingSlidesException;
 import io.surety.storage.Span;
 import java.util.List;
@@ -47,6 +45,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
     private final long windowSeconds;
     private final Feed rows;
     private final BasePreview preview;
+    private final RowReports reports;
     private final Slices slices;
     private final CheckpointFile checkpoints;
     private final long start;
@@ -98,6 +97,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         this.rows = services.feeds().open(FeedId.rows(task.id(), entry.number()), loop, this);
         this.run = new Run(resumePoint());
         this.preview = new BasePreview(loop);
+        this.reports = new RowReports(rows, partition, task, start);
         this.slices = new Slices(this::queue, this::work);
         this.copier = new RowCopier(services, loop, rows.id(), this);
         this.checkpoints = new CheckpointFile(
@@ -158,16 +158,8 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         return next(
                 after,
                 limit,
-                changes -> new PartitionCalls.RowsReached(
-                        changes.through(),
-                        changes.items().isEmpty()
-                                ? rowCountAt(task.resultThrough(after))
-                                : RowChanges.rowCountOf(
-                                        changes.items().getFirst().value())),
-                () -> rows.whenPast(after, held -> {
-                    long through = Math.min(held, limit);
-                    return new PartitionCalls.RowsReached(through, rowCountAt(task.resultThrough(through)));
-                }));
+                changes -> reports.ofChanges(changes, limit),
+                () -> rows.whenPast(after, held -> reports.ofFeed(after, held, limit)));
     }
 
     /** The next rows, for a reader who has all up to a slide. */
@@ -181,18 +173,6 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         return result <= limit && KeyedOperators.baseOf(task.plan(), start + 1, result) == result
                 ? preview.answer(after, fromChanges, fromFeed)
                 : fromFeed.get();
-    }
-
-    private long rowCountAt(long windowEnd) {
-        if (windowEnd <= start) {
-            return 0;
-        }
-        long base = KeyedOperators.baseOf(task.plan(), start + 1, windowEnd);
-        long item = rows.log().previousItem(windowEnd);
-        if (rows.log().heldThrough(Math.max(item, base) - 1) < windowEnd) {
-            throw SuretyException.unavailable(rows.id() + " has a hole");
-        }
-        return item < base ? 0 : RowChanges.rowCountOf(rows.log().getPart(item, 0, RowChanges.ROW_COUNT_BYTES));
     }
 
     /** A restart from the checkpoint must expire the blocks that it counts, until it is too old to be of use. */

@@ -38,7 +38,7 @@ final class ResultLines {
                 out,
                 "},\"decided_at\":"
                         + BigDecimal.valueOf(header.decidedAtMs(), 3).toPlainString() + ",\"slide_readings\":"
-                        + globals.slideReadings() + ",");
+                        + header.slideReadings(globals) + ",");
         view.writeHeading(out);
         if (!whole) {
             view.writeChanges(out.putByte(','));

@@ -54,6 +54,13 @@ final class Causes {
         noteWait(stream, windowEnd, globalsWereLate ? obstacle : waitingFor);
     }
 
+    /** A result that was already late for want of its input keeps that cause. */
+    void noteWaitForGather(StreamEntry stream, long windowEnd, String waitingFor) {
+        if (windowEnd > obstacleThrough) {
+            noteWait(stream, windowEnd, waitingFor);
+        }
+    }
+
     /** Why a result that is decided now is delayed or degraded, if it is. */
     String of(StreamEntry stream, long windowEnd, long ceilingMs) {
         noteOverload(windowEnd);

@@ -3,6 +3,7 @@ package io.surety.cluster.root;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.control.ResultHeader;
+import io.surety.cluster.dataflow.FailedSlides;
 import io.surety.operators.Globals;
 import io.surety.platform.Loop;
 import io.surety.query.manifest.Contract;
@@ -12,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +27,7 @@ final class ContractKeeper {
     private static final long CATCHING_UP_MS = 100;
 
     private static final long RETRY_MS = 100;
+    private static final long COUNT_RETRY_MS = 10;
     private static final long OVERDUE_RETRY_MS = 300;
 
     private final Loop loop;
@@ -33,7 +37,8 @@ final class ContractKeeper {
     private final Causes causes;
     private final HeldQuantiles held;
     private final Inquiry<Globals> estimates;
-    private final Inquiry<ResultHeader.Coverage> coverages;
+    private final Inquiry<Tally> coverages;
+    private final Inquiry<Tally> counts;
 
     ContractKeeper(Loop loop, TaskWindows windows, RowProgress rows, Alarm alarm, Causes causes) {
         this.loop = loop;
@@ -46,7 +51,8 @@ final class ContractKeeper {
         this.coverages = new Inquiry<>(
                 loop,
                 alarm,
-                Comparator.comparingDouble(ResultHeader.Coverage::share).reversed());
+                Comparator.comparingDouble(tally -> -tally.coverage().share()));
+        this.counts = new Inquiry<>(loop, alarm, (_, _) -> 0);
     }
 
     /** The globals to decide, given the exact ones. They differ only for a task that is on its fallback. */
@@ -94,7 +100,8 @@ final class ContractKeeper {
     }
 
     /** The rows that the contract allows a result to go without now, or null. */
-    ResultHeader.@Nullable Coverage partialCoverage(StreamEntry stream, TaskEntry task, long windowEnd) {
+    @Nullable
+    Tally partialCoverage(StreamEntry stream, TaskEntry task, long windowEnd, BooleanSupplier uncounted) {
         Contract contract = task.contractAt(windowEnd).contract();
         Deadlines deadlines = Deadlines.of(windowEnd, stream.schema().latenessMs(), contract);
         if (!alarm.hasCome(deadlines.withholdAtMs())) {
@@ -105,34 +112,76 @@ final class ContractKeeper {
         if (fallback == null || !mayWithhold(task, contract)) {
             return null;
         }
-        ResultHeader.Coverage best = coverages.bestFor(windowEnd);
-        if (best != null && best.share() >= fallback.minCoverage()) {
+        Tally best = coverages.bestFor(windowEnd);
+        if (best != null && best.coverage().share() >= fallback.minCoverage()) {
             return best;
         }
         coverages.pursue(
                 windowEnd,
                 rows.laggardsProgressedAtMs(windowEnd) + CATCHING_UP_MS,
                 OVERDUE_RETRY_MS,
-                () -> rows.coverageAt(windowEnd));
+                () -> rows.tallyAt(windowEnd, uncounted.getAsBoolean()));
         return null;
     }
 
-    /** The headers of the results in (after, through], decided now: one for each contract that governs some. */
-    Span label(StreamEntry stream, TaskEntry task, long after, long through, ResultHeader.@Nullable Coverage partial) {
+    /** For a result that has all its rows, but whose globals did not count its readings. Null until the partitions have. */
+    @Nullable
+    Tally count(long windowEnd) {
+        Tally tally = counts.bestFor(windowEnd);
+        if (tally == null) {
+            counts.pursue(windowEnd, Long.MIN_VALUE, COUNT_RETRY_MS, () -> rows.tallyAt(windowEnd, true));
+        }
+        return tally;
+    }
+
+    /** Notes what a result waits for once it has all its rows, if that may make it late. */
+    void awaitsGather(StreamEntry stream, TaskEntry task, long windowEnd, String waitingFor) {
+        Contract contract = task.contractAt(windowEnd).contract();
+        if (alarm.hasCome(
+                Deadlines.of(windowEnd, stream.schema().latenessMs(), contract).withholdAtMs())) {
+            causes.noteWaitForGather(stream, windowEnd, waitingFor);
+        }
+    }
+
+    /**
+     * The headers of the results in (after, through], decided now: one for each run with the same contract and failure.
+     *
+     * @param tally only for a lone result
+     * @param failures where several hold, the first counts
+     */
+    Span label(
+            StreamEntry stream,
+            TaskEntry task,
+            long after,
+            long through,
+            @Nullable Tally tally,
+            List<FailedSlides> failures) {
         List<Span.Item> headers = new ArrayList<>();
         long done = after;
         while (done < through) {
-            TaskEntry.EarlierContract terms = task.contractAt(done + 1);
+            long first = done + 1;
+            TaskEntry.EarlierContract terms = task.contractAt(first);
             Contract contract = terms.contract();
             long ceilingMs = stream.definition().wallClock() ? contract.ceilingMs() : 0;
             String cause = ceilingMs == 0 ? "" : causes.of(stream, task.resultAfter(done), ceilingMs);
-            done = Math.min(through, terms.through());
-            ResultHeader.Coverage covered = partial != null
-                    ? partial
-                    : new ResultHeader.Coverage(
+            String failure = failures.stream()
+                    .filter(run -> run.contains(first))
+                    .map(FailedSlides::cause)
+                    .findFirst()
+                    .orElse(null);
+            done = failures.stream()
+                    .flatMapToLong(run -> LongStream.of(run.after(), run.through()))
+                    .filter(edge -> edge >= first)
+                    .reduce(Math.min(through, terms.through()), Math::min);
+            ResultHeader.Coverage covered = tally != null
+                    ? tally.coverage()
+                    : ResultHeader.Coverage.of(
                             List.of(), mayWithhold(task, contract) ? rows.countsAt(task, done) : List.of());
+            long readings = tally == null ? Globals.UNCOUNTED : tally.slideReadings();
             headers.add(new Span.Item(
-                    done, new ResultHeader(alarm.nowMs(), ceilingMs, contract.rankError(), cause, covered).encode()));
+                    done,
+                    new ResultHeader(alarm.nowMs(), ceilingMs, contract.rankError(), cause, covered, failure, readings)
+                            .encode()));
         }
         return new Span(after, through, headers);
     }
@@ -143,7 +192,7 @@ final class ContractKeeper {
                 && task.plan().rowsStandAlone();
     }
 
-    private static boolean mayEstimate(TaskEntry task, Contract contract) {
+    static boolean mayEstimate(TaskEntry task, Contract contract) {
         return (contract.rankError() > 0 || contract.fallback() != null)
                 && task.plan().globals().stream().allMatch(GlobalAggregate::mayBeApproximate);
     }

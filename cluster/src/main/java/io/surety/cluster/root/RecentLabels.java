@@ -6,6 +6,7 @@ import io.surety.cluster.control.ControlMachine;
 import io.surety.cluster.control.ResultHeader;
 import io.surety.cluster.feed.FeedId;
 import io.surety.operators.Globals;
+import io.surety.query.plan.QueryPlan;
 import io.surety.storage.MissingSlidesException;
 import io.surety.storage.SlideLog;
 import java.util.Objects;
@@ -19,17 +20,22 @@ final class RecentLabels {
     private int approximate;
     private int degraded;
     private int delayed;
+    private int failed;
     private double maxRankError;
     private double minCoverage = 1;
     private long ceilingMs;
     private long delayMs;
     private long maxDelayMs;
     private String cause = "";
+    private @Nullable String failure;
+
+    /** A task's newest labels, and why its query fails at the newest result, if it does. */
+    record Sum(Achieved achieved, @Nullable String failure) {}
 
     private RecentLabels() {}
 
     /** Null while this node's copy of the newest result is under repair. */
-    static @Nullable Achieved of(ControlMachine machine, TaskEntry task, long newest) {
+    static @Nullable Sum of(ControlMachine machine, TaskEntry task, long newest) {
         SlideLog headers = machine.feed(FeedId.results(task.id())).log();
         SlideLog globals = machine.feed(FeedId.globals(task.id())).log();
         RecentLabels sum = new RecentLabels();
@@ -43,6 +49,7 @@ final class RecentLabels {
                 }
                 byte[] values = globals.get(end);
                 sum.addOlder(
+                        task.plan(),
                         end,
                         ResultHeader.decode(Objects.requireNonNull(headers.get(headerAt))),
                         values == null ? Globals.ofEmptyWindows(task.plan()) : Globals.decode(values));
@@ -50,15 +57,18 @@ final class RecentLabels {
         } catch (MissingSlidesException _) {
             // Older results are no longer retained, or are under repair.
         }
-        return sum.results == 0 ? null : sum.total();
+        return sum.results == 0 ? null : new Sum(sum.total(), sum.failure);
     }
 
-    private void addOlder(long windowEnd, ResultHeader header, Globals globals) {
+    private void addOlder(QueryPlan plan, long windowEnd, ResultHeader header, Globals globals) {
+        String failsWith = header.failureAt(plan, windowEnd, globals);
         long tookMs = header.ceilingMs() == 0 ? 0 : header.decidedAtMs() - windowEnd * 1000;
         if (results++ == 0) {
             ceilingMs = header.ceilingMs();
             delayMs = tookMs;
+            failure = failsWith;
         }
+        failed += failsWith == null ? 0 : 1;
         approximate += header.exact(globals) ? 0 : 1;
         degraded += header.degraded(globals) ? 1 : 0;
         delayed += header.delayed(windowEnd) ? 1 : 0;
@@ -76,6 +86,7 @@ final class RecentLabels {
                 approximate,
                 degraded,
                 delayed,
+                failed,
                 maxRankError,
                 minCoverage,
                 ceilingMs,

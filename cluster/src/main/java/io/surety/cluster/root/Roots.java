@@ -1,6 +1,5 @@
 package io.surety.cluster.root;
 
-import io.surety.cluster.api.Achieved;
 import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.StreamEntry;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class Roots implements ControlReplica.TaskRoots {
     private record Newest(long taskId, long windowEnd) {}
 
-    private final Map<Newest, @Nullable Achieved> sums = new HashMap<>();
+    private final Map<Newest, RecentLabels.@Nullable Sum> sums = new HashMap<>();
     private long summedInSecond;
     private final NodeServices services;
     private final ControlReplica control;
@@ -71,7 +70,7 @@ public final class Roots implements ControlReplica.TaskRoots {
         StreamRoots roots = streams.get(stream.id());
         if (roots == null || clockMs == ClusterClock.UNKNOWN) {
             return new ClusterStatus.TaskStatus(
-                    task.name(), "waiting", task.first(), null, 0, "the clock of stream " + stream.name(), null);
+                    task.name(), "waiting", null, task.first(), null, 0, "the clock of stream " + stream.name(), null);
         }
         TaskRoot root = roots.rootOf(task);
         long decided = root.resultsThrough();
@@ -79,25 +78,28 @@ public final class Roots implements ControlReplica.TaskRoots {
         Long newest = decided > task.start() ? Long.valueOf(task.resultThrough(decided)) : null;
         if (newest == null && lagSeconds == 0 && task.start() >= task.resultAfter(stream.origin())) {
             return new ClusterStatus.TaskStatus(
-                    task.name(), "warming_up", task.first(), null, 0, "its first whole window", null);
+                    task.name(), "warming_up", null, task.first(), null, 0, "its first whole window", null);
         }
         boolean overdue = stream.definition().wallClock()
                 && clockMs
                         > task.resultAfter(decided) * 1000
                                 + task.definition().contract().ceilingMs();
         String waitingFor = lagSeconds > 0 ? root.waitingFor() : "slide " + task.resultAfter(decided) + " to close";
+        RecentLabels.Sum recent = newest == null ? null : recent(task, newest);
+        String failure = recent == null ? null : recent.failure();
         return new ClusterStatus.TaskStatus(
                 task.name(),
-                overdue ? "delayed" : "running",
+                failure != null ? "failing" : overdue ? "delayed" : "running",
+                failure,
                 task.first(),
                 newest,
                 lagSeconds,
                 waitingFor,
-                newest == null ? null : achieved(task, newest));
+                recent == null ? null : recent.achieved());
     }
 
     /** Every node asks for the status, and a sum reads a minute of results on the loop that the roots run on. */
-    private @Nullable Achieved achieved(TaskEntry task, long newest) {
+    private RecentLabels.@Nullable Sum recent(TaskEntry task, long newest) {
         long second = services.links().clock().nowMs() / 1000;
         if (second != summedInSecond) {
             summedInSecond = second;

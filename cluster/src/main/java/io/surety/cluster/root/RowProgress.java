@@ -6,13 +6,16 @@ import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.control.ResultHeader;
+import io.surety.cluster.dataflow.FailedSlides;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.dataflow.PartitionCalls;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Nudge;
 import io.surety.cluster.tree.PartitionPoll;
 import io.surety.cluster.tree.Poller;
+import io.surety.operators.Globals;
 import io.surety.platform.Loop;
+import io.surety.protocol.HashRange;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -21,6 +24,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -37,11 +41,16 @@ final class RowProgress {
     private List<PartitionEntry> entries = List.of();
     private boolean stopped;
 
+    private record Count(long rows, long readings) {
+        static final Count NONE = new Count(0, 0);
+    }
+
     /** A partition whose rows are, or will be, part of an undecided result. */
     private static final class Followed {
         PartitionEntry entry;
         long through;
         final RowCounts counts = new RowCounts();
+        final List<FailedSlides> failures = new ArrayList<>();
         long progressedAtMs;
 
         Followed(PartitionEntry entry, long through, long nowMs) {
@@ -82,7 +91,10 @@ final class RowProgress {
             }
         }
         partitions.values().removeIf(followed -> followed.entry.through() <= decided);
-        partitions.values().forEach(followed -> followed.counts.forgetBefore(decided));
+        for (Followed followed : partitions.values()) {
+            followed.counts.forgetBefore(decided);
+            followed.failures.removeIf(run -> run.through() <= decided);
+        }
         poller.follow(followedEntries());
         added.forEach(this::follow);
     }
@@ -109,6 +121,16 @@ final class RowProgress {
         return byNumber(followed -> followed.counts.at(slide, task.plan()), UNKNOWN);
     }
 
+    /** Where the query fails at the partitions that are not withheld, in the order of their numbers. */
+    List<FailedSlides> failures(Predicate<HashRange> withheld) {
+        return partitions.values().stream()
+                .filter(followed -> !followed.failures.isEmpty() && !withheld.test(followed.entry.keys()))
+                .flatMap(followed -> followed.failures.stream()
+                        .map(run -> new FailedSlides(
+                                run.after(), Math.min(run.through(), followed.entry.through()), run.cause())))
+                .toList();
+    }
+
     String waitingFor(long slide) {
         return "the rows of partition "
                 + laggards(slide)
@@ -125,37 +147,44 @@ final class RowProgress {
                 .orElse(0);
     }
 
-    /** What a result would cover if it were decided now; empty if some partition's rows cannot be counted. */
-    CompletableFuture<Optional<ResultHeader.Coverage>> coverageAt(long slide) {
+    /** What a result would have if it were decided now; empty if some partition cannot say. */
+    CompletableFuture<Optional<Tally>> tallyAt(long slide, boolean countsReadings) {
         List<ResultHeader.Withheld> withheld = laggards(slide)
                 .map(followed -> new ResultHeader.Withheld(followed.entry.number(), followed.entry.keys()))
                 .toList();
         Poller<PartitionCalls.RowsReached> counts = pollerUpTo(slide);
         counts.follow(followedEntries());
-        return Async.all(
-                        loop,
-                        byNumber(
-                                followed -> rowCountAt(counts, followed, slide), CompletableFuture.completedFuture(0L)))
-                .thenApply(all -> all.contains(UNKNOWN)
-                        ? Optional.empty()
-                        : Optional.of(new ResultHeader.Coverage(withheld, all)));
+        List<CompletableFuture<Count>> parts = byNumber(
+                followed -> countAt(counts, followed, slide, countsReadings),
+                CompletableFuture.completedFuture(Count.NONE));
+        return Async.all(loop, parts).thenApply(all -> {
+            List<Long> rowCounts = all.stream().map(Count::rows).toList();
+            long readings =
+                    countsReadings ? all.stream().mapToLong(Count::readings).sum() : Globals.UNCOUNTED;
+            boolean unknown = countsReadings && all.stream().anyMatch(count -> count.readings == Globals.UNCOUNTED);
+
+            return unknown || rowCounts.contains(UNKNOWN)
+                    ? Optional.empty()
+                    : Optional.of(new Tally(ResultHeader.Coverage.of(withheld, rowCounts), readings));
+        });
     }
 
     void stop() {
         stopped = true;
     }
 
-    private CompletableFuture<Long> rowCountAt(
-            Poller<PartitionCalls.RowsReached> counts, Followed followed, long slide) {
+    private CompletableFuture<Count> countAt(
+            Poller<PartitionCalls.RowsReached> counts, Followed followed, long slide, boolean countsReadings) {
         if (!followed.entry.owns(slide)) {
-            return CompletableFuture.completedFuture(0L);
+            return CompletableFuture.completedFuture(Count.NONE);
         }
-        if (followed.through <= slide) {
-            return CompletableFuture.completedFuture(followed.counts.newest());
+        if (followed.through < slide || (followed.through == slide && !countsReadings)) {
+            return CompletableFuture.completedFuture(new Count(followed.counts.newest(), 0));
         }
-        CompletableFuture<Long> count = counts.ask(new PartitionPoll.Ask(followed.entry.number(), slide - 1))
-                .thenApply(PartitionCalls.RowsReached::rowCount);
-        return Async.orElse(Async.within(loop, COUNT_PATIENCE_MS, "a row count", count), UNKNOWN);
+        CompletableFuture<Count> count = counts.ask(new PartitionPoll.Ask(followed.entry.number(), slide - 1))
+                .thenApply(reached -> new Count(reached.rowCount(), reached.slideReadings()));
+        return Async.orElse(
+                Async.within(loop, COUNT_PATIENCE_MS, "a row count", count), new Count(UNKNOWN, Globals.UNCOUNTED));
     }
 
     private Poller<PartitionCalls.RowsReached> pollerUpTo(long limit) {
@@ -185,6 +214,7 @@ final class RowProgress {
                 () -> poller.ask(new PartitionPoll.Ask(number, followed.through)),
                 reached -> {
                     followed.through = reached.through();
+                    reached.failures().forEach(run -> run.appendTo(followed.failures));
                     followed.counts.note(reached.through(), reached.rowCount());
                     followed.progressedAtMs = services.links().clock().nowMs();
                     follow(followed);

@@ -7,6 +7,7 @@ import io.surety.cluster.control.ControlMachine;
 import io.surety.cluster.control.ControlReplica;
 import io.surety.cluster.control.ResultHeader;
 import io.surety.cluster.control.Strain;
+import io.surety.cluster.dataflow.FailedSlides;
 import io.surety.cluster.dataflow.Milestone;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.feed.FeedId;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides one task's results, in two steps: the globals, which the keyed operators then work from; and the header, once
- * every partition has its rows. It keeps nothing that the next leader's root cannot read from the control state.
+ * every partition has its rows and any gather across them has run. It keeps nothing that the next leader's root cannot read from the control state.
  */
 final class TaskRoot {
     private static final int MAX_GLOBALS_PER_DECISION = 4_096;
@@ -36,6 +37,7 @@ final class TaskRoot {
     private final TaskWindows windows;
     private final Runnable onDecision;
     private final RowProgress rows;
+    private final GatherProgress gather;
     private final ContractKeeper keeper;
     private final Set<FeedId> deciding = new HashSet<>();
     private boolean stopped;
@@ -47,6 +49,7 @@ final class TaskRoot {
         this.windows = windows;
         this.onDecision = onDecision;
         this.rows = new RowProgress(services, control.loop(), taskId, this::advance);
+        this.gather = new GatherProgress(services, control.loop(), taskId, this::advance);
         rows.update(stream(), task, resultsThrough());
         rows.recall(resultsThrough(), lastRowCounts(task));
         ClusterClock clock = services.links().clock();
@@ -84,9 +87,11 @@ final class TaskRoot {
     }
 
     String waitingFor() {
-        return globalsThrough() > resultsThrough()
-                ? rows.waitingFor(resultsThrough() + 1)
-                : windows.slowest().waitingFor();
+        if (globalsThrough() <= resultsThrough()) {
+            return windows.slowest().waitingFor();
+        }
+        boolean gathering = task().plan().gathersAcrossPartitions() && rows.through() > resultsThrough();
+        return gathering ? gather.waitingFor() : rows.waitingFor(resultsThrough() + 1);
     }
 
     void stop() {
@@ -112,14 +117,44 @@ final class TaskRoot {
         rows.update(stream, task, resultsThrough());
         long complete = Math.min(globalsThrough(), rows.through());
         long oldestResult = task.resultAfter(resultsThrough());
-        if (complete > resultsThrough()) {
-            Milestone.ROWS_COMPLETE.passed(services, FeedId.results(taskId), complete);
-            decide(List.of(headersUpTo(complete, null)));
-        } else if (stream.definition().wallClock() && oldestResult <= globalsThrough()) {
-            ResultHeader.Coverage coverage = keeper.partialCoverage(stream, task, oldestResult);
-            if (coverage != null) {
-                decide(List.of(headersUpTo(oldestResult, coverage)));
+        if (complete <= resultsThrough()) {
+            if (stream.definition().wallClock() && oldestResult <= globalsThrough()) {
+                decideAlone(
+                        oldestResult,
+                        keeper.partialCoverage(stream, task, oldestResult, () -> isUncounted(task, oldestResult)));
             }
+            return;
+        }
+        Milestone.ROWS_COMPLETE.passed(services, FeedId.results(taskId), complete);
+        long made = task.plan().gathersAcrossPartitions() ? gather.advance(resultsThrough(), complete) : complete;
+        if (made == resultsThrough()) {
+            if (stream.definition().wallClock()) {
+                keeper.awaitsGather(stream, task, oldestResult, gather.waitingFor());
+            }
+        } else if (made >= oldestResult && isUncounted(task, oldestResult)) {
+            decideAlone(oldestResult, keeper.count(oldestResult));
+        } else {
+            decide(List.of(headersUpTo(made, null)));
+        }
+    }
+
+    private void decideAlone(long windowEnd, @Nullable Tally tally) {
+        if (tally != null) {
+            decide(List.of(headersUpTo(windowEnd, tally)));
+        }
+    }
+
+    /** Whether a result's globals were estimated, as only those of the oldest undecided one can be. */
+    private boolean isUncounted(TaskEntry task, long windowEnd) {
+        if (!ContractKeeper.mayEstimate(task, task.contractAt(windowEnd).contract())) {
+            return false;
+        }
+        try {
+            byte[] globals =
+                    control.machine().feed(FeedId.globals(taskId)).log().get(windowEnd);
+            return globals != null && Globals.decode(globals).slideReadings() == Globals.UNCOUNTED;
+        } catch (MissingSlidesException underRepair) {
+            return true;
         }
     }
 
@@ -172,9 +207,12 @@ final class TaskRoot {
         return new Span(after, known, items);
     }
 
-    private ControlMachine.Decision headersUpTo(long through, ResultHeader.@Nullable Coverage partial) {
+    private ControlMachine.Decision headersUpTo(long through, @Nullable Tally tally) {
+        List<FailedSlides> failures = task().plan().gathersAcrossPartitions()
+                ? gather.failures()
+                : rows.failures(keys -> tally != null && tally.coverage().withholds(keys));
         return new ControlMachine.Decision(
-                FeedId.results(taskId), keeper.label(stream(), task(), resultsThrough(), through, partial));
+                FeedId.results(taskId), keeper.label(stream(), task(), resultsThrough(), through, tally, failures));
     }
 
     private void decide(List<ControlMachine.Decision> decisions) {

@@ -47,9 +47,12 @@ record TaskWindows(QueryPlan plan, Map<GlobalWindow, WindowSeries> series) {
 
     /** The globals as far as they can be seen now; empty if nothing is proven about one of them. */
     CompletableFuture<Optional<Globals>> estimate(Loop loop, StreamEntry stream, long slide) {
-        List<GlobalWindow> windows = List.copyOf(series.keySet());
+        // Rows are made from whole slides, so the partitions count the readings of a result that has some.
+        List<GlobalWindow> windows = plan.keyed() == null
+                ? List.copyOf(series.keySet())
+                : plan.globals().stream().map(GlobalWindow::of).distinct().toList();
         List<CompletableFuture<WindowEstimator.Estimate>> estimates = windows.stream()
-                .map(window -> of(window).estimator().estimate(stream, slide))
+                .map(window -> of(window).estimate(stream, slide))
                 .toList();
         return Async.all(loop, estimates).thenApply(found -> globalsOf(window -> found.get(windows.indexOf(window))));
     }
@@ -66,7 +69,16 @@ record TaskWindows(QueryPlan plan, Map<GlobalWindow, WindowSeries> series) {
             values.add(evidence.value());
             error = Math.max(error, evidence.error(aggregate.quantile()));
         }
-        return Optional.of(new Globals(
-                values, estimates.apply(GlobalWindow.newestSlideOf(plan)).present(), error, null));
+        if (plan.keyed() != null) {
+            return Optional.of(new Globals(values, Globals.UNCOUNTED, error, null));
+        }
+        WindowEstimator.Estimate newest = estimates.apply(GlobalWindow.newestSlideOf(plan));
+        boolean sawReadings = plan.globals().stream()
+                .anyMatch(
+                        aggregate -> estimates.apply(GlobalWindow.of(aggregate)).seen());
+        // A quantile that is only carried over from an earlier slide has seen none of this one's readings.
+        return sawReadings && !newest.seen()
+                ? Optional.empty()
+                : Optional.of(new Globals(values, newest.present(), error, null));
     }
 }

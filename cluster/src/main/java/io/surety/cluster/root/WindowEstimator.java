@@ -44,9 +44,14 @@ final class WindowEstimator {
     /**
      * A window as far as it can be seen.
      *
+     * @param seen whether the range owners have answered about this slide. If not, no reading is {@code present}.
      * @param evidence lacks the quantiles about which nothing is proven
      */
-    record Estimate(long slide, long present, SortedMap<BigDecimal, RankEvidence> evidence) {}
+    record Estimate(long slide, boolean seen, long present, SortedMap<BigDecimal, RankEvidence> evidence) {
+        static Estimate of(long slide, WindowSummary exact) {
+            return new Estimate(slide, true, exact.count(), exact.quantiles());
+        }
+    }
 
     WindowEstimator(NodeServices services, RangeDirectory directory, long seconds, List<BigDecimal> quantiles) {
         this.services = services;
@@ -57,7 +62,7 @@ final class WindowEstimator {
     }
 
     void noteExact(long slide, WindowSummary summary) {
-        lastExact = new Estimate(slide, summary.count(), summary.quantiles());
+        lastExact = Estimate.of(slide, summary);
     }
 
     @Nullable
@@ -73,9 +78,13 @@ final class WindowEstimator {
                 loop,
                 Async.orElse(Async.within(loop, PATIENCE_MS, "the range owners", seen), Optional.empty()),
                 fresh -> {
-                    Estimate best =
-                            new Estimate(slide, fresh.map(Estimate::present).orElse(0L), new TreeMap<>());
                     fresh.ifPresent(estimate -> lastSeen = estimate);
+                    OptionalLong present = Stream.of(lastExact, lastSeen)
+                            .filter(Objects::nonNull)
+                            .filter(known -> known.slide == slide)
+                            .mapToLong(Estimate::present)
+                            .max();
+                    Estimate best = new Estimate(slide, present.isPresent(), present.orElse(0), new TreeMap<>());
                     Stream.of(lastExact, lastSeen)
                             .filter(Objects::nonNull)
                             .forEach(known -> carryOver(stream, known, best));
@@ -136,7 +145,7 @@ final class WindowEstimator {
                 .min()
                 .orElseThrow();
         OptionalLong room = stream.maxReadings(Math.max(completeThrough, slide - seconds), slide);
-        Estimate estimate = new Estimate(slide, present, new TreeMap<>());
+        Estimate estimate = new Estimate(slide, true, present, new TreeMap<>());
         List<RankSearch> searches = new ArrayList<>();
         if (present > 0 && room.isPresent()) {
             long missing = room.getAsLong()

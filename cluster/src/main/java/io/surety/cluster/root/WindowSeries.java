@@ -1,6 +1,7 @@
 package io.surety.cluster.root;
 
 import io.surety.cluster.catalog.CountsEntry;
+import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.dataflow.Milestone;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.dataflow.RangeCalls;
@@ -69,8 +70,12 @@ final class WindowSeries {
         this.progressedAtMs = services.links().clock().nowMs();
     }
 
-    WindowEstimator estimator() {
-        return estimator;
+    /** The window at an undecided slide, as far as it can be seen. Its owners cannot look back at one that is known. */
+    CompletableFuture<WindowEstimator.Estimate> estimate(StreamEntry stream, long slide) {
+        WindowSummary known = slide <= through && summaries.floorKey(slide) != null ? at(slide) : null;
+        return known == null || known.failures() > 0
+                ? estimator.estimate(stream, slide)
+                : CompletableFuture.completedFuture(WindowEstimator.Estimate.of(slide, known));
     }
 
     WatchedValues watched() {

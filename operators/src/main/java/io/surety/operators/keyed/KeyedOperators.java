@@ -81,7 +81,7 @@ public final class KeyedOperators {
         windows = keyed.windows().stream()
                 .map(window -> new WindowRows(window, plan, blocks, origin, limits, this::requireRoom))
                 .toList();
-        rows = new PartitionRows(keyed);
+        rows = new PartitionRows(plan);
         if (position >= this.firstResult) {
             target = new Target(plan.resultThrough(position), globals);
         }

@@ -14,6 +14,7 @@ final class FeedCopy {
     private final Predicate<Row> wanted;
     private final Map<Integer, RowMap> partitions = new HashMap<>();
     private Changes pending = new Changes();
+    private long size;
 
     FeedCopy(int keyCount, Predicate<Row> wanted) {
         this.wanted = wanted;
@@ -34,6 +35,7 @@ final class FeedCopy {
             if (number == RowMap.ABSENT) {
                 pending.add(row, 1);
                 number = rows.add(row);
+                size++;
             } else {
                 pending.replace(rows.get(number), row);
                 rows.replace(number, row);
@@ -51,7 +53,12 @@ final class FeedCopy {
         if (number != RowMap.ABSENT && rows.has(number)) {
             pending.add(rows.get(number), -1);
             rows.remove(number);
+            size--;
         }
+    }
+
+    boolean isEmpty() {
+        return size == 0;
     }
 
     int pendingChanges() {

@@ -7,6 +7,7 @@ import io.surety.operators.stage.Changes;
 import io.surety.operators.stage.Pipeline;
 import io.surety.query.plan.Expression;
 import io.surety.query.plan.KeyedPlan;
+import io.surety.query.plan.QueryPlan;
 import io.surety.query.plan.Stage;
 import java.util.List;
 import java.util.Objects;
@@ -20,12 +21,14 @@ public final class PartitionRows {
     private final KeyedPlan plan;
     private final List<Pipeline> pipelines;
     private final List<RowTable> tables;
+    private final Pipeline projection;
     private @Nullable String takenFailure;
     private boolean changed;
 
     /** Starts with no rows. */
-    public PartitionRows(KeyedPlan plan) {
-        this.plan = plan;
+    public PartitionRows(QueryPlan query) {
+        plan = Objects.requireNonNull(query.keyed());
+        projection = new Pipeline(ProjectionCheck.stagesOf(query));
         pipelines =
                 plan.feeds().stream().map(feed -> new Pipeline(feed.stages())).toList();
         tables =
@@ -46,9 +49,12 @@ public final class PartitionRows {
 
     /** Works towards a slide's scalars, ahead of its changes, and says whether that is done. */
     public boolean rebind(Scalars scalars, Slice slice) {
+        if (!projection.rebind(scalars, slice, _ -> {})) {
+            return false;
+        }
         for (int feed = 0; feed < pipelines.size(); feed++) {
             RowTable table = tables.get(feed);
-            if (!pipelines.get(feed).rebind(scalars, slice, changes -> table.apply(changes, _ -> true))) {
+            if (!pipelines.get(feed).rebind(scalars, slice, changes -> publish(table, changes, scalars))) {
                 return false;
             }
         }
@@ -62,7 +68,7 @@ public final class PartitionRows {
     public void apply(int window, Changes changes, Scalars scalars) {
         for (int feed = 0; feed < pipelines.size(); feed++) {
             if (plan.feeds().get(feed).window() == window) {
-                tables.get(feed).apply(pipelines.get(feed).apply(changes, scalars), _ -> true);
+                publish(tables.get(feed), pipelines.get(feed).apply(changes, scalars), scalars);
             }
         }
     }
@@ -101,8 +107,15 @@ public final class PartitionRows {
     }
 
     public long heapBytes() {
-        return pipelines.stream().mapToLong(Pipeline::heapBytes).sum()
+        return projection.heapBytes()
+                + pipelines.stream().mapToLong(Pipeline::heapBytes).sum()
                 + tables.stream().mapToLong(RowTable::heapBytes).sum();
+    }
+
+    /** A plan whose projection is tried here has one feed. */
+    private void publish(RowTable table, Changes changes, Scalars scalars) {
+        table.apply(changes, _ -> true);
+        var _ = projection.apply(changes, scalars);
     }
 
     private @Nullable String stageFailure() {
@@ -112,6 +125,7 @@ public final class PartitionRows {
                 return failure.detail();
             }
         }
-        return null;
+        Failure failure = projection.failure();
+        return failure == null ? null : failure.detail();
     }
 }

@@ -10,6 +10,7 @@ import io.surety.query.plan.KeyedPlan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record RowChanges(
         boolean base, int rowCount, @Nullable String failure, List<Delta> feeds) {
-    public static final int ROW_COUNT_BYTES = 8;
+    private static final int SHORTEST_READ_BYTES = 128;
 
     private static final int VERSION = 1;
 
@@ -51,11 +52,14 @@ public record RowChanges(
         return new RowChanges(header.base, header.rowCount, header.failure, feeds);
     }
 
-    /** Needs only an item's first {@link #ROW_COUNT_BYTES}. */
-    public static int rowCountOf(byte[] start) {
+    /** An item without its rows, given a way to read so many of its first bytes. */
+    public static RowChanges headOf(IntFunction<byte[]> firstBytes) {
+        byte[] start = firstBytes.apply(SHORTEST_READ_BYTES);
         ByteReader in = new ByteReader(start);
         in.skip(2);
-        return in.getCount(Integer.MAX_VALUE);
+        var _ = in.getVarint();
+        int length = in.getCount(Integer.MAX_VALUE) + start.length - in.remaining();
+        return readHeader(new ByteReader(length <= start.length ? start : firstBytes.apply(length)));
     }
 
     /** An item that leaves a partition with no rows. */

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A subscriber's copy of a task's rows, kept from the partitions' changes and written as JSON. */
@@ -35,7 +36,6 @@ public final class RowView {
     private final JsonRows written;
     private final String columnsJson;
     private Scalars scalars;
-    private String globalsJson = "{}";
 
     /** A view of every partition's keys. */
     public RowView(QueryPlan plan, List<String> key) {
@@ -90,21 +90,50 @@ public final class RowView {
     /**
      * Fixes the rows of a result, once every partition's items up to it are applied. Write it before applying more.
      *
-     * @return the number of rows
-     * @throws SuretyException if the query failed at this slide; the view can still go on to later ones
+     * @param reported the failure in the result's header
+     * @return why the query fails at this slide, or null. Either way the view can go on to later ones.
      */
-    public int settle(long windowEnd, Globals globals) {
-        check(globals.failure(), windowEnd);
+    public @Nullable String settle(long windowEnd, Globals globals, @Nullable String reported) {
+        if (globals.failure() != null) {
+            return globals.failure();
+        }
         advance(windowEnd, globals.values());
-        summaries.forEach(summary -> check(summary, windowEnd));
-        check(rows, windowEnd);
-        globalsJson = renderGlobals();
+        // A partition's failure counts only where its rows do. The gather's own report has allowed for that.
+        if (reported != null && (rows.isOpen() || plan.gathersAcrossPartitions())) {
+            return reported;
+        }
+        return Stream.concat(
+                        Stream.concat(summaries.stream(), Stream.of(rows)).map(this::failureOf),
+                        plan.gather().shown().stream()
+                                .map(shown ->
+                                        detailOf(scalars.evaluate(shown.value()).failure(0))))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Why a decided result fails, or null: what {@link #settle} tells every reader of it. */
+    public static @Nullable String failureOf(
+            QueryPlan plan, long windowEnd, Globals globals, @Nullable String reported) {
+        if (plan.gathersAcrossPartitions()) {
+            return globals.failure() == null ? reported : globals.failure();
+        }
+        return new RowView(plan, List.of()).settle(windowEnd, globals, reported);
+    }
+
+    /** The number of rows in the settled result. */
+    public int size() {
         return rows.size();
+    }
+
+    /** Whether no partition has a row, not even one that the gather leaves out. */
+    public boolean hasNoInput() {
+        return partitionFailures.isEmpty() && feeds.stream().allMatch(FeedCopy::isEmpty);
     }
 
     /** Writes {@code "globals":{...},"columns":[...]} for the settled result. */
     public void writeHeading(ByteWriter json) {
-        JsonValues.write(json, "\"globals\":" + globalsJson + ",\"columns\":" + columnsJson);
+        JsonValues.write(json, "\"globals\":" + renderGlobals() + ",\"columns\":" + columnsJson);
     }
 
     /** Writes {@code "rows":[...]}, with every row. */
@@ -139,7 +168,7 @@ public final class RowView {
                     .append(JsonValues.quote(shown.name()))
                     .append(':');
             Vector value = scalars.evaluate(shown.value());
-            check(value.failure(0), scalars.windowEnd());
+
             if (!value.hasValue(0)) {
                 json.append("null");
             } else if (value.isText()) {
@@ -151,23 +180,13 @@ public final class RowView {
         return json.append('}').toString();
     }
 
-    private void check(BranchRows branch, long windowEnd) {
-        if (branch.isOpen()) {
-            for (String failure : partitionFailures.values()) {
-                check(failure, windowEnd);
-            }
-        }
-        check(branch.failure(), windowEnd);
+    private @Nullable String failureOf(BranchRows branch) {
+        return branch.isOpen() && !partitionFailures.isEmpty()
+                ? partitionFailures.values().iterator().next()
+                : detailOf(branch.failure());
     }
 
-    private static void check(@Nullable Failure failure, long windowEnd) {
-        check(failure == null ? null : failure.detail(), windowEnd);
-    }
-
-    private static void check(@Nullable String failure, long windowEnd) {
-        if (failure != null) {
-            throw new SuretyException(
-                    ErrorCode.QUERY_FAILED, "the query failed at window_end " + windowEnd + ": " + failure);
-        }
+    private static @Nullable String detailOf(@Nullable Failure failure) {
+        return failure == null ? null : failure.detail();
     }
 }

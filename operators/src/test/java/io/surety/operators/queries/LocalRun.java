@@ -7,7 +7,9 @@ import io.surety.operators.counts.WindowTotal;
 import io.surety.operators.keyed.KeyedOperators;
 import io.surety.operators.rows.RowView;
 import io.surety.platform.sim.SingleMachine;
+import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.query.plan.GlobalAggregate;
 import io.surety.query.plan.Quantile;
@@ -73,7 +75,12 @@ final class LocalRun {
                 }
             }
             applied = windowEnd;
-            return view.settle(windowEnd, globals.get(windowEnd));
+            String failure = view.settle(windowEnd, globals.get(windowEnd), null);
+            if (failure != null) {
+                throw new SuretyException(
+                        ErrorCode.QUERY_FAILED, "the query failed at window_end " + windowEnd + ": " + failure);
+            }
+            return view.size();
         }
 
         String write(boolean changesOnly) {

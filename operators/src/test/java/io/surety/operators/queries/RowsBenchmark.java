@@ -35,7 +35,7 @@ public final class RowsBenchmark {
 
     private RowsBenchmark(QueryPlan plan) {
         for (int partition = 0; partition < PARTITIONS; partition++) {
-            partitions.add(new PartitionRows(plan.keyed()));
+            partitions.add(new PartitionRows(plan));
         }
         view = new RowView(plan, List.of());
         globals = new Globals(plan.globals().stream().map(_ -> 5L).toList(), 0, 0, null);
@@ -105,7 +105,7 @@ public final class RowsBenchmark {
                 bytes += items[partition].length;
             }
         }
-        view.settle(windowEnd, globals);
+        view.settle(windowEnd, globals, null);
         json.resize(0);
         view.writeHeading(json);
         view.writeChanges(json);

@@ -54,6 +54,11 @@ public record QueryPlan(
                 && gather.rows().stages().stream().allMatch(stage -> stage instanceof Stage.Select);
     }
 
+    /** Whether the gather does more than project each partition's rows, and so needs them all in one place. */
+    public boolean gathersAcrossPartitions() {
+        return keyed != null && !rowsStandAlone();
+    }
+
     /** Whether subscribers can divide the rows among them by the hash of the stream's first key column. */
     public boolean rowsCanBeShared() {
         return keyed != null && rowsStandAlone() && keyed.feeds().stream().allMatch(feed -> feed.routingColumn() >= 0);

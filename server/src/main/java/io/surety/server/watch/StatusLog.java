@@ -93,7 +93,10 @@ public final class StatusLog {
         Achieved recent = task.recent();
         String trouble = KEEPS_ITS_CONTRACT;
         String cause = recent == null ? "" : recent.cause();
-        if (task.state().equals("delayed")) {
+        if (task.cause() != null) {
+            trouble = task.state();
+            cause = task.cause();
+        } else if (task.state().equals("delayed")) {
             trouble = "delayed";
             cause = "it waits for " + task.waitingFor();
         } else if (recent != null && recent.delayed() + recent.degraded() > 0) {

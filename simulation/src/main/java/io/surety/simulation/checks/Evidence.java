@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** A history with its lines parsed, and what the checks have learnt from it so far. */
 public final class Evidence {
@@ -56,6 +57,10 @@ public final class Evidence {
 
     NavigableMap<Long, Result> resultsOf(Task task) {
         return results.getOrDefault(task, new TreeMap<>());
+    }
+
+    Set<Integer> partitionsOf(Map<List<Long>, List<Long>> rows, long slide) {
+        return rows.keySet().stream().map(key -> partitionOf(key, slide)).collect(Collectors.toSet());
     }
 
     /** The partition of a row whose key starts with a home, at a slide. */

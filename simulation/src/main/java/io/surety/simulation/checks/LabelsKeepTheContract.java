@@ -1,13 +1,17 @@
 package io.surety.simulation.checks;
 
+import io.surety.protocol.HashRange;
 import io.surety.query.manifest.Contract;
 import io.surety.simulation.history.History;
 import io.surety.simulation.history.Sighting;
 import io.surety.simulation.setup.Task;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** Promise 3: a task degrades only to its declared fallback, and each label says what was achieved, and why. */
@@ -55,7 +59,7 @@ final class LabelsKeepTheContract {
         boolean sound = (label.exact()
                         ? label.rankError() == 0 && label.complete()
                         : label.level().equals("approximate"))
-                && (label.complete() ? label.coverage() == 1 : label.degraded())
+                && (label.complete() ? label.coverage() == 1 : label.degraded() && label.coverage() < 1)
                 && label.cause().isEmpty() != (label.degraded() || label.delayed());
         CHECK.require(sound, "%s: the label contradicts itself in %s", task.name(), result);
     }
@@ -89,6 +93,7 @@ final class LabelsKeepTheContract {
                 .orElse(Long.MIN_VALUE);
         long[] fewest = rowCounts(evidence, task, result.windowEnd(), result.windowEnd());
         long[] most = fewest.clone();
+        Set<Double> sharesOfKeys = possibleSharesOfKeys(evidence, result.windowEnd(), rows, fewest);
         long oldest = Math.max(since, evidence.history.attempts.getFirst().slide() - 30);
         for (long slide = result.windowEnd(); slide >= oldest; slide -= task.slideSeconds()) {
             long[] counts = rowCounts(evidence, task, slide, result.windowEnd());
@@ -102,15 +107,36 @@ final class LabelsKeepTheContract {
         }
         boolean possible = LongStream.rangeClosed(
                         Arrays.stream(fewest).sum(), Arrays.stream(most).sum())
-                .mapToDouble(withheld -> rows.isEmpty() ? 0 : (double) rows.size() / (rows.size() + withheld))
-                .anyMatch(coverage -> Math.abs(coverage - result.label().coverage()) < ROUNDING);
+                .mapToDouble(withheld -> withheld == 0 ? 1 : (double) rows.size() / (rows.size() + withheld))
+                .anyMatch(ofRows -> sharesOfKeys.stream()
+                        .anyMatch(ofKeys -> Math.abs(Math.min(ofRows, ofKeys)
+                                        - result.label().coverage())
+                                < ROUNDING));
         CHECK.require(
                 possible,
-                "%s: the partitions withheld from %s to %s rows, but %s",
+                "%s: one of %s of the keys is present, and the partitions withheld from %s to %s rows, but %s",
                 task.name(),
+                sharesOfKeys,
                 Arrays.toString(fewest),
                 Arrays.toString(most),
                 result);
+    }
+
+    /** A partition that has no true rows may or may not be among the withheld ones. */
+    private static Set<Double> possibleSharesOfKeys(
+            Evidence evidence, long slide, Map<List<Long>, List<Long>> rows, long[] trueCounts) {
+        Map<Integer, HashRange> unseen = evidence.history.layout.ownersOf(slide);
+        unseen.keySet().removeAll(evidence.partitionsOf(rows, slide));
+        Set<Long> withheld = Set.of(0L);
+        for (Map.Entry<Integer, HashRange> partition : unseen.entrySet()) {
+            Set<Long> more = new HashSet<>(trueCounts[partition.getKey()] == 0 ? withheld : Set.of());
+            withheld.forEach(width -> more.add(width + partition.getValue().width()));
+            withheld = more;
+        }
+        return withheld.stream()
+                .filter(width -> width > 0)
+                .map(width -> 1 - (double) width / HashRange.ALL.width())
+                .collect(Collectors.toSet());
     }
 
     private static long[] rowCounts(Evidence evidence, Task task, long slide, long ownersAt) {

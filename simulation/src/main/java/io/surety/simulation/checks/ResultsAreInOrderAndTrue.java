@@ -1,6 +1,7 @@
 package io.surety.simulation.checks;
 
 import io.surety.reference.Window;
+import io.surety.simulation.history.History;
 import io.surety.simulation.history.Session;
 import io.surety.simulation.history.Sighting;
 import io.surety.simulation.setup.Shape;
@@ -10,7 +11,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +79,16 @@ final class ResultsAreInOrderAndTrue {
                     wanted,
                     newest,
                     session.oldest);
+            long keptAfterMs = session.goneAtMs - task.retainSeconds() * 1000L + 2 * History.CLOCK_ERROR_MS;
+            // Nobody may have seen the last that is gone, but it was decided no sooner than any before it.
+            long lastGone = session.oldest - task.slideSeconds();
+            Map.Entry<Long, Result> seen = known.floorEntry(lastGone);
+            CHECK.require(
+                    seen == null || seen.getValue().heading().decidedAtMs() <= keptAfterMs,
+                    "%s was told at %s ms that %s is gone",
+                    session,
+                    session.goneAtMs,
+                    seen);
             Sighting.GONE.countIn(evidence.sightings);
         }
     }
@@ -102,16 +112,8 @@ final class ResultsAreInOrderAndTrue {
 
     private void checkContent(Result result) {
         long slide = result.windowEnd();
-        long readings = evidence.truth.window(slide, task.slideSeconds()).count();
-        boolean mayLackInput = evidence.history.contractOf(task).possibleAt(slide).stream()
-                .anyMatch(contract -> contract.rankError() > 0 || contract.fallback() != null);
-        long seen = result.heading().slideReadings();
-        CHECK.require(
-                mayLackInput ? seen <= readings : seen == readings,
-                "%s: the slide has %s readings, but %s",
-                task,
-                readings,
-                result);
+        checkSlideReadings(result);
+
         Long median = result.heading().fleetMedian();
         if (task.shape() == Shape.OUTLIERS) {
             checkQuantile(result, 0.5, median);
@@ -126,12 +128,35 @@ final class ResultsAreInOrderAndTrue {
         }
         Map<List<Long>, List<Long>> expected = TrueRows.of(task, evidence.truth, slide, median == null ? 0 : median);
         if (!result.label().complete()) {
-            Set<Integer> shown = rows.keySet().stream()
-                    .map(key -> evidence.partitionOf(key, slide))
-                    .collect(Collectors.toSet());
+            Set<Integer> shown = evidence.partitionsOf(rows, slide);
             expected.keySet().removeIf(key -> !shown.contains(evidence.partitionOf(key, slide)));
         }
         CHECK.require(rows.equals(expected), "%s: the rows should be %s in %s", task, expected.values(), result);
+    }
+
+    /** A result sees all of its slide, or all of it at the partitions that it has. Only lone quantiles may see any part. */
+    private void checkSlideReadings(Result result) {
+        long slide = result.windowEnd();
+        Window newest = evidence.truth.window(slide, task.slideSeconds());
+        long seen = result.heading().slideReadings();
+        Map<List<Long>, List<Long>> rows = result.rows();
+        boolean possible = seen == newest.count();
+        if (!result.label().complete() && rows != null) {
+            Set<Integer> shown = evidence.partitionsOf(rows, slide);
+            possible |= seen
+                    == newest.byKey().entrySet().stream()
+                            .filter(plug -> shown.contains(evidence.partitionOf(TrueRows.keyOf(plug.getKey()), slide)))
+                            .mapToLong(plug -> plug.getValue().count())
+                            .sum();
+        } else if (!result.label().complete() || (task.shape() == Shape.QUANTILES && mayLackInput(slide))) {
+            possible = seen >= 0 && seen <= newest.count();
+        }
+        CHECK.require(possible, "%s: the slide has %s readings, but %s", task, newest.count(), result);
+    }
+
+    private boolean mayLackInput(long slide) {
+        return evidence.history.contractOf(task).possibleAt(slide).stream()
+                .anyMatch(contract -> contract.rankError() > 0 || contract.fallback() != null);
     }
 
     private void checkGlobalRow(Result result, @Nullable List<Long> row) {

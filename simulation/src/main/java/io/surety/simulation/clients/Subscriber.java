@@ -165,6 +165,7 @@ final class Subscriber {
             if (failure instanceof ResultsGoneException gone) {
                 session.oldest = gone.oldest();
                 session.clockWhenGoneMs = clock.latestMs();
+                session.goneAtMs = calls.nowMs();
                 from = gone.oldest();
             } else if (failure.code() == ErrorCode.NOT_FOUND && deleted.getAsBoolean()) {
                 done = true;

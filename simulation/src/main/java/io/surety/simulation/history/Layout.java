@@ -1,6 +1,7 @@
 package io.surety.simulation.history;
 
 import io.surety.cluster.api.ClusterStatus;
+import io.surety.protocol.HashRange;
 import io.surety.protocol.Routing;
 import java.util.Collections;
 import java.util.Map;
@@ -33,8 +34,21 @@ public final class Layout {
 
     /** The newest partition that took over a home before the slide. */
     public int partitionOf(long home, long slide) {
+        return partitionOfHash(Routing.hashOf(home), slide);
+    }
+
+    /** The keys of the partitions that answer for a slide, by their numbers. */
+    public Map<Integer, HashRange> ownersOf(long slide) {
+        Map<Integer, HashRange> owners = new TreeMap<>();
+        partitions.values().stream()
+                .filter(partition -> partitionOfHash(partition.hashes().from(), slide) == partition.partition())
+                .forEach(partition -> owners.put(partition.partition(), partition.hashes()));
+        return owners;
+    }
+
+    private int partitionOfHash(long hash, long slide) {
         return partitions.values().stream()
-                .filter(partition -> partition.hashes().contains(Routing.hashOf(home))
+                .filter(partition -> partition.hashes().contains(hash)
                         && (partition.afterSlide() == null || partition.afterSlide() < slide))
                 .mapToInt(ClusterStatus.PartitionStatus::partition)
                 .max()

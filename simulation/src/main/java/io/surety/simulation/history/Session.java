@@ -26,6 +26,8 @@ public final class Session {
     /** The most that the stream's clock can have shown when it said so. */
     public long clockWhenGoneMs;
 
+    public long goneAtMs;
+
     public Session(Task task, int node, ResultQuery query) {
         this.task = task;
         this.node = node;

@@ -71,6 +71,10 @@ final class BlockFormat {
         return new PagedBlock(layout, slide, bytes, Directory.read(header, bytes), header.rows);
     }
 
+    static int rowsIn(Parts parts) {
+        return Header.read(parts.get(0, FIRST_READ_BYTES)).rows;
+    }
+
     /** The pages that may hold first values in [low, high]. */
     static PagedBlock decodeBetween(BlockColumns layout, long slide, Parts parts, long low, long high) {
         byte[] head = parts.get(0, FIRST_READ_BYTES);

@@ -225,6 +225,12 @@ public final class BlockStore implements BlockSource {
     }
 
     @Override
+    public int sizeOf(long slide) {
+        requireClosed(slide);
+        return BlockFormat.rowsIn((offset, length) -> log.get().getPart(slide, offset, length));
+    }
+
+    @Override
     public Block readBetween(long slide, long low, long high) {
         requireClosed(slide);
         if (layout.valueCount() == 0 || nextBlock(slide - 1) != slide) {

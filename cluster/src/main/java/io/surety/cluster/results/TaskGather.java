@@ -1,0 +1,125 @@
+package io.surety.cluster.results;
+
+import io.surety.cluster.catalog.PartitionEntry;
+import io.surety.cluster.catalog.StreamEntry;
+import io.surety.cluster.catalog.TaskEntry;
+import io.surety.cluster.dataflow.FailedSlides;
+import io.surety.cluster.dataflow.GatherCalls;
+import io.surety.cluster.dataflow.NodeServices;
+import io.surety.cluster.feed.Feed;
+import io.surety.cluster.net.Nudge;
+import io.surety.cluster.net.Waiters;
+import io.surety.operators.rows.RowView;
+import io.surety.platform.Loop;
+import io.surety.protocol.HashRange;
+import io.surety.protocol.SuretyException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Runs a gather that spans partitions before each of its results is decided. So the ceiling covers it, and the header can
+ * say whether it failed. Used on a subscriber loop.
+ */
+final class TaskGather {
+    private static final long RETRY_DELAY_MS = 25;
+
+    private final NodeServices services;
+    private final Loop loop;
+    private final TaskEntry task;
+    private final Nudge work;
+    private final Waiters waiters;
+    private final RowView view;
+    private final TaskRows rows;
+    private final List<FailedSlides> failures = new ArrayList<>();
+
+    /** Failures are known in (decided, through]. */
+    private long decided;
+
+    private long through;
+
+    /** Every partition has its rows up to here. */
+    private long wanted;
+
+    private boolean stopped;
+
+    TaskGather(NodeServices services, Loop loop, TaskEntry task) {
+        this.services = services;
+        this.loop = loop;
+        this.task = task;
+        this.work = new Nudge(loop, this::work);
+        this.waiters = new Waiters(loop);
+        this.view = new RowView(task.plan(), List.of());
+        this.rows = new TaskRows(new TaskFeeds(services, loop, task.id(), work), task, HashRange.ALL, view);
+        this.decided = task.start();
+        this.through = decided;
+        this.wanted = decided;
+    }
+
+    Loop loop() {
+        return loop;
+    }
+
+    /** A copy that is behind goes straight to the newest decided result, to be ready for the next. */
+    void keepUpWith(long newlyDecided) {
+        decided = Math.max(decided, newlyDecided);
+        failures.removeIf(run -> run.through() <= decided);
+        through = Math.max(through, task.resultThrough(decided) - 1);
+        wanted = Math.max(wanted, decided);
+        work.run();
+    }
+
+    CompletableFuture<GatherCalls.Gathered> gather(GatherCalls.Request request) {
+        wanted = Math.max(wanted, request.through());
+        work.run();
+        long after = request.after();
+        return waiters.await(Feed.WAIT_MS, "the result after slide " + after, () -> {
+            if (stopped || after < decided) {
+                throw SuretyException.unavailable("this node has moved on");
+            }
+            return through <= after
+                    ? null
+                    : new GatherCalls.Gathered(
+                            through,
+                            failures.stream()
+                                    .filter(run -> run.through() > after)
+                                    .toList());
+        });
+    }
+
+    void stop() {
+        stopped = true;
+        waiters.wake();
+    }
+
+    private void work() {
+        StreamEntry stream = services.control().map().stream(task.streamId()).orElse(null);
+        if (stopped || stream == null) {
+            return;
+        }
+        long windowEnd = task.resultAfter(through);
+        List<PartitionEntry> owners = stream.ownersOf(windowEnd);
+        try {
+            if (windowEnd > wanted) {
+                through = Math.max(through, wanted);
+                rows.readAhead(windowEnd);
+            } else if (!owners.isEmpty() && rows.read(windowEnd, owners, _ -> false)) {
+                settle(windowEnd);
+                work.run();
+            }
+        } catch (SuretyException outOfReach) {
+            loop.schedule(RETRY_DELAY_MS, work);
+        }
+        waiters.wake();
+    }
+
+    private void settle(long windowEnd) {
+        String failure = view.settle(windowEnd, rows.globalsAt(windowEnd), null);
+
+        // With no rows, nothing differs until some come. That makes idle years cheap.
+        through = view.hasNoInput() ? Math.clamp(rows.nextPossibleItem() - 1, windowEnd, wanted) : windowEnd;
+        if (failure != null) {
+            new FailedSlides(task.resultThrough(windowEnd - 1), through, failure).appendTo(failures);
+        }
+    }
+}
