@@ -40,6 +40,7 @@ CHECKS: list[Check] = [
     labels.label_within_contract,
     labels.delay_is_labelled,
     labels.rows_withheld_never_guessed,
+    labels.withheld_keys_are_named,
     availability.cut_off_node_stops,
     availability.old_disk_waits_and_says_why,
     availability.majority_carries_on,

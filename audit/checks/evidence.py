@@ -3,7 +3,7 @@
 import json
 from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from decimal import Decimal
 from functools import cached_property
 from typing import Any, NamedTuple, TypeVar
@@ -41,6 +41,8 @@ class Result:
     received: float
     header: dict[str, Any]
     rows: frozenset[Row] | None
+    removed: list[Row] = field(default_factory=list)
+    withheld: list[Row] = field(default_factory=list)
     contract_known: bool = True
 
     @property
@@ -203,14 +205,15 @@ def _parse(subscription: Subscription, task: Task) -> Iterator[Result]:
     for received, line in subscription.lines:
         header = json.loads(line, parse_float=Decimal)
         sent = [tuple(row) for row in header.pop("rows", [])]
-        removed = header.pop("removed", [])
+        removed = [tuple(key) for key in header.pop("removed", [])]
+        withheld = [tuple(key) for key in header.pop("withheld", [])]
         header.pop("columns", None)
         if subscription.rows == "changes":
             key_length = task.key_length
-            replaced = {row[:key_length] for row in sent} | {tuple(key) for key in removed}
+            replaced = {row[:key_length] for row in sent} | set(removed)
             sent += [row for row in rows if row[:key_length] not in replaced]
         rows = set(sent)
         if len(rows) < len(sent):
             rows.add(("a row is repeated",))
         whole = None if subscription.rows == "none" else frozenset(rows)
-        yield Result(task, header["window_end"], subscription.url, received, header, whole)
+        yield Result(task, header["window_end"], subscription.url, received, header, whole, removed, withheld)

@@ -72,6 +72,19 @@ def rows_withheld_never_guessed(evidence: Evidence) -> Iterator[str]:
                 yield f"{result} has {len(rows)} rows, and a coverage from {least} to {most}, under the label {quality}"
 
 
+def withheld_keys_are_named(evidence: Evidence) -> Iterator[str]:
+    """A removed key that has a true row is named as withheld. Only removed keys are, and only if incomplete."""
+    for _, results in evidence.deliveries:
+        for result in results:
+            withheld = set(result.withheld)
+            if withheld - set(result.removed) or (withheld and result.quality["complete"]):
+                yield f"{result} withholds {result.withheld[:4]}, under the label {result.quality}"
+            elif result.removed and not result.quality["complete"] and result.task.stream == evidence.stream:
+                true = evidence.truth.rows(result.task, result.slide, result.median)
+                if unnamed := ({row[:1] for row in true} & set(result.removed)) - withheld:
+                    yield f"{result} removes {sorted(unnamed, key=str)[:4]}, which are only withheld"
+
+
 def _hash(home: int) -> int:
     """The hash by which a key is routed to its partition."""
     mask = 2**64 - 1

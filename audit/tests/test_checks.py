@@ -113,6 +113,10 @@ DOCTORED: dict[str, dict[str, list[Event]]] = {
         "full coverage": [subscription("outliers_lenient", WITHHELD | {"coverage": 1}, rows=[[1, 1, 2]])],
         "coverage of absent keys": [subscription("outliers_lenient", WITHHELD | {"coverage": 0.99}, rows=[])],
     },
+    "withheld_keys_are_named": {
+        "as if deleted": [subscription("outliers_lenient", WITHHELD, rows=[[1, 1, 2]], removed=[[2]], withheld=[])],
+        "when complete": [subscription("outliers_lenient", removed=[[3]], withheld=[[3]])],
+    },
     "cut_off_node_stops": {
         "saves": [CutOff(T - 3, T + 1, URL)],
         "serves": [CutOff(T - 1, T + 4.5, URL)],

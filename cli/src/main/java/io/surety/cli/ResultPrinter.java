@@ -78,7 +78,9 @@ final class ResultPrinter {
             }
         }
         if (!result.path("removed").isEmpty()) {
-            text.append("  ").append(result.path("removed").size()).append(" rows removed\n");
+            int withheld = result.path("withheld").size();
+            text.append("  ").append(result.path("removed").size()).append(" rows removed");
+            text.append(withheld == 0 ? "\n" : ", of which " + withheld + " are only withheld\n");
         }
         return text.toString();
     }

@@ -51,7 +51,8 @@ class OverloadTest {
                 .noneMatch(action -> action.matches("left strict.*|moved (strict|background) .*"));
         assertThat(live.checkedLabels("strict")).containsOnly("exact");
         List<String> tolerant = live.checkedLabels("tolerant");
-        List<String> background = live.checkedLabels("background");
+        // Reading takes simulated time, in which one more result may come.
+        List<String> background = live.checkedLabels("background").subList(0, tolerant.size());
         assertThat(tolerant).anyMatch(label -> label.endsWith("by overload")).endsWith("exact");
         assertThat(background)
                 .allMatch(label -> label.startsWith("exact"))

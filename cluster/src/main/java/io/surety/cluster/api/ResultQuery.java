@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a subscriber asks for. Bounds are inclusive window_ends.
  *
- * @param key text for each key column; empty for all rows
+ * @param key text for the leading key columns; empty for all rows
  * @param share only the rows whose keys hash into it are sent
  */
 public record ResultQuery(

@@ -31,12 +31,15 @@ final class FeedCursor {
     /** The patience of each read that is under way. A read for a slide that is now due need not wait for an earlier one. */
     private final Set<Long> reading = new HashSet<>();
 
+    private long skippedThrough;
     private long through;
+    private long heldBytes;
     private boolean hasRead;
 
     FeedCursor(Source source, FeedId feed, long after) {
         this.source = source;
         this.feed = feed;
+        this.skippedThrough = after;
         this.through = after;
     }
 
@@ -50,15 +53,27 @@ final class FeedCursor {
         return hasRead;
     }
 
-    /** Passes over everything up to a slide, read or not. */
-    void skipThrough(long slide) {
-        takeThrough(slide, _ -> {});
-        through = Math.max(through, slide);
+    /** Passes over everything before a slide, read or not. If this has gone past it, a new cursor goes back. */
+    FeedCursor at(long slide) {
+        if (slide <= skippedThrough) {
+            return new FeedCursor(source, feed, slide - 1);
+        }
+        skippedThrough = slide - 1;
+        takeThrough(skippedThrough, _ -> {});
+        through = Math.max(through, skippedThrough);
+        return this;
+    }
+
+    /** The bytes that it has read ahead. */
+    long heapBytes() {
+        return heldBytes;
     }
 
     void takeThrough(long slide, Consumer<byte[]> consumer) {
         while (!items.isEmpty() && items.peek().slide() <= slide) {
-            consumer.accept(items.remove().value());
+            byte[] value = items.remove().value();
+            heldBytes -= value.length;
+            consumer.accept(value);
         }
     }
 
@@ -85,7 +100,11 @@ final class FeedCursor {
                     read,
                     span -> {
                         if (span.through() > through) {
-                            items.addAll(span.slice(through, span.through()).items());
+                            for (Span.Item item :
+                                    span.slice(through, span.through()).items()) {
+                                items.add(item);
+                                heldBytes += item.value().length;
+                            }
                             through = span.through();
                             hasRead = true;
                         }

@@ -13,25 +13,29 @@ import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.SuretyException;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** This node's subscribers. They all end when it is cut off. Used on the main loop. */
 public final class Subscriptions {
     private static final int MAX_SUBSCRIBERS = 1_024;
+    private static final long LAST_WINDOW_END =
+            Instant.parse("+10000-01-01T00:00:00Z").getEpochSecond();
 
     private final NodeServices services;
     private final Loop loop;
     private final Set<ResultSubscription> open = new LinkedHashSet<>();
-    private final Map<Kind, LineMakers> shared = new HashMap<>();
+    private final Map<Kind, TaskViews> shared = new HashMap<>();
     private int started;
 
-    private record Kind(long taskId, ResultQuery.Rows rows, HashRange share) {}
+    private record Kind(long taskId, boolean readsRows, HashRange share) {}
 
     public Subscriptions(NodeServices services) {
         this.services = services;
@@ -47,7 +51,9 @@ public final class Subscriptions {
 
     public CompletableFuture<Subscription> start(TaskEntry task, ResultQuery query) {
         // Refuses a key or share that does not fit while the reply can still carry an error status.
-        var _ = new RowView(task.plan(), query.key(), query.share());
+        RowView.requireFit(task.plan(), query.key(), query.share());
+        requireSeconds("from", query.from());
+        requireSeconds("until", query.until());
         if (query.from() != null) {
             long from = query.from();
             services.control()
@@ -63,6 +69,15 @@ public final class Subscriptions {
                 });
     }
 
+    /** A time in a finer unit would be waited for without end. */
+    private static void requireSeconds(String name, @Nullable Long windowEnd) {
+        if (windowEnd != null && windowEnd > LAST_WINDOW_END) {
+            throw new SuretyException(
+                    ErrorCode.BAD_REQUEST,
+                    name + " must be in epoch seconds, not milliseconds: " + windowEnd + " is past the year 9999");
+        }
+    }
+
     private Subscription open(TaskEntry task, ResultQuery query, long from) {
         services.links().peers().requireMajority();
         if (services.control().map().task(task.id()).isEmpty()) {
@@ -74,7 +89,7 @@ public final class Subscriptions {
         }
         ResultSubscription subscription = new ResultSubscription(
                 services,
-                makersFor(task, query),
+                viewsFor(task, query),
                 task.id(),
                 query,
                 from,
@@ -83,19 +98,19 @@ public final class Subscriptions {
         return subscription;
     }
 
-    /** Subscribers who want every result and every row of the same share have common lines. Any other has lines of its own. */
-    private LineMakers makersFor(TaskEntry task, ResultQuery query) {
-        shared.keySet()
-                .removeIf(kind -> services.control().map().task(kind.taskId).isEmpty());
-        if (shared.size() > MAX_SUBSCRIBERS) {
-            // Shares come in any number. Those in use keep their makers, and only later subscribers miss them.
-            shared.clear();
-        }
-        Supplier<LineMakers> fresh = () ->
-                new LineMakers(services, services.links().platform().subscriberLoop(started++ & Integer.MAX_VALUE));
-        boolean plain = query.step() == 1 && query.key().isEmpty() && !query.skipEmpty();
-        return plain
-                ? shared.computeIfAbsent(new Kind(task.id(), query.rows(), query.share()), _ -> fresh.get())
-                : fresh.get();
+    private TaskViews viewsFor(TaskEntry task, ResultQuery query) {
+        shared.values().retainAll(open.stream().map(ResultSubscription::views).collect(Collectors.toSet()));
+        // Without rows, a line needs them only to tell whether it is empty, or for globals that are aggregates of them.
+        boolean readsRows = task.plan().keyed() != null
+                && (query.rows() != ResultQuery.Rows.NONE
+                        || query.skipEmpty()
+                        || !task.plan().gather().summaries().isEmpty());
+        return shared.computeIfAbsent(
+                new Kind(task.id(), readsRows, query.share()),
+                _ -> new TaskViews(
+                        services,
+                        services.links().platform().subscriberLoop(started++ & Integer.MAX_VALUE),
+                        query.share(),
+                        readsRows));
     }
 }

@@ -49,7 +49,7 @@ final class TaskGather {
         this.task = task;
         this.work = new Nudge(loop, this::work);
         this.waiters = new Waiters(loop);
-        this.view = new RowView(task.plan(), List.of());
+        this.view = new RowView(task.plan(), HashRange.ALL);
         this.rows = new TaskRows(new TaskFeeds(services, loop, task.id(), work), task, HashRange.ALL, view);
         this.decided = task.start();
         this.through = decided;

@@ -25,8 +25,10 @@ final class TaskRows {
     private final TaskEntry task;
     private final HashRange share;
     private final RowView view;
-    private final FeedCursor globals;
+
     private final Map<Integer, FeedCursor> rows = new TreeMap<>();
+    private FeedCursor globals;
+    private long rowsAt = Long.MIN_VALUE;
     private long preparedFor = Long.MIN_VALUE;
 
     TaskRows(TaskFeeds feeds, TaskEntry task, HashRange share, RowView view) {
@@ -37,12 +39,18 @@ final class TaskRows {
         this.globals = feeds.cursor(FeedId.globals(task.id()), task.start());
     }
 
+    /** No result before this slide can be read any more. */
+    long earliest() {
+        return rowsAt;
+    }
+
     /**
      * Whether the view has all that a result is made of, which some replica is known to hold. If not, starts the reads
-     * that it needs. Results are taken in slide order.
+     * that it needs.
      */
     boolean read(long windowEnd, List<PartitionEntry> owners, Predicate<HashRange> withheld) {
-        globals.skipThrough(windowEnd - 1);
+        globals = globals.at(windowEnd);
+        rowsAt = windowEnd;
         boolean ready = globals.reaches(windowEnd, FeedReader.PATIENCE_FOR_KNOWN_MS);
         List<PartitionEntry> wanted =
                 owners.stream().filter(owner -> owner.keys().overlaps(share)).toList();
@@ -68,11 +76,12 @@ final class TaskRows {
      * the header withhold some, they are dropped again.
      */
     void readAhead(long windowEnd) {
-        globals.skipThrough(windowEnd - 1);
+        globals = globals.at(windowEnd);
         boolean allIn = globals.reaches(windowEnd, FeedReader.PATIENCE_FOR_NEW_MS);
         for (Map.Entry<Integer, FeedCursor> partition : rows.entrySet()) {
             FeedCursor cursor = partition.getValue();
             if (cursor.hasRead() && cursor.through() >= task.resultThrough(windowEnd - 1)) {
+                rowsAt = windowEnd;
                 cursor.takeThrough(windowEnd, changes -> view.apply(partition.getKey(), changes));
                 allIn &= cursor.reaches(windowEnd, FeedReader.PATIENCE_FOR_NEW_MS);
             }
@@ -100,6 +109,13 @@ final class TaskRows {
                 .mapToLong(FeedCursor::nextPossibleItem)
                 .min()
                 .orElseThrow();
+    }
+
+    /** With the view's. */
+    long heapBytes() {
+        return view.heapBytes()
+                + globals.heapBytes()
+                + rows.values().stream().mapToLong(FeedCursor::heapBytes).sum();
     }
 
     /** The rows of a partition that was split give way to its children's, in the same result. */

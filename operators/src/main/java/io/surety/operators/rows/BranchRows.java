@@ -10,7 +10,6 @@ import io.surety.query.plan.Expression;
 import io.surety.query.plan.Gather;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one branch of a gather. Its stages follow the feed even while the guard hides their rows. */
@@ -18,17 +17,17 @@ final class BranchRows {
     private final Gather.Branch branch;
     private final Pipeline pipeline;
     private final RowTable table;
-    private final Predicate<Row> wanted;
+
     private boolean started;
     private boolean open;
     private boolean openWhenTaken;
+    private int takenSize;
     private @Nullable Failure failure;
 
-    BranchRows(Gather.Branch branch, int keyCount, Predicate<Row> wanted) {
+    BranchRows(Gather.Branch branch, int keyCount) {
         this.branch = branch;
         this.pipeline = new Pipeline(branch.stages());
         this.table = new RowTable(keyCount);
-        this.wanted = wanted;
     }
 
     int feed() {
@@ -42,7 +41,7 @@ final class BranchRows {
             input.add(new Row(0), 1);
         }
         started = true;
-        table.apply(pipeline.apply(input, scalars), wanted);
+        table.apply(pipeline.apply(input, scalars));
         Vector guard = scalars.evaluate(Objects.requireNonNullElse(branch.guard(), Expression.Literal.TRUE));
         open = guard.isTrue(0);
         failure = open ? pipeline.failure() : guard.failure(0);
@@ -57,18 +56,34 @@ final class BranchRows {
         return failure;
     }
 
-    int size() {
-        return open ? table.size() : 0;
+    /** As of the last {@link #takeChanges}. */
+    int takenSize() {
+        return takenSize;
     }
 
     List<Row> rows() {
         return open ? table.rows() : List.of();
     }
 
+    /** The visible rows that start with some columns, as of the last {@link #takeChanges}. */
+    List<Row> takenRows(Row prefix) {
+        return openWhenTaken ? table.takenRows(prefix) : List.of();
+    }
+
+    /** The visible rows that the next {@link #takeChanges} may replace or remove, in key order. */
+    List<Row> replacedRows() {
+        return openWhenTaken && open ? table.replacedRows() : takenRows(new Row(0));
+    }
+
+    long heapBytes() {
+        return pipeline.heapBytes() + table.heapBytes();
+    }
+
     /** The net change of the visible rows since the last call. */
     RowChanges.Delta takeChanges() {
         boolean wasOpen = openWhenTaken;
         openWhenTaken = open;
+        takenSize = open ? table.size() : 0;
         List<Row> hiddenKeys = wasOpen && !open ? table.takenKeys() : List.of();
         RowChanges.Delta changes = table.takeChanges();
         return wasOpen && open ? changes : new RowChanges.Delta(rows(), hiddenKeys);

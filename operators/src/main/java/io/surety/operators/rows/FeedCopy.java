@@ -3,22 +3,32 @@ package io.surety.operators.rows;
 import io.surety.operators.stage.Changes;
 import io.surety.operators.stage.Row;
 import io.surety.operators.stage.RowMap;
+import io.surety.protocol.ColumnType;
+import io.surety.query.plan.KeyedPlan;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** A reader's copy of one feed at every partition. It turns their items into the changes that stages take. */
 final class FeedCopy {
+    private static final int STRING_BYTES = 48;
+
     private final int keyCount;
+    private final int[] textKeys;
     private final Predicate<Row> wanted;
     private final Map<Integer, RowMap> partitions = new HashMap<>();
     private Changes pending = new Changes();
     private long size;
+    private long textBytes;
 
-    FeedCopy(int keyCount, Predicate<Row> wanted) {
+    FeedCopy(KeyedPlan.Feed feed, Predicate<Row> wanted) {
         this.wanted = wanted;
-        this.keyCount = keyCount;
+        this.keyCount = feed.keyCount();
+        this.textKeys = IntStream.range(0, keyCount)
+                .filter(column -> feed.columns().get(column).kind() == ColumnType.Kind.VARCHAR)
+                .toArray();
     }
 
     void apply(int partition, boolean base, RowChanges.Delta delta) {
@@ -34,6 +44,7 @@ final class FeedCopy {
             int number = rows.find(row);
             if (number == RowMap.ABSENT) {
                 pending.add(row, 1);
+                textBytes += textBytesOf(row);
                 number = rows.add(row);
                 size++;
             } else {
@@ -51,10 +62,27 @@ final class FeedCopy {
 
     private void remove(RowMap rows, int number) {
         if (number != RowMap.ABSENT && rows.has(number)) {
-            pending.add(rows.get(number), -1);
+            Row row = rows.get(number);
+            pending.add(row, -1);
+            textBytes -= textBytesOf(row);
             rows.remove(number);
             size--;
         }
+    }
+
+    /** With the keys' texts, which the stages' rows share with these. */
+    long heapBytes() {
+        return partitions.values().stream().mapToLong(RowMap::heapBytes).sum()
+                + textBytes
+                + pending.size() * pending.rowBytes();
+    }
+
+    private long textBytesOf(Row row) {
+        long bytes = 0;
+        for (int column : textKeys) {
+            bytes += row.isNull(column) ? 0 : STRING_BYTES + row.text(column).length();
+        }
+        return bytes;
     }
 
     boolean isEmpty() {

@@ -114,7 +114,7 @@ public final class PartitionRows {
 
     /** A plan whose projection is tried here has one feed. */
     private void publish(RowTable table, Changes changes, Scalars scalars) {
-        table.apply(changes, _ -> true);
+        table.apply(changes);
         var _ = projection.apply(changes, scalars);
     }
 

@@ -8,26 +8,31 @@ import io.surety.protocol.ErrorCode;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.Routing;
 import io.surety.protocol.SuretyException;
+import io.surety.query.plan.Expression;
+import io.surety.query.plan.Gather;
 import io.surety.query.plan.KeyedPlan;
+import io.surety.query.plan.QueryPlan;
+import io.surety.query.plan.Stage;
 import java.math.BigDecimal;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
-/** Picks the rows that a subscriber asks for: one by its key, or a share by their hashes. */
+/** Picks the rows that a subscriber asks for: some by their key, or a share by their hashes. */
 final class RowKeys {
     private RowKeys() {}
 
-    /** Passes the row with this key, or every row if there is no key. */
-    static Predicate<Row> matching(List<Column> columns, List<String> parts) {
-        if (parts.isEmpty()) {
-            return _ -> true;
-        }
-        if (parts.size() != columns.size()) {
+    /** The leading key columns that a subscriber has given as text. */
+    static Row prefixOf(List<Column> columns, List<String> parts) {
+        if (parts.size() > columns.size()) {
             throw new SuretyException(
                     ErrorCode.BAD_REQUEST,
                     "this task's key is " + columns.stream().map(Column::name).toList() + ", but the request gives "
                             + parts);
         }
+
         Row key = new Row(parts.size());
         for (int index = 0; index < parts.size(); index++) {
             Column column = columns.get(index);
@@ -40,7 +45,31 @@ final class RowKeys {
                                 + "' is not");
             }
         }
-        return row -> row.key(key.width()).equals(key);
+        return key;
+    }
+
+    /** Those of some rows, which are in key order, that start with a prefix. */
+    static List<Row> startingWith(Row prefix, List<Row> sorted) {
+        // Neither comparison ever finds a match, so each search ends at an edge of the run.
+        int first = -Collections.binarySearch(sorted, prefix, (row, _) -> prefix.compareTo(row) > 0 ? -1 : 1) - 1;
+        int end = -Collections.binarySearch(sorted, prefix, (row, _) -> prefix.compareTo(row) >= 0 ? -1 : 1) - 1;
+        return sorted.subList(first, end);
+    }
+
+    /** Passes the keys of a result's rows that are in withheld partitions. For a plan whose rows stand alone. */
+    static Predicate<Row> withheld(QueryPlan plan, List<HashRange> withheld) {
+        if (withheld.isEmpty()) {
+            return _ -> false;
+        }
+        Gather.Branch branch = plan.gather().rows();
+        KeyedPlan.Feed feed = Objects.requireNonNull(plan.keyed()).feeds().get(branch.feed());
+        ColumnType type = feed.columns().get(feed.routingColumn());
+        int column = feed.routingColumn();
+        for (Stage stage : branch.stages()) {
+            column = ((Stage.Select) stage).columns().indexOf(new Expression.Input(column, type));
+        }
+        ToLongFunction<Row> hash = hashOf(column, type);
+        return key -> withheld.stream().anyMatch(keys -> keys.contains(hash.applyAsLong(key)));
     }
 
     /** Passes the rows of a feed whose routing column hashes into a range. */
@@ -48,10 +77,14 @@ final class RowKeys {
         if (share.equals(HashRange.ALL)) {
             return _ -> true;
         }
-        int column = feed.routingColumn();
-        return feed.columns().get(column).kind() == ColumnType.Kind.VARCHAR
-                ? row -> share.contains(Routing.hashOf(row.text(column)))
-                : row -> share.contains(Routing.hashOf(row.number(column)));
+        ToLongFunction<Row> hash = hashOf(feed.routingColumn(), feed.columns().get(feed.routingColumn()));
+        return row -> share.contains(hash.applyAsLong(row));
+    }
+
+    private static ToLongFunction<Row> hashOf(int column, ColumnType type) {
+        return type.kind() == ColumnType.Kind.VARCHAR
+                ? row -> Routing.hashOf(row.text(column))
+                : row -> Routing.hashOf(row.number(column));
     }
 
     private static void set(Row key, int index, Column column, String text) {

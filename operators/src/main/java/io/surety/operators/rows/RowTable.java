@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Rows by their key, which can tell their net change since it was last taken. */
 final class RowTable {
@@ -43,18 +43,17 @@ final class RowTable {
         return rows.heapBytes() + Math.max(size, taken.size()) * (rowBytes + LISTED_BYTES);
     }
 
-    void apply(Changes changes, Predicate<Row> wanted) {
+    void apply(Changes changes) {
         rowBytes = Math.max(rowBytes, changes.rowBytes());
         for (int index = 0; index < changes.size(); index++) {
             Row row = changes.row(index);
-            if (wanted.test(row)) {
-                if (changes.sign(index) > 0) {
-                    enter(row);
-                } else {
-                    leave(row);
-                }
-                size += changes.sign(index);
+
+            if (changes.sign(index) > 0) {
+                enter(row);
+            } else {
+                leave(row);
             }
+            size += changes.sign(index);
         }
     }
 
@@ -115,6 +114,24 @@ final class RowTable {
                 .mapToObj(number -> rows.key(number, keyCount))
                 .sorted()
                 .toList();
+    }
+
+    /** The rows that start with some columns, as they were when the changes were last taken. */
+    List<Row> takenRows(Row prefix) {
+        IntStream numbers =
+                prefix.width() == keyCount ? IntStream.of(rows.find(prefix)) : IntStream.range(0, rows.limit());
+        Stream<Row> unchanged = numbers.filter(number ->
+                        number != RowMap.ABSENT && rows.has(number) && !added.get(number) && !altered.get(number))
+                .mapToObj(rows::get);
+        return Stream.concat(unchanged, taken.stream().map(Taken::row))
+                .filter(row -> prefix.compareTo(row) == 0)
+                .sorted()
+                .toList();
+    }
+
+    /** The rows that may have changed or left since the changes were last taken, as they were then, in key order. */
+    List<Row> replacedRows() {
+        return taken.stream().map(Taken::row).sorted().toList();
     }
 
     /** Every row, in key order. */

@@ -16,6 +16,7 @@ import io.surety.query.plan.Gather;
 import io.surety.query.plan.KeyedPlan;
 import io.surety.query.plan.QueryPlan;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,7 +24,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A subscriber's copy of a task's rows, kept from the partitions' changes and written as JSON. */
+/** A copy of a task's rows, kept from the partitions' changes. Any number of subscribers read it, each through a {@link Selection}. */
 public final class RowView {
     /** Past this many, changes go through the stages without waiting for a result, so a long replay stays bounded. */
     private static final int MAX_PENDING_CHANGES = 1 << 18;
@@ -33,40 +34,37 @@ public final class RowView {
     private final Map<Integer, String> partitionFailures = new TreeMap<>();
     private final List<BranchRows> summaries = new ArrayList<>();
     private final BranchRows rows;
-    private final JsonRows written;
+    private final JsonRows json;
+    private final Map<Row, Selection> selections = new LinkedHashMap<>();
     private final String columnsJson;
     private Scalars scalars;
+    private String heading = "";
 
-    /** A view of every partition's keys. */
-    public RowView(QueryPlan plan, List<String> key) {
-        this(plan, key, HashRange.ALL);
+    /** Starts with no rows, and keeps only those whose keys hash into a share. */
+    public RowView(QueryPlan plan, HashRange share) {
+
+        this.plan = plan;
+        Gather gather = plan.gather();
+        if (plan.keyed() != null) {
+            plan.keyed().feeds().forEach(feed -> feeds.add(new FeedCopy(feed, RowKeys.within(feed, share))));
+        }
+
+        gather.summaries().forEach(summary -> summaries.add(new BranchRows(summary.branch(), 0)));
+        rows = new BranchRows(gather.rows(), gather.keys().size());
+        json = new JsonRows(plan);
+        columnsJson = Json.MAPPER.writeValueAsString(
+                plan.columns().stream().map(Column::name).toList());
+        scalars = new Scalars(0, Globals.ofEmptyWindows(plan).values());
     }
 
-    /**
-     * Starts with no rows.
-     *
-     * @param key the only row wanted, as text for each key column; empty for all rows
-     * @param share only the rows whose keys hash into it are kept
-     * @throws SuretyException if the key or the share does not fit the task
-     */
-    public RowView(QueryPlan plan, List<String> key, HashRange share) {
+    /** Throws unless a task's rows can be picked by these leading key columns, and by this share. */
+    public static void requireFit(QueryPlan plan, List<String> key, HashRange share) {
         if (!share.equals(HashRange.ALL) && !plan.rowsCanBeShared()) {
             throw new SuretyException(
                     ErrorCode.BAD_REQUEST,
                     "this task's rows cannot be shared out: that needs a query that is grouped by the stream's first key column, with no LIMIT and no aggregate over its own rows");
         }
-        this.plan = plan;
-        Gather gather = plan.gather();
-        if (plan.keyed() != null) {
-            plan.keyed().feeds().forEach(feed -> feeds.add(new FeedCopy(feed.keyCount(), RowKeys.within(feed, share))));
-        }
-
-        gather.summaries().forEach(summary -> summaries.add(new BranchRows(summary.branch(), 0, _ -> true)));
-        rows = new BranchRows(gather.rows(), gather.keys().size(), RowKeys.matching(gather.keys(), key));
-        written = new JsonRows(plan);
-        columnsJson = Json.MAPPER.writeValueAsString(
-                plan.columns().stream().map(Column::name).toList());
-        scalars = new Scalars(0, Globals.ofEmptyWindows(plan).values());
+        var _ = RowKeys.prefixOf(plan.gather().keys(), key);
     }
 
     /** Applies one item that {@link PartitionRows} made. Each partition's items come in order, from a base slide on. */
@@ -88,7 +86,7 @@ public final class RowView {
     }
 
     /**
-     * Fixes the rows of a result, once every partition's items up to it are applied. Write it before applying more.
+     * Fixes the rows of a result, once every partition's items up to it are applied.
      *
      * @param reported the failure in the result's header
      * @return why the query fails at this slide, or null. Either way the view can go on to later ones.
@@ -118,12 +116,41 @@ public final class RowView {
         if (plan.gathersAcrossPartitions()) {
             return globals.failure() == null ? reported : globals.failure();
         }
-        return new RowView(plan, List.of()).settle(windowEnd, globals, reported);
+        return new RowView(plan, HashRange.ALL).settle(windowEnd, globals, reported);
     }
 
-    /** The number of rows in the settled result. */
-    public int size() {
-        return rows.size();
+    /** Makes the settled result, which has not failed, the one that is written. It stays so while later changes are applied. */
+    public void publish() {
+        boolean summed = selections.values().stream().anyMatch(Selection::needsReplacedRows);
+        List<Row> replaced = summed ? rows.replacedRows() : List.of();
+        RowChanges.Delta changes = rows.takeChanges();
+        selections.values().forEach(selection -> selection.update(changes, replaced));
+        heading = "\"globals\":" + renderGlobals() + ",\"columns\":" + columnsJson;
+    }
+
+    /**
+     * The rows whose keys start with some columns, until {@link #release}.
+     *
+     * @param sum if given, gains the changes of each result that is published from now on
+     */
+    public Selection select(List<String> key, @Nullable NetChanges sum) {
+        Selection selection = selections.computeIfAbsent(
+                RowKeys.prefixOf(plan.gather().keys(), key), prefix -> new Selection(plan, rows, json, prefix));
+        selection.join(sum);
+        return selection;
+    }
+
+    public void release(Selection selection, @Nullable NetChanges sum) {
+        if (selection.leave(sum)) {
+            selections.remove(selection.prefix());
+        }
+    }
+
+    public long heapBytes() {
+        return feeds.stream().mapToLong(FeedCopy::heapBytes).sum()
+                + summaries.stream().mapToLong(BranchRows::heapBytes).sum()
+                + rows.heapBytes()
+                + selections.values().stream().mapToLong(Selection::heapBytes).sum();
     }
 
     /** Whether no partition has a row, not even one that the gather leaves out. */
@@ -131,19 +158,9 @@ public final class RowView {
         return partitionFailures.isEmpty() && feeds.stream().allMatch(FeedCopy::isEmpty);
     }
 
-    /** Writes {@code "globals":{...},"columns":[...]} for the settled result. */
-    public void writeHeading(ByteWriter json) {
-        JsonValues.write(json, "\"globals\":" + renderGlobals() + ",\"columns\":" + columnsJson);
-    }
-
-    /** Writes {@code "rows":[...]}, with every row. */
-    public void writeAll(ByteWriter json) {
-        written.writeAll(rows, json);
-    }
-
-    /** Writes {@code "rows":[...],"removed":[...]}: the difference from the result that was last written. */
-    public void writeChanges(ByteWriter json) {
-        written.writeChanges(rows, json);
+    /** Writes {@code "globals":{...},"columns":[...]} for the published result. */
+    public void writeHeading(ByteWriter out) {
+        JsonValues.write(out, heading);
     }
 
     private void advance(long windowEnd, List<@Nullable Long> globals) {
@@ -162,22 +179,22 @@ public final class RowView {
     }
 
     private String renderGlobals() {
-        StringBuilder json = new StringBuilder("{");
+        StringBuilder text = new StringBuilder("{");
         for (Gather.Shown shown : plan.gather().shown()) {
-            json.append(json.length() == 1 ? "" : ",")
+            text.append(text.length() == 1 ? "" : ",")
                     .append(JsonValues.quote(shown.name()))
                     .append(':');
             Vector value = scalars.evaluate(shown.value());
 
             if (!value.hasValue(0)) {
-                json.append("null");
+                text.append("null");
             } else if (value.isText()) {
-                json.append(JsonValues.quote(value.texts()[0]));
+                text.append(JsonValues.quote(value.texts()[0]));
             } else {
-                JsonValues.appendNumber(json, value.numbers()[0], shown.value().type());
+                JsonValues.appendNumber(text, value.numbers()[0], shown.value().type());
             }
         }
-        return json.append('}').toString();
+        return text.append('}').toString();
     }
 
     private @Nullable String failureOf(BranchRows branch) {

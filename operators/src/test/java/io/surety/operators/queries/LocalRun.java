@@ -5,9 +5,12 @@ import io.surety.operators.counts.RangeWindow;
 import io.surety.operators.counts.SlideCounts;
 import io.surety.operators.counts.WindowTotal;
 import io.surety.operators.keyed.KeyedOperators;
+import io.surety.operators.rows.NetChanges;
 import io.surety.operators.rows.RowView;
+import io.surety.operators.rows.Selection;
 import io.surety.platform.sim.SingleMachine;
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.HashRange;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.ByteWriter;
@@ -59,14 +62,18 @@ final class LocalRun {
     /** A subscriber who asks for the results from {@code from} on. */
     final class Subscriber {
         private final RowView view;
+        private final NetChanges sum = new NetChanges();
+        private final Selection selection;
         private long applied;
 
         Subscriber(long from, List<String> key) {
-            view = new RowView(plan, key);
+            view = new RowView(plan, HashRange.ALL);
+            selection = view.select(key, sum);
             applied = KeyedOperators.baseOf(plan, globals.firstKey(), from) - 1;
         }
 
-        int settle(long windowEnd) {
+        /** Returns whether the result has any of its rows. */
+        boolean settle(long windowEnd) {
             for (int partition = 0; partition < changes.size(); partition++) {
                 for (Span.Item item : changes.get(partition)) {
                     if (item.slide() > applied && item.slide() <= windowEnd) {
@@ -80,7 +87,8 @@ final class LocalRun {
                 throw new SuretyException(
                         ErrorCode.QUERY_FAILED, "the query failed at window_end " + windowEnd + ": " + failure);
             }
-            return view.size();
+            view.publish();
+            return !selection.isEmpty();
         }
 
         String write(boolean changesOnly) {
@@ -88,9 +96,10 @@ final class LocalRun {
             view.writeHeading(json);
             json.putByte(',');
             if (changesOnly) {
-                view.writeChanges(json);
+                selection.writeChanges(sum, List.of(), json);
             } else {
-                view.writeAll(json);
+                selection.writeAll(json);
+                sum.clear();
             }
             return new String(json.putByte('}').toBytes(), StandardCharsets.UTF_8);
         }

@@ -149,7 +149,7 @@ class QueryResultsTest {
                 at(100_000, "a", Long.MAX_VALUE),
                 at(101_000, "b", 1));
         LocalRun.Subscriber subscriber = run.new Subscriber(101, List.of());
-        assertThat(subscriber.settle(101)).isOne();
+        assertThat(subscriber.settle(101)).isTrue();
         assertThatThrownBy(() -> subscriber.settle(102))
                 .hasMessageContaining("window_end 102")
                 .isInstanceOfSatisfying(
@@ -186,10 +186,10 @@ class QueryResultsTest {
                 {"globals":{"lowest":1,"n":2},"columns":["site","high"],"rows":[["a\\"\\n",false],["b",true]]}""");
         subscriber.settle(103);
         assertThat(subscriber.write(true)).endsWith("""
-                "rows":[["b",false]],"removed":[["a\\"\\n"]]}""");
+                "rows":[["b",false]],"removed":[["a\\"\\n"]],"withheld":[]}""");
         subscriber.settle(104);
         assertThat(subscriber.write(true)).isEqualTo("""
-                {"globals":{"lowest":null,"n":null},"columns":["site","high"],"rows":[],"removed":[["b"]]}""");
+                {"globals":{"lowest":null,"n":null},"columns":["site","high"],"rows":[],"removed":[["b"]],"withheld":[]}""");
     }
 
     @Test
@@ -203,14 +203,15 @@ class QueryResultsTest {
     }
 
     @Test
-    void findsOneRowByAKeyThatIsNotSelected() {
+    void findsRowsByLeadingKeysThatAreNotSelected() {
         LocalRun run = run(
                 "SELECT MAX(level) AS top FROM $W GROUP BY rack, site, window_end",
                 at(100_000, "a", 1),
                 at(100_000, "b", 2));
         assertThat(result(run, 101, "1", "b")).endsWith("\"rows\":[[2]]}");
         assertThat(result(run, 101, "2", "b")).endsWith("\"rows\":[]}");
-        assertThatThrownBy(() -> result(run, 101, "1")).hasMessageContaining("key is [rack, site]");
+        assertThat(result(run, 101, "1")).endsWith("\"rows\":[[1],[2]]}");
+        assertThatThrownBy(() -> result(run, 101, "1", "b", "c")).hasMessageContaining("key is [rack, site]");
         assertThatThrownBy(() -> result(run, 101, "b", "1")).hasMessageContaining("rack is BIGINT");
     }
 }

@@ -61,11 +61,11 @@ class RandomQueriesTest {
     private static void checkWholeResults(RandomQuery query, LocalRun run, Map<Long, List<List<Object>>> expected) {
         LocalRun.Subscriber subscriber = run.new Subscriber(ORIGIN, List.of());
         for (long end : run.windowEnds()) {
-            int count = subscriber.settle(end);
+            boolean hasRows = subscriber.settle(end);
             List<List<Object>> rows =
                     rows(EXACT.readTree(subscriber.write(false)).get("rows"));
             assertSameRows(query, end, rows, expected);
-            assertThat(count).isEqualTo(rows.size());
+            assertThat(hasRows).isNotEqualTo(rows.isEmpty());
         }
     }
 

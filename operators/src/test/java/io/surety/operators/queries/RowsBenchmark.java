@@ -4,8 +4,10 @@ import io.surety.operators.Globals;
 import io.surety.operators.expression.Scalars;
 import io.surety.operators.rows.PartitionRows;
 import io.surety.operators.rows.RowView;
+import io.surety.operators.rows.Selection;
 import io.surety.operators.stage.Changes;
 import io.surety.operators.stage.Row;
+import io.surety.protocol.HashRange;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.TaskDefinition;
@@ -31,13 +33,15 @@ public final class RowsBenchmark {
     private final Row[] plugs = new Row[PLUGS];
     private final ByteWriter json = new ByteWriter();
     private final RowView view;
+    private final Selection everyRow;
     private final Globals globals;
 
     private RowsBenchmark(QueryPlan plan) {
         for (int partition = 0; partition < PARTITIONS; partition++) {
             partitions.add(new PartitionRows(plan));
         }
-        view = new RowView(plan, List.of());
+        view = new RowView(plan, HashRange.ALL);
+        everyRow = view.select(List.of(), null);
         globals = new Globals(plan.globals().stream().map(_ -> 5L).toList(), 0, 0, null);
     }
 
@@ -106,12 +110,13 @@ public final class RowsBenchmark {
             }
         }
         view.settle(windowEnd, globals, null);
+        view.publish();
         json.resize(0);
         view.writeHeading(json);
-        view.writeChanges(json);
+        everyRow.writeChanges(null, List.of(), json);
         long told = System.nanoTime();
         json.resize(0);
-        view.writeAll(json);
+        everyRow.writeAll(json);
         return new double[] {
             (published - start) / 1e6, (told - published) / 1e6, (System.nanoTime() - told) / 1e6, bytes
         };

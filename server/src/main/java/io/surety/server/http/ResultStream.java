@@ -1,5 +1,6 @@
 package io.surety.server.http;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -12,12 +13,16 @@ import org.jspecify.annotations.Nullable;
 /** Copies a subscription to a connection, no faster than the subscriber reads. Runs on the connection's thread. */
 final class ResultStream {
     private static final long KEEP_ALIVE_NS = TimeUnit.SECONDS.toNanos(1);
+    /** A line may be shared with other subscribers, and only the piece that is on its way is copied. */
+    private static final int PIECE_BYTES = 64 << 10;
+
     private static final byte[] EMPTY_LINE = {'\n'};
 
     private final Channel channel;
     private final Subscription subscription;
     private final Runnable onEnd;
     private long wroteNs = System.nanoTime();
+    private ByteBuf unsent = Unpooled.EMPTY_BUFFER;
     private boolean waiting;
     private boolean closed;
 
@@ -28,12 +33,20 @@ final class ResultStream {
     }
 
     void start() {
+        var _ = subscription.dropped().thenRun(() -> {
+            var _ = channel.close();
+        });
         keepAlive();
         resume();
     }
 
     void resume() {
-        if (!closed && !waiting && channel.isWritable()) {
+        while (!closed && unsent.isReadable() && channel.isWritable()) {
+            ByteBuf piece = unsent.readRetainedSlice(Math.min(PIECE_BYTES, unsent.readableBytes()));
+            unsent = unsent.isReadable() ? unsent : Unpooled.EMPTY_BUFFER;
+            write(piece);
+        }
+        if (!closed && !waiting && !unsent.isReadable() && channel.isWritable()) {
             waiting = true;
             var _ = Failures.attempt(subscription::next).whenCompleteAsync(this::received, channel.eventLoop());
         }
@@ -42,6 +55,7 @@ final class ResultStream {
     void close() {
         if (!closed) {
             closed = true;
+            unsent = Unpooled.EMPTY_BUFFER;
             subscription.close();
         }
     }
@@ -51,13 +65,13 @@ final class ResultStream {
             return;
         }
         if (thrown == null && lines.length > 0) {
-            write(lines);
+            unsent = Unpooled.wrappedBuffer(lines);
             waiting = false;
             resume();
             return;
         }
         if (thrown != null) {
-            write(Reply.error(Failures.explain(thrown)).body());
+            write(Unpooled.wrappedBuffer(Reply.error(Failures.explain(thrown)).body()));
         }
         close();
         onEnd.run();
@@ -67,17 +81,16 @@ final class ResultStream {
         if (closed) {
             return;
         }
-        if (System.nanoTime() - wroteNs >= KEEP_ALIVE_NS && channel.isWritable()) {
-            write(EMPTY_LINE);
+        if (System.nanoTime() - wroteNs >= KEEP_ALIVE_NS && !unsent.isReadable() && channel.isWritable()) {
+            write(Unpooled.wrappedBuffer(EMPTY_LINE));
         }
         long untilDueNs = wroteNs + KEEP_ALIVE_NS - System.nanoTime();
         var _ = channel.eventLoop()
                 .schedule(this::keepAlive, untilDueNs > 0 ? untilDueNs : KEEP_ALIVE_NS, TimeUnit.NANOSECONDS);
     }
 
-    private void write(byte[] bytes) {
+    private void write(ByteBuf bytes) {
         wroteNs = System.nanoTime();
-        channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(bytes)))
-                .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+        channel.writeAndFlush(new DefaultHttpContent(bytes)).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     }
 }

@@ -7,6 +7,7 @@ import io.surety.simulation.history.Session;
 import io.surety.simulation.history.Sighting;
 import io.surety.simulation.setup.Task;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,8 @@ public final class Evidence {
     final Map<Session, List<Result>> sessions = new LinkedHashMap<>();
     /** One copy of each result that anyone saw: with its rows, if anyone asked for them. */
     final Map<Task, NavigableMap<Long, Result>> results = new LinkedHashMap<>();
+
+    final Map<Task, Set<Result.Removal>> removals = new LinkedHashMap<>();
     /** The readings that count. */
     final StreamModel truth;
 
@@ -30,7 +33,8 @@ public final class Evidence {
         this.history = history;
         this.truth = new StreamModel(history.setup.schema().latenessMs());
         for (Session session : history.sessions) {
-            sessions.put(session, Result.allOf(session));
+            sessions.put(
+                    session, Result.allOf(session, removals.computeIfAbsent(session.task, _ -> new HashSet<>())::add));
         }
         sessions.forEach((session, seen) -> {
             NavigableMap<Long, Result> bySlide = results.computeIfAbsent(session.task, _ -> new TreeMap<>());

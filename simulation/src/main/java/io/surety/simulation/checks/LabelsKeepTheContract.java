@@ -37,6 +37,7 @@ final class LabelsKeepTheContract {
             Map<List<Long>, List<Long>> rows = result.rows();
             if (!result.label().complete() && rows != null) {
                 checkCoverage(evidence, task, result, rows);
+                checkWithheld(evidence, task, result.windowEnd(), rows);
             }
             count(evidence, result);
         }));
@@ -120,6 +121,23 @@ final class LabelsKeepTheContract {
                 Arrays.toString(fewest),
                 Arrays.toString(most),
                 result);
+    }
+
+    /** A removed key is withheld if its partition has true rows and shows none, and is not if that shows some. */
+    private static void checkWithheld(Evidence evidence, Task task, long slide, Map<List<Long>, List<Long>> rows) {
+        Set<Integer> shown = evidence.partitionsOf(rows, slide);
+        long[] trueCounts = rowCounts(evidence, task, slide, slide);
+        for (Result.Removal removal : evidence.removals.getOrDefault(task, Set.of())) {
+            if (removal.windowEnd() == slide) {
+                int partition = evidence.partitionOf(removal.key(), slide);
+                CHECK.require(
+                        trueCounts[partition] == 0 || removal.withheld() != shown.contains(partition),
+                        "%s: partitions %s are shown, but %s",
+                        task.name(),
+                        shown,
+                        removal);
+            }
+        }
     }
 
     /** A partition that has no true rows may or may not be among the withheld ones. */

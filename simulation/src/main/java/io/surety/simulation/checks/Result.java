@@ -9,6 +9,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -41,6 +43,9 @@ record Result(Heading heading, @Nullable Map<List<Long>, List<Long>> rows) {
         }
     }
 
+    /** A key that a line of changes removes. */
+    record Removal(long windowEnd, List<Long> key, boolean withheld) {}
+
     long windowEnd() {
         return heading.windowEnd;
     }
@@ -50,12 +55,22 @@ record Result(Heading heading, @Nullable Map<List<Long>, List<Long>> rows) {
     }
 
     /** A session's results, with changes applied to the rows before them. */
-    static List<Result> allOf(Session session) {
+    static List<Result> allOf(Session session, Consumer<Removal> onRemoved) {
         List<Result> results = new ArrayList<>();
         Map<List<Long>, List<Long>> rows = Map.of();
         for (Session.Line line : session.lines) {
             JsonNode json = Json.MAPPER.readTree(line.json());
             rows = new HashMap<>(session.query.rows() == ResultQuery.Rows.CHANGES ? rows : Map.of());
+            Heading heading = heading(json);
+            Set<List<Long>> removed = keysIn(json.path("removed"));
+            Set<List<Long>> withheld = keysIn(json.path("withheld"));
+            ResultsAreInOrderAndTrue.CHECK.require(
+                    json.has("removed") == json.has("withheld")
+                            && removed.containsAll(withheld)
+                            && (withheld.isEmpty() || !heading.label.complete),
+                    "%s withholds the wrong rows: %s",
+                    session,
+                    line);
             for (JsonNode key : json.path("removed")) {
                 ResultsAreInOrderAndTrue.CHECK.require(
                         rows.remove(numbers(key)) != null, "%s removes a row that it never had: %s", session, line);
@@ -67,7 +82,8 @@ record Result(Heading heading, @Nullable Map<List<Long>, List<Long>> rows) {
                 ResultsAreInOrderAndTrue.CHECK.require(keys.add(key), "%s has a row twice: %s", session, line);
                 rows.put(key, row);
             }
-            results.add(new Result(heading(json), session.query.rows() == ResultQuery.Rows.NONE ? null : rows));
+            removed.forEach(key -> onRemoved.accept(new Removal(heading.windowEnd, key, withheld.contains(key))));
+            results.add(new Result(heading, session.query.rows() == ResultQuery.Rows.NONE ? null : rows));
         }
         return results;
     }
@@ -89,6 +105,10 @@ record Result(Heading heading, @Nullable Map<List<Long>, List<Long>> rows) {
                 thousandths(json.required("decided_at")),
                 json.required("slide_readings").asLong(),
                 median.isNumber() ? Long.valueOf(thousandths(median)) : null);
+    }
+
+    private static Set<List<Long>> keysIn(JsonNode array) {
+        return array.valueStream().map(Result::numbers).collect(Collectors.toSet());
     }
 
     private static List<Long> numbers(JsonNode array) {

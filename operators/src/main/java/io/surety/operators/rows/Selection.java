@@ -1,0 +1,101 @@
+package io.surety.operators.rows;
+
+import io.surety.operators.stage.Row;
+import io.surety.protocol.HashRange;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.query.plan.QueryPlan;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a {@link RowView}'s published result whose keys start alike, for all the subscribers who ask for them. It
+ * holds no rows but its own, and a result costs it a search through the changes.
+ */
+public final class Selection {
+    private final QueryPlan plan;
+    private final BranchRows source;
+    private final JsonRows json;
+    private final Row prefix;
+    private final List<NetChanges> sums = new ArrayList<>();
+    private RowChanges.Delta latest = new RowChanges.Delta(List.of(), List.of());
+    private JsonRows.@Nullable Rendered rendered;
+    private boolean writtenWhole;
+
+    private int users;
+
+    Selection(QueryPlan plan, BranchRows source, JsonRows json, Row prefix) {
+        this.plan = plan;
+        this.source = source;
+        this.json = json;
+        this.prefix = prefix;
+    }
+
+    public boolean isEmpty() {
+        return prefix.width() == 0 ? source.takenSize() == 0 : rendered().isEmpty();
+    }
+
+    /** Writes {@code "rows":[...]}, with every row. */
+    public void writeAll(ByteWriter out) {
+        writtenWhole = true;
+        rendered().write(out);
+    }
+
+    /**
+     * Writes {@code "rows":[...],"removed":[...],"withheld":[...]}.
+     *
+     * @param sum what has changed since it was last written; null for the changes since the result before
+     * @param withheld the keys of the partitions that the result goes without
+     */
+    public void writeChanges(@Nullable NetChanges sum, List<HashRange> withheld, ByteWriter out) {
+        json.writeChanges(sum == null ? latest : sum.take(), RowKeys.withheld(plan, withheld), out);
+    }
+
+    /** Adds one more user, and from now on each result's changes to its sum, if it has one. */
+    void join(@Nullable NetChanges sum) {
+        users++;
+        if (sum != null) {
+            sums.add(sum);
+        }
+    }
+
+    /** Says whether that was the last user. */
+    boolean leave(@Nullable NetChanges sum) {
+        sums.remove(sum);
+        return --users == 0;
+    }
+
+    Row prefix() {
+        return prefix;
+    }
+
+    boolean needsReplacedRows() {
+        return !sums.isEmpty();
+    }
+
+    void update(RowChanges.Delta all, List<Row> replaced) {
+        latest = new RowChanges.Delta(
+                RowKeys.startingWith(prefix, all.upserted()), RowKeys.startingWith(prefix, all.removedKeys()));
+        sums.forEach(sum -> sum.add(latest, replaced, json.keyCount()));
+        // Every row is kept rendered only while they are written at each result. A few would take a scan to find again.
+        if (prefix.width() == 0 && !writtenWhole) {
+            rendered = null;
+        } else if (rendered != null) {
+            rendered.update(latest);
+        }
+        writtenWhole = false;
+    }
+
+    long heapBytes() {
+        return (rendered == null ? 0 : rendered.heapBytes())
+                + sums.stream().mapToLong(NetChanges::heapBytes).sum();
+    }
+
+    private JsonRows.Rendered rendered() {
+        if (rendered == null) {
+            rendered = json.new Rendered();
+            rendered.update(new RowChanges.Delta(source.takenRows(prefix), List.of()));
+        }
+        return rendered;
+    }
+}
