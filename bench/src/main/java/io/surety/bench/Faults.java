@@ -25,6 +25,11 @@ final class Faults {
     /** A fault can hold up a result whose slide closed just before it. */
     private static final long REACH_BACK_MS = 200;
 
+    /** From a close, the moments at which its result is being made. */
+    private static final int EARLIEST_AIM_MS = -40;
+
+    private static final int LATEST_AIM_MS = 30;
+
     private final NavigableMap<Long, Phase> phaseByStartMs = new TreeMap<>();
 
     void inflict(LocalCluster cluster, int count, long seed, Consumer<String> progress)
@@ -32,8 +37,10 @@ final class Faults {
         SplittableRandom random = new SplittableRandom(seed);
         int nodes = cluster.urls().size();
         for (int fault = 0; fault < count; fault++) {
-            // The cost of a fault depends on where in the second it strikes.
-            Thread.sleep(REST.plusMillis(random.nextInt(1000)));
+            // A fault costs most when it strikes at a close, so every other one is aimed there.
+            Thread.sleep(REST);
+            int atMs = fault % 2 == 0 ? random.nextInt(EARLIEST_AIM_MS, LATEST_AIM_MS) : random.nextInt(1000);
+            Thread.sleep(Math.floorMod(atMs - System.currentTimeMillis(), 1000));
             int node = fault % nodes;
             boolean pause = fault / nodes % 2 == 0;
             progress.accept("fault " + (fault + 1) + " of " + count + ": " + (pause ? "pausing " : "killing ")
