@@ -2,6 +2,7 @@ package io.surety.consensus;
 
 import io.surety.consensus.model.Message;
 import io.surety.consensus.replica.Host;
+import io.surety.consensus.replica.LeaderWatch;
 import io.surety.consensus.replica.Mail;
 import io.surety.consensus.replica.Replica;
 import io.surety.consensus.replica.Ticker;
@@ -33,6 +34,7 @@ public final class Consensus {
     }
 
     private final Host host;
+    private final LeaderWatch watch;
     private final Map<String, StoredGroup> unopened;
     private final Map<String, Replica<?>> replicas = new TreeMap<>();
     private Set<String> lost = Set.of();
@@ -61,17 +63,19 @@ public final class Consensus {
                 () -> mayLead,
                 () -> warm,
                 replicas::size);
+        watch = new LeaderWatch(platform, self, host.mail(), replicas.values());
     }
 
     public void receive(String from, ByteReader message) {
-        List<Mail.Letter> letters;
+        Mail.Envelope envelope;
         try {
-            letters = Mail.open(message);
+            envelope = Mail.open(message);
         } catch (MalformedBytesException e) {
             LOG.warn("Dropped a message from {}: {}", from, e.getMessage());
             return;
         }
-        for (Mail.Letter letter : letters) {
+        watch.heard(from, envelope);
+        for (Mail.Letter letter : envelope.letters()) {
             Replica<?> replica = replicas.get(letter.group());
             if (replica != null && !replica.isDeleted()) {
                 replica.receive(from, letter.message());
@@ -120,6 +124,11 @@ public final class Consensus {
     /** Hints that a node's process has ended, so that the groups it leads need not wait out its silence. */
     public void suspect(String node) {
         replicas.values().forEach(replica -> replica.suspect(node));
+    }
+
+    /** For this long, a leader that falls silent is replaced several times sooner. Every node should call it at once. */
+    public void watchLeadersFor(long durationMs) {
+        watch.watchFor(durationMs);
     }
 
     /** While false, this node's replicas are not handed the lead by a healthy leader. They still stand if it fails. */

@@ -52,7 +52,7 @@ final class PeerTarget {
         List<byte[]> mail = varied(messages.stream().flatMap(PeerTarget::mailIn), 200);
         List<byte[]> entries = varied(
                 mail.stream()
-                        .flatMap(envelope -> Mail.open(new ByteReader(envelope)).stream())
+                        .flatMap(envelope -> Mail.open(new ByteReader(envelope)).letters().stream())
                         .filter(letter -> letter.group().startsWith("partition"))
                         .flatMap(letter -> letter.message() instanceof Message.Append append
                                 ? append.entries().stream()

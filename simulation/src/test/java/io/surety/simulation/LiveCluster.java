@@ -154,6 +154,18 @@ final class LiveCluster {
 
     /** Keeps some node but the contact paused, 2 s at a time, and returns how long after its close each result arrived. */
     List<Long> delaysMsUnderPauses(String task, int pauses) {
+        return delaysMs(task, () -> {
+            for (int pause = 0; pause < pauses; pause++) {
+                cluster.machine((contact + 1 + simulation.random().nextInt(cluster.size() - 1)) % cluster.size())
+                        .pause(2_000);
+                simulation.runFor(2_000 + simulation.random().nextInt(100));
+                simulation.requireNoHalt();
+            }
+        });
+    }
+
+    /** How long after its close each result arrived, while something went on. */
+    List<Long> delaysMs(String task, Runnable meanwhile) {
         List<Long> delaysMs = new ArrayList<>();
         long first = simulation.nowMs() / 1000 - 2;
         Subscription subscription = simulation.await(cluster.gateway(contact)
@@ -161,12 +173,7 @@ final class LiveCluster {
                         task,
                         new ResultQuery(first, null, ResultQuery.Rows.CHANGES, Long.MAX_VALUE, 1, List.of(), false)));
         follow(subscription, () -> delaysMs.add(simulation.nowMs() - (first + delaysMs.size() + 3) * 1000));
-        for (int pause = 0; pause < pauses; pause++) {
-            cluster.machine((contact + 1 + simulation.random().nextInt(cluster.size() - 1)) % cluster.size())
-                    .pause(2_000);
-            simulation.runFor(2_000 + simulation.random().nextInt(100));
-            simulation.requireNoHalt();
-        }
+        meanwhile.run();
         run(2);
         subscription.close();
         return delaysMs;

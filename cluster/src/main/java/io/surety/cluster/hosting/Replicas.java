@@ -31,6 +31,7 @@ public final class Replicas {
     private final LoadMeter meter;
     private final Combiners combiners;
     private final ReplicaHealth health;
+    private final CloseTimer closes;
     private long placedVersion = -1;
 
     public Replicas(NodeServices services) {
@@ -38,6 +39,7 @@ public final class Replicas {
         this.meter = new LoadMeter(services.links().platform(), services.pace());
         this.combiners = new Combiners(services, meter);
         this.health = new ReplicaHealth(services, meter, hosted, inTransit);
+        this.closes = new CloseTimer(services.links());
         new ReplicaCalls(meter, hosted).serve(services.links().rpc());
     }
 
@@ -46,6 +48,7 @@ public final class Replicas {
             placedVersion = state.map().version();
             place(state.map());
             combiners.mapChanged();
+            closes.follow(state.map());
         }
         hosted.values().forEach(host -> host.loop().execute(() -> host.update(state)));
     }

@@ -18,6 +18,9 @@ final class Elections {
     /** Followers stand in turn, this far apart, which is longer than an election takes. So votes seldom split. */
     private static final int TURN_MS = 40;
 
+    /** Where the leader is suspected, results may be waiting, and a split vote is the lesser risk. */
+    private static final int HASTY_TURN_MS = 10;
+
     /** A node that has just started lets this many go first: it would take far longer over its first results. */
     private static final int COLD_TURNS = 2;
 
@@ -36,6 +39,7 @@ final class Elections {
     private int failedElections;
     private int lastVotedTerm;
     private boolean campaigning;
+    private boolean suspected;
 
     Elections(Seat seat, Guard guard) {
         this.seat = seat;
@@ -58,11 +62,13 @@ final class Elections {
         waitUntilMs = heardLeaderMs + TIMEOUT_MS;
         failedElections = 0;
         campaigning = false;
+        suspected = false;
     }
 
     /** As if the leader had been silent for long enough. A wrong hint costs a pre-vote, which the others refuse. */
     void suspect(String node) {
         if (node.equals(core.leader()) && !core.isLeader()) {
+            suspected = true;
             heardLeaderMs = Math.min(heardLeaderMs, seat.nowMs() - TIMEOUT_MS);
             waitUntilMs = Math.min(waitUntilMs, seat.nowMs());
         }
@@ -151,6 +157,7 @@ final class Elections {
         boolean ready = core.members().voters().size() > 1 || seat.durability().isIdle();
         if (mayStand() && unsavedVotes == 0 && ready) {
             campaigning = true;
+            suspected = false;
             campaignedMs = seat.nowMs();
             waitUntilMs = campaignedMs + random(TURN_MS);
             core.campaign();
@@ -187,7 +194,7 @@ final class Elections {
         }
         long lagMs = seat.lagMs();
         int coldTurns = seat.host().warm().getAsBoolean() ? 0 : COLD_TURNS;
-        return (long) (Math.max(0, line.indexOf(seat.self())) + coldTurns) * TURN_MS
+        return (long) (Math.max(0, line.indexOf(seat.self())) + coldTurns) * (suspected ? HASTY_TURN_MS : TURN_MS)
                 + (lagMs < LEASE_MS ? 0 : Math.min(lagMs, MAX_LAG_PENALTY_MS));
     }
 

@@ -14,7 +14,7 @@ import java.util.Map;
 
 /** Packs what all groups say to a node in one turn of the main loop into one envelope. */
 public final class Mail {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final int FULL_ENVELOPE_BYTES = 64 << 10;
 
     /** Takes a finished envelope. */
@@ -24,38 +24,58 @@ public final class Mail {
 
     public record Letter(String group, Message message) {}
 
+    /** @param quick whether its sender is beating at the {@link LeaderWatch}'s rate */
+    public record Envelope(boolean quick, List<Letter> letters) {
+        boolean hasBeat() {
+            return letters.stream().anyMatch(letter -> letter.message instanceof Message.Beat);
+        }
+
+        boolean asksForVote() {
+            return letters.stream().anyMatch(letter -> letter.message instanceof Message.VoteRequest);
+        }
+    }
+
     private final Loop mainLoop;
     private final Carrier carrier;
     private Map<String, ByteWriter> envelopes = new LinkedHashMap<>();
+    private boolean quick;
 
     public Mail(Loop mainLoop, Carrier carrier) {
         this.mainLoop = mainLoop;
         this.carrier = carrier;
     }
 
-    public static List<Letter> open(ByteReader in) {
+    public static Envelope open(ByteReader in) {
         int version = in.getByte();
         if (version != FORMAT_VERSION) {
             throw new MalformedBytesException("Raft messages have format " + version + ", not " + FORMAT_VERSION);
         }
+        boolean quick = in.getBoolean();
         List<Letter> letters = new ArrayList<>();
         while (in.remaining() > 0) {
             letters.add(new Letter(in.getString(), MessageCodec.read(in)));
         }
-        return letters;
+        return new Envelope(quick, letters);
+    }
+
+    void setQuick(boolean quick) {
+        this.quick = quick;
+    }
+
+    /** Sends the node an envelope in this turn, even an empty one. */
+    void touch(String node) {
+        envelopeFor(node);
     }
 
     void send(String node, String group, Message message) {
         if (message instanceof Message.SnapshotPart) {
-            ByteWriter alone = newEnvelope();
+            // It may arrive long after later envelopes, so it promises nothing.
+            ByteWriter alone = newEnvelope(false);
             MessageCodec.write(message, alone.putString(group));
             carrier.send(node, Lane.BULK, alone.toBytes());
             return;
         }
-        if (envelopes.isEmpty()) {
-            mainLoop.execute(this::flush);
-        }
-        ByteWriter envelope = envelopes.computeIfAbsent(node, _ -> newEnvelope());
+        ByteWriter envelope = envelopeFor(node);
         if (message instanceof Message.Append append) {
             envelope.reserve(append.entries().stream()
                             .mapToInt(entry -> entry.sizeBytes())
@@ -70,13 +90,20 @@ public final class Mail {
         }
     }
 
+    private ByteWriter envelopeFor(String node) {
+        if (envelopes.isEmpty()) {
+            mainLoop.execute(this::flush);
+        }
+        return envelopes.computeIfAbsent(node, _ -> newEnvelope(quick));
+    }
+
     private void flush() {
         Map<String, ByteWriter> ready = envelopes;
         envelopes = new LinkedHashMap<>();
         ready.forEach((node, envelope) -> carrier.send(node, Lane.URGENT, envelope.toBytes()));
     }
 
-    private static ByteWriter newEnvelope() {
-        return new ByteWriter(256).putByte(FORMAT_VERSION);
+    private static ByteWriter newEnvelope(boolean quick) {
+        return new ByteWriter(256).putByte(FORMAT_VERSION).putBoolean(quick);
     }
 }

@@ -8,7 +8,7 @@ import io.surety.platform.Platform;
  */
 public final class Ticker {
     static final int TICK_MS = 20;
-    private static final int BEAT_MS = 40;
+    static final int BEAT_MS = 40;
     private static final int MAX_STEP_MS = 2 * TICK_MS;
     private static final int PAUSE_MS = 100;
 

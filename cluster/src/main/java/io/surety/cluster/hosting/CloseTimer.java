@@ -1,0 +1,46 @@
+package io.surety.cluster.hosting;
+
+import io.surety.cluster.catalog.ClusterMap;
+import io.surety.cluster.net.ClusterClock;
+import io.surety.cluster.net.Links;
+import java.util.List;
+
+/** Has the groups' leaders watched closely around each close, while results wait for them. Used on the main loop. */
+final class CloseTimer {
+    /** Long enough to have replaced a leader that fell silent before the close. */
+    private static final long BEFORE_MS = 50;
+
+    /** Most results have been decided by then. */
+    private static final long AFTER_MS = 100;
+
+    private static final long SLIDE_MS = 1_000;
+
+    private final Links links;
+    private List<Long> latenessesMs = List.of();
+
+    CloseTimer(Links links) {
+        this.links = links;
+        plan();
+    }
+
+    void follow(ClusterMap map) {
+        latenessesMs = map.startedStreams().stream()
+                .filter(stream -> stream.definition().wallClock()
+                        && !map.tasksOf(stream.id()).isEmpty())
+                .map(stream -> stream.schema().latenessMs())
+                .toList();
+    }
+
+    private void plan() {
+        long nowMs = links.clock().nowMs();
+        long waitMs = SLIDE_MS;
+        for (long latenessMs : nowMs == ClusterClock.UNKNOWN ? List.<Long>of() : latenessesMs) {
+            long intoSpellMs = Math.floorMod(nowMs - latenessMs + BEFORE_MS, SLIDE_MS);
+            if (intoSpellMs < BEFORE_MS + AFTER_MS) {
+                links.consensus().watchLeadersFor(BEFORE_MS + AFTER_MS - intoSpellMs);
+            }
+            waitMs = Math.min(waitMs, SLIDE_MS - intoSpellMs);
+        }
+        links.platform().mainLoop().schedule(waitMs, this::plan);
+    }
+}
