@@ -7,6 +7,7 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The write-ahead log's files. Each is a run of frames, and each frame is one forced write: a checksum, a length, the
- * format version, then records. Used on the log loop, once start-up has replayed them.
+ * format version, then records. Zeros may follow the last frame. Used on the log loop, once start-up has replayed them.
  */
 final class SegmentFiles {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentFiles.class);
@@ -26,13 +27,23 @@ final class SegmentFiles {
     private static final int HEADER_BYTES = 8;
     private static final int MAX_KEPT_BUFFER_BYTES = 8 << 20;
 
+    /** Padding would only double the writing of frames that are over this share of it. */
+    private static final int FRAMES_PER_PADDING = 8;
+
     private final Disk disk;
+    private final byte[] padding;
     private ByteWriter buffer = new ByteWriter();
     private @Nullable DiskFile file;
     private long openSegment;
     private long position;
+    private long paddedTo;
 
-    SegmentFiles(Disk disk) {
+    /**
+     * @param paddingBytes how many zeros to write ahead of small frames. A force that does not grow its file needs no
+     *     commit of the file system's journal, which is most of its cost.
+     */
+    SegmentFiles(Disk disk, int paddingBytes) {
+        this.padding = new byte[paddingBytes];
         this.disk = disk;
     }
 
@@ -59,7 +70,7 @@ final class SegmentFiles {
                 }
                 offset += HEADER_BYTES + frame.length;
             }
-            if (offset < stored.size()) {
+            if (!isZeroFrom(stored, offset)) {
                 LOG.warn(
                         "{} is torn or damaged from byte {} of {}; the rest is ignored",
                         path(segment),
@@ -68,6 +79,12 @@ final class SegmentFiles {
             }
             return stored.force();
         }
+    }
+
+    private static boolean isZeroFrom(DiskFile stored, long offset) {
+        byte[] rest = new byte[Math.toIntExact(stored.size() - offset)];
+        stored.read(offset, rest, 0, rest.length);
+        return Arrays.equals(rest, new byte[rest.length]);
     }
 
     private static byte @Nullable [] readFrame(DiskFile stored, long offset) {
@@ -97,6 +114,7 @@ final class SegmentFiles {
             file = disk.open(path(segment));
             openSegment = segment;
             position = 0;
+            paddedTo = 0;
         }
         buffer.resize(0);
         buffer.putLong(0).putByte(FORMAT_VERSION);
@@ -112,6 +130,10 @@ final class SegmentFiles {
         long start = position;
         file.write(start, bytes, 0, buffer.size());
         position += buffer.size();
+        if (position > paddedTo && buffer.size() <= padding.length / FRAMES_PER_PADDING) {
+            file.write(position, padding, 0, padding.length);
+            paddedTo = position + padding.length;
+        }
         if (bytes.length > MAX_KEPT_BUFFER_BYTES) {
             buffer = new ByteWriter();
         }

@@ -20,6 +20,7 @@ public final class WriteAheadLog {
     private static final int MAX_SEGMENT_AGE = 16;
 
     private static final int SLOW_WRITE_MEMORY_MS = 1000;
+    private static final int PADDINGS_PER_SEGMENT = 64;
     private static final int VOTE_BYTES = 16;
 
     private final Platform platform;
@@ -42,7 +43,7 @@ public final class WriteAheadLog {
     /** Replays the log into {@code groups}, which holds their snapshots. */
     public WriteAheadLog(Platform platform, long segmentBytes, Map<String, StoredGroup> groups) {
         this.platform = platform;
-        this.files = new SegmentFiles(platform.disk());
+        this.files = new SegmentFiles(platform.disk(), (int) (segmentBytes / PADDINGS_PER_SEGMENT));
         this.segmentBytes = segmentBytes;
         List<CompletableFuture<Void>> forced = new ArrayList<>();
         for (long stored : files.list()) {

@@ -11,11 +11,15 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class SegmentFilesTest {
+    private static final int PADDING_BYTES = 256;
+
     private final SingleMachine machine = new SingleMachine(1);
     private boolean forcesFail;
 
@@ -41,8 +45,25 @@ class SegmentFilesTest {
     }
 
     @Test
+    void smallFramesSeldomGrowTheFileAndAreAllReplayed() {
+        SegmentFiles files = new SegmentFiles(machine.disk(), PADDING_BYTES);
+        List<LogRecord> written = new ArrayList<>();
+        Set<Integer> sizes = new HashSet<>();
+        for (int frame = 0; frame < 100; frame++) {
+            written.add(new LogRecord.Deleted(frame == 50 ? "large".repeat(200) : "group" + frame));
+            machine.await(files.write(1, List.of(written.getLast())));
+            sizes.add(machine.disk().read("raft/log/000000000001").length);
+        }
+
+        assertThat(sizes).hasSizeLessThan(12);
+        List<LogRecord> replayed = new ArrayList<>();
+        machine.await(new SegmentFiles(machine.disk(), PADDING_BYTES).replay(1, replayed::add));
+        assertThat(replayed).isEqualTo(written);
+    }
+
+    @Test
     void aWriteWhoseForceFailedIsNotReplayed() {
-        SegmentFiles files = new SegmentFiles(failingDisk());
+        SegmentFiles files = new SegmentFiles(failingDisk(), PADDING_BYTES);
         LogRecord durable = new LogRecord.Deleted("a");
         machine.await(files.write(1, List.of(durable)));
         forcesFail = true;
@@ -50,7 +71,7 @@ class SegmentFilesTest {
         assertThatThrownBy(failed::join).hasRootCauseMessage("Input/output error");
 
         List<LogRecord> replayed = new ArrayList<>();
-        machine.await(new SegmentFiles(machine.disk()).replay(1, replayed::add));
+        machine.await(new SegmentFiles(machine.disk(), PADDING_BYTES).replay(1, replayed::add));
         assertThat(replayed).containsExactly(durable);
     }
 }
