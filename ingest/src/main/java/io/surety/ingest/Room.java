@@ -40,7 +40,7 @@ public record Room(int keys, int openReadings) {
      * A stamp, an index entry and a long for each other column, in arrays that may be a third empty. A quarter of the
      * readings may also be in the sorter and, decoded, in two caches.
      */
-    static int bytesPerOpenReading(StreamSchema schema) {
+    public static int bytesPerOpenReading(StreamSchema schema) {
         int otherColumns = schema.columns().size() - schema.keyColumns().size() - 1;
         return 32 + 16 * Math.max(1, otherColumns);
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.surety.operators.Globals;
 import io.surety.operators.counts.RangeWindow;
 import io.surety.operators.counts.SlideCounts;
+import io.surety.operators.keyed.GroupEstimate;
 import io.surety.operators.keyed.KeyedOperators;
 import io.surety.operators.keyed.OutOfRoomException;
 import io.surety.platform.sim.SingleMachine;
@@ -24,6 +25,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Holds what each kind of state says of its size against what the collector frees when that state is dropped. */
@@ -37,33 +39,40 @@ class HeapChargeTest {
     private final SlideLog log = SlideLog.open(machine.disk(), "blocks", machine.loop());
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "SELECT site, rack, device, COUNT(*) AS n, AVG(load) AS a FROM HOP GROUP BY window_end, site, rack, device",
-                "SELECT site, rack, device, MIN(load) AS a, MAX(ts) AS b FROM HOP GROUP BY window_end, site, rack, device",
-                "SELECT site, rack, device, MEDIAN(load) AS m FROM HOP GROUP BY window_end, site, rack, device",
-                "SELECT site, SUM(load) AS s FROM HOP GROUP BY window_end, site",
-                "SELECT site, MEDIAN(load) AS m FROM HOP GROUP BY window_end, site",
-                "SELECT site, COUNT(DISTINCT load) AS n FROM HOP GROUP BY window_end, site",
-                "SELECT rack, COUNT(DISTINCT load) AS n FROM HOP GROUP BY window_end, rack",
-                "SELECT device, SUM(load) AS s FROM HOP GROUP BY window_end, device",
-                "SELECT rack, MEDIAN(load) AS m FROM HOP GROUP BY window_end, rack",
-                "SELECT site, rack, device, SUM(load) AS s FROM HOP GROUP BY window_end, site, rack, device ORDER BY s LIMIT 5",
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "SELECT site, rack, device, COUNT(*) AS n, AVG(load) AS a FROM HOP GROUP BY window_end, site, rack, device | 20000",
+                "SELECT site, rack, device, MIN(load) AS a, MAX(ts) AS b FROM HOP GROUP BY window_end, site, rack, device | 20000",
+                "SELECT site, rack, device, MEDIAN(load) AS m FROM HOP GROUP BY window_end, site, rack, device | 20000",
+                "SELECT site, SUM(load) AS s FROM HOP GROUP BY window_end, site | 5000",
+                "SELECT site, MEDIAN(load) AS m FROM HOP GROUP BY window_end, site | 5000",
+                "SELECT site, COUNT(DISTINCT load) AS n FROM HOP GROUP BY window_end, site | 5000",
+                "SELECT rack, COUNT(DISTINCT load) AS n FROM HOP GROUP BY window_end, rack | 200000",
+                "SELECT device, SUM(load) AS s FROM HOP GROUP BY window_end, device | 20000",
+                "SELECT rack, MEDIAN(load) AS m FROM HOP GROUP BY window_end, rack | 200000",
+                "SELECT site, rack, device, SUM(load) AS s FROM HOP GROUP BY window_end, site, rack, device ORDER BY s LIMIT 5 | 20000",
                 "WITH d AS (SELECT window_end, site, rack, device, SUM(load) AS s FROM HOP GROUP BY window_end, site, rack, device)"
-                        + " SELECT site, MEDIAN(s) AS m, SUM(s) AS total FROM d GROUP BY window_end, site",
+                        + " SELECT site, MEDIAN(s) AS m, SUM(s) AS total FROM d GROUP BY window_end, site | 20000",
                 "WITH d AS (SELECT window_end, site, rack, device, MEDIAN(load) AS m FROM HOP GROUP BY window_end, site, rack, device),"
                         + " f AS (SELECT window_end, MEDIAN(load) AS fleet FROM HOP GROUP BY window_end)"
-                        + " SELECT site, COUNT(*) FILTER (WHERE m > fleet) AS above FROM d JOIN f USING (window_end) GROUP BY window_end, site",
+                        + " SELECT site, COUNT(*) FILTER (WHERE m > fleet) AS above FROM d JOIN f USING (window_end) GROUP BY window_end, site | 20000",
                 "WITH d AS (SELECT window_end, site, rack, device, SUM(load) AS s FROM HOP GROUP BY window_end, site, rack, device),"
                         + " f AS (SELECT window_end, MEDIAN(load) AS fleet FROM HOP GROUP BY window_end)"
-                        + " SELECT site, rack, device, s - fleet AS gap FROM d JOIN f USING (window_end)",
+                        + " SELECT site, rack, device, s - fleet AS gap FROM d JOIN f USING (window_end) | 20000",
             })
-    void keyedOperatorsKnowTheirSize(String sql) {
+    void keyedOperatorsKnowTheirSizeAndThePlanForetellsIt(String sql, long groups) {
         QueryPlan plan = Reading.plan(sql.replace("HOP", HOP));
         BlockStore blocks = blocks(1_000_000, SLIDES);
         AtomicReference<KeyedOperators> operators = new AtomicReference<>(operators(plan, blocks));
         run(Objects.requireNonNull(operators.get()), plan);
 
+        GroupEstimate estimate = GroupEstimate.of(plan, 0, Reading.SCHEMA);
+        long bytesPerValue = estimate.quantileMeasures() * GroupEstimate.QUANTILE_BYTES_PER_VALUE
+                + estimate.distinctMeasures() * GroupEstimate.DISTINCT_BYTES_PER_VALUE;
+        double foretold = groups * estimate.bytesPerGroup() + 10L * KEYS * bytesPerValue;
+        assertThat(foretold / Objects.requireNonNull(operators.get()).heapBytes())
+                .isBetween(0.7, 2.5);
         assertCharge(operators, KeyedOperators::heapBytes, 1.7);
         assertThat(blocks.closedThrough()).isEqualTo(SLIDES);
     }

@@ -1,10 +1,13 @@
 package io.surety.server.explain;
 
 import io.surety.cluster.catalog.GlobalWindow;
+import io.surety.ingest.Room;
+import io.surety.operators.keyed.GroupEstimate;
+import io.surety.protocol.StreamSchema;
 import io.surety.query.manifest.StreamDefinition;
+import io.surety.query.plan.GlobalAggregate;
 import io.surety.query.plan.KeyedPlan;
 import io.surety.query.plan.QueryPlan;
-import io.surety.query.plan.WindowAggregate;
 import io.surety.query.plan.WindowAggregation;
 import io.surety.sql.manifest.Durations;
 import java.math.BigDecimal;
@@ -13,78 +16,105 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Roughly what one of a task's three replicas holds. The sizes were measured on the plug trace, and are in the journal's
- * block-format, value-range-counts, keyed-threshold and per-key-quantiles.
+ * Roughly what one of a task's three replicas holds. Much depends on how often values repeat, which no manifest says. So
+ * it gives both ends: sizes measured on the plug trace, and those for values that never repeat.
  */
 final class StateEstimate {
     private static final long ASSUMED_RATE = 100_000;
+    private static final int KEYS = 100_000;
     private static final double BLOCK_BYTES_PER_READING_AND_COLUMN = 1.6;
     private static final double COUNTS_BYTES_PER_READING = 0.22;
     private static final double COUNTS_BYTES_PER_SLIDE = 45;
+    private static final double DISK_BYTES_PER_DISTINCT_VALUE = 8;
     private static final double TREE_BYTES = 8e6;
+    private static final double TREE_BYTES_PER_DISTINCT_VALUE = 30;
     private static final double SELECTED_BYTES_PER_READING = 1;
-    private static final double DISTINCT_BYTES_PER_VALUE = 40;
-    private static final double BAND_BYTES_PER_GROUP = 350;
-    private static final double LOG_BYTES_PER_GROUP = 1100;
-    private static final double GROUP_BYTES = 150;
-    private static final double COMPARED_BYTES_PER_GROUP = 300;
-    private static final double EXTREME_BYTES_PER_CANDIDATE = 20;
     private static final List<String> UNITS = List.of("B", "kB", "MB", "GB", "TB", "PB");
 
-    private StateEstimate() {}
+    private final QueryPlan plan;
+    private final StreamSchema schema;
+    private final double rate;
+    private final List<String> lines = new ArrayList<>();
+
+    private StateEstimate(QueryPlan plan, StreamDefinition stream) {
+        this.plan = plan;
+        this.schema = stream.schema();
+        this.rate = stream.maxRate() > 0 ? stream.maxRate() : ASSUMED_RATE;
+    }
 
     static List<String> of(QueryPlan plan, StreamDefinition stream) {
-        double rate = stream.maxRate() > 0 ? stream.maxRate() : ASSUMED_RATE;
-        List<String> lines = new ArrayList<>();
-        lines.add("for each of three replicas, at "
+        StateEstimate estimate = new StateEstimate(plan, stream);
+        estimate.lines.add("for each of three replicas, at "
                 + (stream.maxRate() > 0 ? "the max_rate of " + stream.maxRate() : "an assumed " + ASSUMED_RATE)
                 + " readings a second:");
-        for (GlobalWindow window :
-                plan.globals().stream().map(GlobalWindow::of).distinct().toList()) {
-            boolean valued = window.measure().value() != null;
-            double slideBytes = COUNTS_BYTES_PER_SLIDE + (valued ? rate * COUNTS_BYTES_PER_READING : 0);
-            lines.add("  " + length(window.seconds()) + " of counts: " + size(slideBytes * window.seconds())
-                    + " of disk" + (valued ? ", " + size(TREE_BYTES) + " of heap" : ""));
+        estimate.addOpenReadings();
+        plan.globals().stream().map(GlobalWindow::of).distinct().forEach(estimate::addCounts);
+        if (plan.keyed() != null) {
+            estimate.addKeyed(plan.keyed());
         }
-        KeyedPlan keyed = plan.keyed();
-        if (keyed != null) {
-            int columns =
-                    stream.schema().valueColumns().size() + (stream.schema().sequenceColumn() < 0 ? 0 : 1);
-            double readingBytes = BLOCK_BYTES_PER_READING_AND_COLUMN * Math.max(1, columns);
-            lines.add("  " + length(keyed.longestWindowSeconds()) + " of readings: "
-                    + size(rate * readingBytes * keyed.longestWindowSeconds()) + " of disk");
-            keyed.windows().forEach(window -> lines.add(groups(window, plan.slideSeconds(), rate)));
-        }
-        return lines;
+        return estimate.lines;
     }
 
     /** How many keys there are is not declared anywhere, so their cost is given by the hundred thousand. */
-    private static String groups(WindowAggregation window, long slideSeconds, double rate) {
-        double groupBytes = GROUP_BYTES;
-        for (WindowAggregate aggregate : window.aggregates()) {
-            groupBytes += switch (aggregate.kind()) {
-                case QUANTILE -> BAND_BYTES_PER_GROUP;
-                case QUANTILE_EXCEEDS -> COMPARED_BYTES_PER_GROUP;
-                case MIN, MAX ->
-                    2 * Math.sqrt((double) window.windowSeconds() / slideSeconds) * EXTREME_BYTES_PER_CANDIDATE;
-                default -> Long.BYTES;
-            };
+    private void addOpenReadings() {
+        long seconds = Math.ceilDiv(schema.latenessMs(), 1000) + 1;
+        lines.add("  " + length(seconds) + " of open readings, for the stream's lateness: "
+                + size(rate * seconds * Room.bytesPerOpenReading(schema)) + " of heap, and "
+                + size((double) KEYS * Room.bytesPerKey(0)) + " for each " + KEYS + " keys");
+    }
+
+    private void addCounts(GlobalWindow window) {
+        boolean valued = window.measure().value() != null;
+        boolean ranked = plan.globals().stream()
+                .anyMatch(aggregate -> aggregate.kind() == GlobalAggregate.Kind.QUANTILE
+                        && GlobalWindow.of(aggregate).equals(window));
+        double readings = rate * window.seconds();
+        lines.add("  " + length(window.seconds()) + " of counts: "
+                + size(COUNTS_BYTES_PER_SLIDE * window.seconds() + (valued ? readings * COUNTS_BYTES_PER_READING : 0))
+                + " of disk" + (ranked ? ", " + size(TREE_BYTES) + " of heap" : ""));
+        if (valued) {
+            addIfNoRepeats(size(readings * DISK_BYTES_PER_DISTINCT_VALUE) + " of disk"
+                    + (ranked ? ", " + size(readings * TREE_BYTES_PER_DISTINCT_VALUE) + " of heap" : ""));
         }
-        long selected = window.aggregates().stream()
-                .filter(aggregate -> aggregate.kind() == WindowAggregate.Kind.QUANTILE)
-                .map(WindowAggregate::measure)
-                .distinct()
-                .count();
-        groupBytes += selected * LOG_BYTES_PER_GROUP;
-        boolean countsDistinct = window.aggregates().stream()
-                .anyMatch(aggregate -> aggregate.kind() == WindowAggregate.Kind.COUNT_DISTINCT);
-        double valueBytes = selected * SELECTED_BYTES_PER_READING * rate * window.windowSeconds();
-        return "  groups over " + length(window.windowSeconds()) + ": " + size(groupBytes * 100_000)
-                + " of heap for each 100000"
-                + (selected > 0 ? ", and " + size(valueBytes) + " for their values" : "")
-                + (countsDistinct
-                        ? ", and " + size(DISTINCT_BYTES_PER_VALUE) + " for each distinct value of each group"
-                        : "");
+    }
+
+    private void addKeyed(KeyedPlan keyed) {
+        double values = rate
+                * keyed.longestWindowSeconds()
+                * Math.max(1, schema.valueColumns().size() + (schema.sequenceColumn() < 0 ? 0 : 1));
+        lines.add("  " + length(keyed.longestWindowSeconds()) + " of readings: "
+                + size(values * BLOCK_BYTES_PER_READING_AND_COLUMN) + " of disk");
+        addIfNoRepeats(size(values * DISK_BYTES_PER_DISTINCT_VALUE) + " of disk");
+        for (int index = 0; index < keyed.windows().size(); index++) {
+            addGroups(keyed.windows().get(index), GroupEstimate.of(plan, index, schema));
+        }
+    }
+
+    private void addGroups(WindowAggregation window, GroupEstimate groups) {
+        double readings = rate * window.windowSeconds();
+        String each = "  groups over " + length(window.windowSeconds()) + ": "
+                + size((double) groups.bytesPerGroup() * KEYS) + " of heap for each " + KEYS;
+        if (!window.valueGroups().isEmpty()) {
+            lines.add(each + ", where EACH DISTINCT VALUE of each group counts as one, at each partition and again at"
+                    + " each node with a subscriber. Grouping by the stream's first key column avoids this");
+            addIfNoRepeats(size(readings * groups.bytesPerGroup()) + " of heap");
+            return;
+        }
+        long quantiles = groups.quantileMeasures();
+        long distinct = groups.distinctMeasures() * GroupEstimate.DISTINCT_BYTES_PER_VALUE;
+        lines.add(each
+                + (quantiles > 0
+                        ? ", and " + size(quantiles * SELECTED_BYTES_PER_READING * readings) + " for their values"
+                        : "")
+                + (distinct > 0 ? ", and " + size(distinct) + " for each distinct value of each group" : ""));
+        if (quantiles + distinct > 0) {
+            addIfNoRepeats(size(readings * (quantiles * GroupEstimate.QUANTILE_BYTES_PER_VALUE + distinct))
+                    + " of heap for the values");
+        }
+    }
+
+    private void addIfNoRepeats(String sizes) {
+        lines.add("    if values never repeat: up to " + sizes);
     }
 
     private static String length(long seconds) {

@@ -66,6 +66,28 @@ class ExplanationTest {
     }
 
     @Test
+    void givesTheHeapThatLatenessAndDistinctValuesNeed() {
+        String manifest = """
+                streams:
+                  meters:
+                    columns: {ts: TIMESTAMP, meter: BIGINT, region: BIGINT, load: BIGINT}
+                    time: ts
+                    key: [meter, region]
+                    lateness: 59s
+                tasks:
+                  fleet: {sql: "SELECT MEDIAN(load) FROM %1$s GROUP BY window_end", contract: {ceiling: 60s}}
+                  regions: {sql: "SELECT region, MEDIAN(load) FROM %1$s GROUP BY window_end, region", contract: {ceiling: 60s}}
+                """.formatted("HOP(TABLE meters, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '1' HOUR)");
+
+        assertThat(explain("fleet", manifest, NOTHING).state())
+                .anyMatch(line -> line.contains("1m of open readings") && line.contains("290 MB of heap"))
+                .anyMatch(line -> line.contains("if values never repeat: up to 2.9 GB of disk, 11 GB of heap"));
+        assertThat(explain("regions", manifest, NOTHING).state())
+                .anyMatch(line -> line.contains("EACH DISTINCT VALUE"))
+                .anyMatch(line -> line.contains("if values never repeat: up to 110 GB of heap"));
+    }
+
+    @Test
     void estimatesStateAtTheStreamsRate() throws IOException {
         assertThat(explain("outliers_24h", example("voltline"), NOTHING).state())
                 .anyMatch(line -> line.contains("of counts: 11 GB of disk"))
