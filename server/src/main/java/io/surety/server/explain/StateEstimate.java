@@ -106,7 +106,7 @@ final class StateEstimate {
                 + (quantiles > 0
                         ? ", and " + size(quantiles * SELECTED_BYTES_PER_READING * readings) + " for their values"
                         : "")
-                + (distinct > 0 ? ", and " + size(distinct) + " for each distinct value of each group" : ""));
+                + (distinct > 0 ? ", and " + size((double) distinct) + " for each distinct value of each group" : ""));
         if (quantiles + distinct > 0) {
             addIfNoRepeats(size(readings * (quantiles * GroupEstimate.QUANTILE_BYTES_PER_VALUE + distinct))
                     + " of heap for the values");
