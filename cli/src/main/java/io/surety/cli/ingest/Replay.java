@@ -20,7 +20,7 @@ public final class Replay implements Load {
     /** The stream holds open seconds in memory, so a long {@code ahead} is not used to the full. */
     private static final int MAX_OPEN_ROWS = 1 << 21;
 
-    private static final int MANY_CLOCK_MOVES = 1000;
+    private static final int MANY_CLOCK_MOVES = 300;
     private static final long YEAR_1973_MS = 94_694_400_000L;
     /** A trace may count from 0, but one that starts this high is a spreadsheet's days, a date's digits or another unit. */
     private static final double LONG_NUMBER = 30_000;
@@ -191,7 +191,9 @@ public final class Replay implements Load {
             }
             newestMs = full.timeMs(full.size() - 1);
             VerdictLog.Key key = VerdictLog.Key.of(full.readings);
-            Verdicts known = log.find(key);
+            // An open second may take what it refused before, and knows its duplicates.
+            boolean closed = StreamSchema.slideOf(full.timeMs(0)) <= schema.closedThrough(nowMs);
+            Verdicts known = closed ? log.find(key) : null;
             if (known != null) {
                 inFlight.add(full, CompletableFuture.completedFuture(known), _ -> {});
                 return;
@@ -214,7 +216,7 @@ public final class Replay implements Load {
                 settings.notes()
                         .accept(
                                 "The load has reached " + Instant.ofEpochMilli(toMs)
-                                        + ". It waits each time that it moves the clock: a stream with a larger 'ahead' loads faster.");
+                                        + ". It waits each time that it moves the clock: a stream declared with 'ahead: 1d' loads faster.");
             }
         }
     }

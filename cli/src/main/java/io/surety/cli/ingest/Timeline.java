@@ -62,7 +62,9 @@ final class Timeline {
         int high = indexOfRank(hours, rows - 1 - (rows + 1) / 4);
         long usualMs = 0;
         for (int index = low + 1; index <= high; index++) {
-            usualMs = Math.max(usualMs, 2 * gapBefore(hours, index));
+            long gapMs = gapBefore(hours, index);
+            // Many rows may come from a meter whose clock was never set.
+            usualMs = Math.max(usualMs, gapMs > 2 * YEAR_MS ? 0 : 2 * gapMs);
         }
         // Rows that are left behind can never be loaded later, so it takes more to leave them.
         long longestBackMs = Math.max(Math.max(usualMs, YEAR_MS), maxGapMs == null ? 0 : maxGapMs);

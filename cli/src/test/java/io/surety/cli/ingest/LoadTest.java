@@ -109,6 +109,7 @@ class LoadTest {
         @Override
         public void closeWindows(long timeMs) {
             closedMs = timeMs;
+            clockMs = Math.max(Objects.requireNonNull(clockMs), timeMs + 1000 + SCHEMA.latenessMs());
         }
     }
 
@@ -176,6 +177,7 @@ class LoadTest {
             0 172800 1 2 3 4 5             | 6 | 1 future, first at a line 3
             0 1 2 3 4 172800               | 6 |
             -1699999988 0 1 2 3 4          | 5 | 1 late, first at a line 2
+            -1699999988 -1699999987 0 1 2  | 3 | 2 late
             31536000 0 1                   | 2 | 1 future, first at a line 2
             0 1 2 999999999 999999998      | 3 | 2 future
             0 2600000 5200000 7900000 10500000 13000000 | 6 |

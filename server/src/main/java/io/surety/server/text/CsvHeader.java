@@ -17,7 +17,7 @@ record CsvHeader(int[] columnOfField, int namedFields) {
     /** In place of a column, for a field that is joined to the time's next one. */
     static final int PART_OF_TIME = -2;
 
-    private static final String SEPARATORS = ",;\t| ";
+    private static final String OTHER_SEPARATORS = ";\t| ";
 
     /**
      * The separator at which a text's first line splits into the most names of columns. With no header, it is the one
@@ -25,18 +25,23 @@ record CsvHeader(int[] columnOfField, int namedFields) {
      */
     static char separatorOf(String line, List<String> columns, RowBuilder rows) {
         char best = ',';
-        int bestFit = -1;
-        for (int index = 0; index < SEPARATORS.length(); index++) {
-            char separator = SEPARATORS.charAt(index);
-            if (index == 0 || (line.indexOf(separator) >= 0 && (separator != ' ' || columns.isEmpty()))) {
-                int fit = columns.isEmpty()
-                        ? knownNames(line, separator, rows)
-                        : line.chars().filter(each -> each == separator).count() + 1 == columns.size() ? 1 : 0;
-                best = fit > bestFit ? separator : best;
-                bestFit = Math.max(fit, bestFit);
+        for (int index = 0; index < OTHER_SEPARATORS.length(); index++) {
+            char other = OTHER_SEPARATORS.charAt(index);
+            if (line.indexOf(other) >= 0 && fit(line, other, columns, rows) > fit(line, best, columns, rows)) {
+                best = other;
             }
         }
         return best;
+    }
+
+    private static int fit(String line, char separator, List<String> columns, RowBuilder rows) {
+        if (columns.isEmpty()) {
+            return knownNames(line, separator, rows);
+        }
+        return separator != ' '
+                        && line.chars().filter(each -> each == separator).count() + 1 == columns.size()
+                ? 1
+                : 0;
     }
 
     private static int knownNames(String line, char separator, RowBuilder rows) {

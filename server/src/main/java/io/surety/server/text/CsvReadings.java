@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class CsvReadings implements TextReader {
     private static final int MAX_HEADER_FIELDS = 1 << 14;
-    // A stray quote costs as much as a hundred rows, so past this many they may be one line in a hundred.
-    private static final int FREE_STRAY_QUOTES = 1000;
-    private static final int LINES_PER_STRAY_QUOTE = 100;
     private static final String STRAY_QUOTE =
             "the row has a stray quote: a quoted field ends at its closing quote, and a quote inside it is doubled";
 
@@ -40,7 +37,6 @@ final class CsvReadings implements TextReader {
 
     private long linesBeforeParser;
     private long line;
-    private long strayQuotes;
 
     CsvReadings(Lines lines, RowBuilder rows, TextOptions options) {
         this.lines = lines;
@@ -146,12 +142,11 @@ final class CsvReadings implements TextReader {
             padded = true;
             parseFrom(line);
             return;
-        } else if (header == null || ++strayQuotes > FREE_STRAY_QUOTES + line / LINES_PER_STRAY_QUOTE) {
+        } else if (header == null) {
             throw new SuretyException(
-                    ErrorCode.BAD_REQUEST,
-                    "cannot read on from line " + line + (header == null ? "" : ", which is one of many") + ": "
-                            + STRAY_QUOTE);
+                    ErrorCode.BAD_REQUEST, "cannot read the header on line " + line + ": " + STRAY_QUOTE);
         }
+        rows.countRestart(line, lines.charsReadFrom(line), STRAY_QUOTE);
         rows.begin(line);
         refuseLine(STRAY_QUOTE);
         parseFrom(line + 1);

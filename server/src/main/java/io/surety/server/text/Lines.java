@@ -71,10 +71,20 @@ final class Lines extends Reader {
         next = get(line) == null ? end : start;
     }
 
-    /** What is left to read, if it is all in memory. */
+    /** How much has been read since the start of a kept line. */
+    int charsReadFrom(long line) throws IOException {
+        return get(line) == null ? 0 : next - start;
+    }
+
+    /** Reads what is left, if it is all in memory. */
     @Nullable
     String rest() {
-        return in == null ? new String(text, next, end - next) : null;
+        if (in != null) {
+            return null;
+        }
+        String rest = new String(text, next, end - next);
+        next = end;
+        return rest;
     }
 
     @Override

@@ -26,9 +26,6 @@ final class NdjsonReadings implements TextReader {
 
     private static final int MAX_LINE_BYTES = 1 << 20;
     private static final int MAX_KEPT_BYTES = 1 << 12;
-    // A broken line costs as much as a hundred rows, so past this many they may be one line in a hundred.
-    private static final int FREE_BROKEN_LINES = 1000;
-    private static final int LINES_PER_BROKEN_LINE = 100;
     private static final String NOT_WHOLE = "the line is not one whole JSON object";
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long EACH_BYTE = 0x0101010101010101L;
@@ -54,7 +51,6 @@ final class NdjsonReadings implements TextReader {
     private boolean opensValue;
     private boolean hadToken;
     private boolean drained;
-    private long brokenLines;
 
     /** The line on which the array of rows began; 0 outside one. */
     private long arrayLine;
@@ -174,10 +170,7 @@ final class NdjsonReadings implements TextReader {
     }
 
     private void endBrokenRow(String cause) {
-        if (++brokenLines > FREE_BROKEN_LINES + line / LINES_PER_BROKEN_LINE) {
-            throw new SuretyException(
-                    ErrorCode.BAD_REQUEST, "cannot read on from line " + line + ", which is one of many: " + cause);
-        }
+        rows.countRestart(line, 0, cause);
         if (depth == 0) {
             rows.begin(line);
         }

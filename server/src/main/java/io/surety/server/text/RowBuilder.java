@@ -22,6 +22,10 @@ final class RowBuilder {
     // After this many, details leave out the value, so that rows with one cause form one run and replies stay small.
     private static final int INVALID_ROWS_QUOTED = 1000;
     private static final int QUOTED_CHARS = 40;
+    private static final int FREE_RESTARTS = 20_000;
+    private static final int LINES_PER_RESTART = 100;
+    private static final int CHARS_PER_RESTART = 1 << 14;
+
     private static final int MIN_CAPACITY = 16;
     private static final int MAX_FIRST_CAPACITY = 1 << 14;
     /** A guess that is a little low, since growing a chunk costs more than room to spare. */
@@ -53,6 +57,7 @@ final class RowBuilder {
     private boolean open;
     private @Nullable String problem;
     private int quotedValues;
+    private long restarts;
     // The last detail with no value in it, which the next row often shares.
     private int lastColumn;
     private String lastPredicate = "";
@@ -207,6 +212,18 @@ final class RowBuilder {
         problem = cause;
         Arrays.fill(texts, "");
         texts[columnCount()] = line;
+    }
+
+    /**
+     * Counts a line after which a new parser must start, which costs as much as a hundred rows. Past an allowance, a text
+     * with more than one in a hundred is refused whole.
+     */
+    void countRestart(long line, int charsReread, String cause) {
+        restarts += 1 + charsReread / CHARS_PER_RESTART;
+        if (restarts > FREE_RESTARTS + line / LINES_PER_RESTART) {
+            throw new SuretyException(
+                    ErrorCode.BAD_REQUEST, "cannot read on from line " + line + ", which is one of many: " + cause);
+        }
     }
 
     /** The names of the columns that the row has not filled so far, with commas between them. */

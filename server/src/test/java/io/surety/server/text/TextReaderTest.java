@@ -155,7 +155,9 @@ class TextReaderTest {
                         "twice",
                         "",
                         "empty",
-                        HEADER + "1,\"a\"b,1,1\n".repeat(2000),
+                        HEADER + "1,\"a\"b,1,1\n".repeat(30_000),
+                        "one of many",
+                        HEADER + "a\",\"b\n".repeat(500_000),
                         "one of many",
                         HEADER + "a".repeat(2 << 20),
                         "line 2 is longer")
