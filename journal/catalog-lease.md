@@ -60,6 +60,14 @@ reply need no change. A partition must then begin the new terms no earlier than 
 A contract had a smaller hole of the same kind. Its first slide is chosen when the change is drafted, but results went on being decided while the commit was prepared. With the controller's loop held for 2.9 s,
 the first two results under an exact contract were approximate. The roots now decide nothing between the draft and the commit of a changed definition.
 
+## Copies of a request
+
+A gateway repeats a call whose reply is lost, so each request has a random id, and the map keeps the last 64 outcomes. A request also names a version from before it was made. If a receipt newer
+than that has been dropped, it gets 503 and is not taken for a new one. So the limit of 64 can cost a retry, but not a wrong answer.
+
+At first only successes had receipts, since a refusal changes nothing. That was wrong. A deletion is refused because a task reads the stream, the user deletes the task, and then the first copy arrives over a healed link:
+the test lost the stream. A refusal is now committed before it is answered.
+
 ## Learning through another node
 
 A node that knows that it is behind must be able to catch up. Answers to pings also carry the version of the sender's whole state. If the tree has not brought that version 150 ms later, the node asks that neighbour.

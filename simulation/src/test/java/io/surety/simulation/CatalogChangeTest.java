@@ -17,6 +17,7 @@ import io.surety.protocol.Verdicts;
 import io.surety.query.manifest.Manifest;
 import io.surety.sql.ManifestCompiler;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -122,7 +123,8 @@ class CatalogChangeTest {
         apply(0, STREAM.formatted("") + TASK.formatted(EXACT));
         simulation.runFor(10_000);
         int other = (controller() + 1) % 3;
-        Subscription subscription = simulation.await(gateway(other).subscribe("middle", query(0, Long.MAX_VALUE)));
+        Subscription subscription =
+                simulation.await(gateway(other).subscribe("middle", query(0, simulation.nowMs() / 1000 + 60)));
         int controller = controller();
         cut(List.of(other), allBut(List.of(other)));
         simulation.runFor(350);
@@ -275,6 +277,51 @@ class CatalogChangeTest {
         withFirstReplyLost(deleted);
 
         assertThat(simulation.await(gateway(4).manifest()).streams()).isEmpty();
+    }
+
+    @Test
+    void aLateCopyOfARefusedDeletionDeletesNothing() {
+        start(5);
+        apply(0, STREAM.formatted("") + TASK.formatted(EXACT));
+
+        Runnable deliver = refuseWithFirstCopyHeldUp("delete-stream", gateway(4).deleteStream("readings"));
+        simulation.await(gateway(4).deleteTask("middle"));
+        deliver.run();
+
+        assertThat(simulation.await(gateway(4).manifest()).streams()).hasSize(1);
+    }
+
+    @Test
+    void aLateCopyOfARefusedManifestCreatesNothing() {
+        start(5);
+        apply(0, STREAM.formatted(""));
+
+        Runnable deliver =
+                refuseWithFirstCopyHeldUp("apply", gateway(4).apply(compile(STREAM.formatted("clock: manual")), false));
+        simulation.await(gateway(4).deleteStream("readings"));
+        deliver.run();
+
+        assertThat(simulation.await(gateway(4).manifest()).streams()).isEmpty();
+    }
+
+    /** For a request that node 4 is making. Returns what delivers that copy after all, as TCP would. */
+    private Runnable refuseWithFirstCopyHeldUp(String method, CompletableFuture<?> request) {
+        List<Runnable> copies = new ArrayList<>();
+        simulation.network().eavesdrop((address, message) -> {
+            if (copies.isEmpty() && new String(message, StandardCharsets.ISO_8859_1).contains(method)) {
+                copies.add(() -> simulation.network().forge(address, message));
+                simulation.network().cut(cluster.machine(4).address(), address);
+            }
+        });
+        assertThatThrownBy(() -> simulation.await(request))
+                .isInstanceOfSatisfying(
+                        SuretyException.class,
+                        refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.CONFLICT));
+        simulation.network().healAll();
+        return () -> {
+            copies.getFirst().run();
+            simulation.runFor(1_000);
+        };
     }
 
     private void start(int nodes) {

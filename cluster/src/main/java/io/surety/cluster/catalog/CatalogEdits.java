@@ -24,22 +24,21 @@ public final class CatalogEdits {
     private CatalogEdits() {}
 
     /** Applies a request's manifest, or if it has been applied already, says again what that did. */
-    public static Applied applyOnce(Draft draft, Manifest manifest, long requestId, long madeAfter) {
-        CatalogHistory.Receipt receipt =
-                draft.map().history().receiptOf(requestId, madeAfter).orElse(null);
-        if (receipt != null) {
-            return new Applied(
-                    recall(
-                            manifest.streams().stream().map(StreamDefinition::name),
-                            receipt.changes().streams()),
-                    recall(
-                            manifest.tasks().stream().map(TaskDefinition::name),
-                            receipt.changes().tasks()));
-        }
-        Applied applied = apply(draft, manifest);
-        draft.keep(new CatalogHistory.Receipt(
-                requestId, draft.version(), new Applied(changed(applied.streams()), changed(applied.tasks()))));
-        return applied;
+    public static Applied applyOnce(Draft draft, Manifest manifest, Request request) {
+        Applied changes = request.once(draft, () -> {
+            Applied applied = apply(draft, manifest);
+            return new Applied(changed(applied.streams()), changed(applied.tasks()));
+        });
+        return new Applied(
+                recall(manifest.streams().stream().map(StreamDefinition::name), changes.streams()),
+                recall(manifest.tasks().stream().map(TaskDefinition::name), changes.tasks()));
+    }
+
+    public static void deleteStreamOnce(Draft draft, long streamId, Request request) {
+        request.once(draft, () -> {
+            deleteStream(draft, streamId);
+            return Request.NO_CHANGES;
+        });
     }
 
     /** Whether a manifest would give some stream or task another definition. */
@@ -109,7 +108,7 @@ public final class CatalogEdits {
         });
     }
 
-    public static void deleteStream(Draft draft, long streamId) {
+    private static void deleteStream(Draft draft, long streamId) {
         draft.map().stream(streamId).ifPresent(stream -> {
             List<String> readers =
                     draft.map().tasksOf(streamId).stream().map(TaskEntry::name).toList();

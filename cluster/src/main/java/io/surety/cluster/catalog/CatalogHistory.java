@@ -1,18 +1,20 @@
 package io.surety.cluster.catalog;
 
 import io.surety.cluster.api.Applied;
+import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is needed to answer a change to the streams and tasks.
  *
  * @param version the control state's version when one of them was last created, changed or deleted
  * @param membersKnownToAll how many of the first members every node has heard of
- * @param receipts of the newest manifests, so that one which arrives twice is applied once
+ * @param receipts of the newest {@link Request}s
  * @param forgottenThrough the version of the newest receipt that was dropped
  */
 public record CatalogHistory(long version, int membersKnownToAll, List<Receipt> receipts, long forgottenThrough) {
@@ -20,11 +22,18 @@ public record CatalogHistory(long version, int membersKnownToAll, List<Receipt> 
     private static final int MAX_CHANGES = 1_024;
 
     /** What a request did, without the streams and tasks that it left as they were. */
-    public record Receipt(long requestId, long version, Applied changes) {
+    public record Receipt(
+            long requestId,
+            long version,
+            Applied changes,
+            @Nullable Refusal refusal) {
         int size() {
             return changes.streams().size() + changes.tasks().size();
         }
     }
+
+    /** Why a request did nothing. */
+    public record Refusal(ErrorCode code, String detail) {}
 
     static CatalogHistory empty(int members) {
         return new CatalogHistory(0, members, List.of(), 0);
@@ -36,7 +45,7 @@ public record CatalogHistory(long version, int membersKnownToAll, List<Receipt> 
                 .filter(receipt -> receipt.requestId == requestId)
                 .findFirst();
         if (found.isEmpty() && madeAfter < forgottenThrough) {
-            throw SuretyException.unavailable("too many other manifests were applied while this one was on its way");
+            throw SuretyException.unavailable("too many other changes were made while this one was on its way");
         }
         return found;
     }

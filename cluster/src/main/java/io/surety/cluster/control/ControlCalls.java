@@ -4,6 +4,7 @@ import io.surety.cluster.api.Applied;
 import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.catalog.ControlState;
+import io.surety.cluster.catalog.Request;
 import io.surety.cluster.net.Codec;
 import io.surety.cluster.net.Method;
 import io.surety.platform.Network;
@@ -15,13 +16,11 @@ import java.util.SortedMap;
 public final class ControlCalls {
     public static final String GROUP = "control";
 
-    /**
-     * A manifest to apply, or only to try.
-     *
-     * @param id the same in every copy of this request, and in no other
-     * @param madeAfter a version that was committed before the request was made
-     */
-    public record Apply(Manifest manifest, boolean dryRun, long id, long madeAfter) {}
+    /** A manifest to apply, or only to try. */
+    public record Apply(Manifest manifest, boolean dryRun, Request request) {}
+
+    /** Unlike a task's deletion, this one can be refused, and must then not succeed later. */
+    public record DeleteStream(long streamId, Request request) {}
 
     /** What a manifest did, and the version that holds it. */
     public record Outcome(Applied applied, long version) {}
@@ -52,7 +51,8 @@ public final class ControlCalls {
     public static final Method<String, Long> REMOVE_NODE = edit("remove-node", Codec.STRING);
     public static final Method<Drain, Long> DRAIN = edit("drain", Codec.json(Drain.class));
     public static final Method<Long, Long> DELETE_TASK = edit("delete-task", Codec.LONG);
-    public static final Method<Long, Long> DELETE_STREAM = edit("delete-stream", Codec.LONG);
+    public static final Method<DeleteStream, Long> DELETE_STREAM =
+            edit("delete-stream", Codec.json(DeleteStream.class));
     public static final Method<Fenced, Long> FENCED = edit("fenced", Codec.json(Fenced.class));
     public static final Method<SetClock, Long> SET_CLOCK = edit("set-clock", Codec.json(SetClock.class));
 

@@ -140,8 +140,7 @@ public final class ControlReplica {
                 ControlCalls.DRAIN,
                 request -> controller().edit(draft -> NodeEdits.drain(draft, request.node(), request.drain())));
         office.serve(ControlCalls.DELETE_TASK, id -> controller().edit(draft -> CatalogEdits.deleteTask(draft, id)));
-        office.serve(
-                ControlCalls.DELETE_STREAM, id -> controller().edit(draft -> CatalogEdits.deleteStream(draft, id)));
+        office.serve(ControlCalls.DELETE_STREAM, order -> controller().deleteStream(order));
         office.serve(
                 ControlCalls.SET_CLOCK,
                 clock -> controller().edit(draft -> CatalogEdits.advanceClock(draft, clock.streamId(), clock.nowMs())));

@@ -7,6 +7,7 @@ import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.Draft;
 import io.surety.cluster.catalog.NodeEdits;
 import io.surety.cluster.catalog.Placement;
+import io.surety.cluster.catalog.Request;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.ClusterClock;
 import io.surety.cluster.net.Links;
@@ -112,21 +113,37 @@ final class Controller {
                 Edits.Change.of(change));
     }
 
-    CompletableFuture<ControlCalls.Outcome> apply(ControlCalls.Apply request) {
-        if (request.dryRun()) {
+    CompletableFuture<ControlCalls.Outcome> apply(ControlCalls.Apply order) {
+        if (order.dryRun()) {
             return CompletableFuture.completedFuture(new ControlCalls.Outcome(
-                    CatalogEdits.apply(draft(), request.manifest()),
+                    CatalogEdits.apply(draft(), order.manifest()),
                     replica.state().version()));
         }
         List<Applied> applied = new ArrayList<>();
-        return edits.add(this::draft, draft -> {
-                    if (CatalogEdits.redefines(draft.map(), request.manifest())) {
+        return once(order.request(), draft -> {
+                    if (CatalogEdits.redefines(draft.map(), order.manifest())) {
                         redefinedAt = draft.version();
                     }
-                    return () -> applied.add(
-                            CatalogEdits.applyOnce(draft, request.manifest(), request.id(), request.madeAfter()));
+                    return () -> applied.add(CatalogEdits.applyOnce(draft, order.manifest(), order.request()));
                 })
                 .thenApply(version -> new ControlCalls.Outcome(applied.getFirst(), version));
+    }
+
+    CompletableFuture<Long> deleteStream(ControlCalls.DeleteStream order) {
+        return once(
+                order.request(),
+                Edits.Change.of(draft -> CatalogEdits.deleteStreamOnce(draft, order.streamId(), order.request())));
+    }
+
+    private CompletableFuture<Long> once(Request request, Edits.Change change) {
+        return Async.recover(loop, edits.add(this::draft, change), refusal -> {
+            if (refusal.code().retryable()) {
+                throw refusal;
+            }
+            return Async.map(loop, edit(draft -> request.keepRefusal(draft, refusal)), _ -> {
+                throw refusal;
+            });
+        });
     }
 
     CompletableFuture<Long> join(NodeAddress node) {

@@ -7,6 +7,7 @@ import io.surety.cluster.api.Subscription;
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.PartitionEntry;
+import io.surety.cluster.catalog.Request;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.control.Announcer;
@@ -64,11 +65,7 @@ public final class ClientRequests {
     }
 
     public CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun) {
-        ControlCalls.Apply request = new ControlCalls.Apply(
-                manifest,
-                dryRun,
-                links.platform().random().nextLong(),
-                control.state().version());
+        ControlCalls.Apply request = new ControlCalls.Apply(manifest, dryRun, newRequest());
         return Async.then(
                 loop,
                 control.ask(ControlCalls.APPLY, request, ControlView.PATIENCE_MS),
@@ -100,7 +97,7 @@ public final class ClientRequests {
         return delete(
                 "stream " + name,
                 ControlCalls.DELETE_STREAM,
-                map -> map.stream(name).map(StreamEntry::id));
+                map -> map.stream(name).map(stream -> new ControlCalls.DeleteStream(stream.id(), newRequest())));
     }
 
     public CompletableFuture<Long> advanceClock(String name, long nowMs) {
@@ -197,15 +194,19 @@ public final class ClientRequests {
                         entry.apply(later).orElse(stream).adoptedSlide(intended)));
     }
 
+    private Request newRequest() {
+        return new Request(links.platform().random().nextLong(), control.state().version());
+    }
+
     /** An earlier try, which got no answer, may have deleted it. So "not found" too must hold at every node. */
-    private CompletableFuture<ControlState> delete(
-            String what, Method<Long, Long> method, Function<ClusterMap, Optional<Long>> findId) {
+    private <Q> CompletableFuture<ControlState> delete(
+            String what, Method<Q, Long> method, Function<ClusterMap, Optional<Q>> find) {
         return Async.then(
                 loop,
                 control.refresh(),
-                state -> findId.apply(state.map())
-                        .map(id ->
-                                Async.then(loop, control.ask(method, id, ControlView.PATIENCE_MS), announcer::announce))
+                state -> find.apply(state.map())
+                        .map(order -> Async.then(
+                                loop, control.ask(method, order, ControlView.PATIENCE_MS), announcer::announce))
                         .orElseGet(() -> Async.map(loop, announcer.announce(state.version()), _ -> {
                             throw notFound(what);
                         })));

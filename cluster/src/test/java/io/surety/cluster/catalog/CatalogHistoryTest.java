@@ -3,8 +3,6 @@ package io.surety.cluster.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.surety.cluster.api.Applied;
-import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -12,12 +10,12 @@ class CatalogHistoryTest {
     @Test
     void aRequestWhoseReceiptMayHaveBeenDroppedIsNotTakenForANewOne() {
         CatalogHistory history = LongStream.rangeClosed(1, 100)
-                .mapToObj(version -> new CatalogHistory.Receipt(-version, version, new Applied(List.of(), List.of())))
+                .mapToObj(version -> new CatalogHistory.Receipt(-version, version, Request.NO_CHANGES, null))
                 .reduce(CatalogHistory.empty(3), CatalogHistory::with, (_, last) -> last);
 
         assertThat(history.receipts()).hasSize(64);
         assertThat(history.receiptOf(-37, 0)).isPresent();
-        assertThatThrownBy(() -> history.receiptOf(-36, 35)).hasMessageContaining("too many other manifests");
+        assertThatThrownBy(() -> history.receiptOf(-36, 35)).hasMessageContaining("too many other changes");
         assertThat(history.receiptOf(5, 36)).isEmpty();
     }
 }
