@@ -24,7 +24,7 @@ public final class Mail {
 
     public record Letter(String group, Message message) {}
 
-    /** @param quick whether its sender is beating at the {@link LeaderWatch}'s rate */
+    /** It is quick if its sender is beating at the {@link LeaderWatch}'s rate. */
     public record Envelope(boolean quick, List<Letter> letters) {
         boolean hasBeat() {
             return letters.stream().anyMatch(letter -> letter.message instanceof Message.Beat);

@@ -5,6 +5,7 @@ import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.Gateway;
+import io.surety.server.watch.HeapMetrics;
 import io.surety.server.watch.RefusalMetrics;
 import io.surety.server.watch.StatusMetrics;
 import java.io.ByteArrayOutputStream;
@@ -26,6 +27,7 @@ final class MetricsCall {
         this.registry = registry;
         this.executor = executor;
         ProcessMetrics.builder().register(registry);
+        HeapMetrics.register(gateway.heap(), registry);
     }
 
     CompletableFuture<Reply> get() {
