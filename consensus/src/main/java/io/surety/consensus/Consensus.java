@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +42,7 @@ public final class Consensus {
     private boolean mayLead = true;
     private Consumer<String> onWanted = _ -> {};
     private boolean warm = true;
+    private LongSupplier roundTripMs = () -> 0;
 
     /** Reads what the node stored, under the directory {@code raft}. */
     public Consensus(Platform platform, String self, Transport transport) {
@@ -62,6 +64,7 @@ public final class Consensus {
                 node -> lost.contains(node),
                 () -> mayLead,
                 () -> warm,
+                () -> roundTripMs.getAsLong(),
                 replicas::size);
         watch = new LeaderWatch(platform, self, host.mail(), replicas.values());
     }
@@ -134,6 +137,11 @@ public final class Consensus {
     /** While false, this node's replicas are not handed the lead by a healthy leader. They still stand if it fails. */
     public void setWarm(boolean warm) {
         this.warm = warm;
+    }
+
+    /** Takes the source of the usual round trip to this node's nearest peer. A node whose own is far the longest gives up leading. */
+    public void setRoundTrip(LongSupplier nearestMs) {
+        roundTripMs = nearestMs;
     }
 
     private boolean tick(boolean beat) {

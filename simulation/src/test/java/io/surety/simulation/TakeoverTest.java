@@ -2,12 +2,14 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.cluster.api.ClusterStatus;
+import io.surety.platform.sim.SimulatedMachine;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A leader that falls silent at a close is replaced before an election's usual timeout. Times are simulated. */
+/** A leader that falls silent at a close, or that limps, is soon replaced. Times are simulated. */
 class TakeoverTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
@@ -46,6 +48,35 @@ class TakeoverTest {
             stallAll.run();
             assertThat(live.status().controller()).isEqualTo(controller);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLimpingNodeGivesUpLeadingUntilItIsWell(boolean disk) {
+        LiveCluster live = warmCluster(0);
+        int limping = Integer.parseInt(live.status().controller().substring(1)) - 1;
+        live.contact = (limping + 1) % 3;
+        SimulatedMachine machine = live.cluster.machine(limping);
+        if (disk) {
+            machine.disk().slowForces(90, 110);
+        } else {
+            live.simulation.network().delaySending(machine.address(), 100);
+        }
+        live.run(5);
+        List<Long> delaysMs = live.delaysMs("strict", () -> live.run(30));
+
+        assertThat(delaysMs).hasSizeGreaterThan(30).allMatch(delayMs -> delayMs < 100);
+        assertThat(leaders(live)).doesNotContain(live.cluster.id(limping));
+        machine.disk().heal();
+        live.simulation.network().delaySending(machine.address(), 0);
+        live.runUntil("it leads again", 20, () -> leaders(live).contains(live.cluster.id(limping)));
+        assertThat(live.checkedLabels("strict")).containsOnly("exact");
+    }
+
+    private static List<String> leaders(LiveCluster live) {
+        return live.status().streams().getFirst().partitions().stream()
+                .map(ClusterStatus.PartitionStatus::leader)
+                .toList();
     }
 
     private static LiveCluster warmCluster(int contact) {

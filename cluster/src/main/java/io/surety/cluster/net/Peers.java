@@ -2,6 +2,7 @@ package io.surety.cluster.net;
 
 import io.surety.cluster.api.NodeAddress;
 import io.surety.platform.Platform;
+import io.surety.platform.TypicalDelay;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.ByteReader;
 import java.util.ArrayList;
@@ -65,6 +66,7 @@ public final class Peers {
     private final List<Runnable> cutOffListeners = new ArrayList<>();
     private final Map<String, Long> pingedAtMs = new HashMap<>();
     private final Map<String, Long> answeredPingAtMs = new HashMap<>();
+    private final Map<String, TypicalDelay> roundTrips = new HashMap<>();
     private final Map<String, Spell> spells = new HashMap<>();
     private final Map<String, Long> probeUntilMs = new TreeMap<>();
     /** The watched nodes, each with the time at which it will have been silent for too long. */
@@ -78,6 +80,7 @@ public final class Peers {
     private boolean[] answeringByNumber = {};
     private volatile Set<String> answering = Set.of();
     private volatile long leaseEndMs = Hearsay.NEVER;
+    private long nearestRoundTripMs;
     private int pingsWithoutMajority = GRACE_PINGS;
 
     /** A cluster of no more than {@code fanOut} other nodes needs no hearsay. */
@@ -133,6 +136,11 @@ public final class Peers {
     /** The neighbours and spares that answer. Safe on any loop. */
     List<String> nearby() {
         return candidates.stream().filter(this::reachable).toList();
+    }
+
+    /** The usual round trip to the nearest neighbour. It is long only if this node's own link is slow, or it is far from all. */
+    long nearestRoundTripMs() {
+        return nearestRoundTripMs;
     }
 
     /** Whether this node was lately in touch with a majority of all nodes. Safe on any loop. */
@@ -222,6 +230,12 @@ public final class Peers {
                         Stream.concat(standby.stream(), candidates.stream()),
                         node -> isPeer(node) && reachable(node) && !watched.contains(node))
                 .forEach(node -> pings.send(node, hearsay.roster(), false));
+        roundTrips.keySet().retainAll(neighbours);
+        nearestRoundTripMs = roundTrips.entrySet().stream()
+                .filter(peer -> reachable(peer.getKey()))
+                .mapToLong(peer -> peer.getValue().ms())
+                .min()
+                .orElse(nearestRoundTripMs);
         clusterClock.update(self(), neighbours);
         setPingsWithoutMajority(hasMajority() ? 0 : Math.min(GRACE_PINGS, pingsWithoutMajority + 1));
         platform.mainLoop().schedule(PING_PERIOD_MS, this::tick);
@@ -294,6 +308,9 @@ public final class Peers {
         // The answer that opens a link is old through no fault of its node.
         long answeredAtMs = links.excuses(from) ? platform.clock().monotonicMs() : pong.askedAtMs();
         silentAtMs.computeIfPresent(from, (_, atMs) -> Math.max(atMs, answeredAtMs + REACHABLE_MS));
+        roundTrips
+                .computeIfAbsent(from, _ -> new TypicalDelay())
+                .add(platform.clock().monotonicMs() - answeredAtMs);
         links.answered(from);
         catalogLease.hear(pong.versions());
         if (showsContact(from, pong.askedAtMs())) {

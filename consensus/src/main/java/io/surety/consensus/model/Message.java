@@ -40,7 +40,14 @@ public sealed interface Message {
      * @param lagMs how long its disk or its machine keeps work waiting
      */
     record Pulse(
-            int term, long awaitedSequence, boolean busy, boolean current, boolean mayLead, boolean warm, long lagMs)
+            int term,
+            long awaitedSequence,
+            boolean busy,
+            boolean current,
+            boolean mayLead,
+            boolean warm,
+            long lagMs,
+            long slownessMs)
             implements Message {}
 
     /** Why a vote is asked for. */

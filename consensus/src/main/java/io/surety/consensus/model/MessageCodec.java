@@ -48,7 +48,8 @@ public final class MessageCodec {
                 out.putBoolean(m.current())
                         .putBoolean(m.mayLead())
                         .putBoolean(m.warm())
-                        .putVarint(m.lagMs());
+                        .putVarint(m.lagMs())
+                        .putVarint(m.slownessMs());
             }
             case VoteRequest m ->
                 m.last().write(out.putByte(5).putVarint(m.ballot().ordinal()));
@@ -84,6 +85,7 @@ public final class MessageCodec {
                         in.getBoolean(),
                         in.getBoolean(),
                         in.getBoolean(),
+                        in.getVarint(),
                         in.getVarint());
             case 5 ->
                 new VoteRequest(term, Ballot.values()[in.getCount(Ballot.values().length - 1)], Position.read(in));

@@ -70,6 +70,10 @@ final class FollowerLink {
         return pulse == null ? 0 : pulse.lagMs();
     }
 
+    long slownessMs() {
+        return pulse == null ? 0 : pulse.slownessMs();
+    }
+
     /** For how long it has answered promptly and kept up. */
     long steadyMs() {
         return seat.nowMs() - steadySinceMs;

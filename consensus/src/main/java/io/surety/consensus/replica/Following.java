@@ -85,7 +85,8 @@ final class Following {
                             hasCaughtUp(),
                             elections.mayStand(),
                             seat.host().warm().getAsBoolean(),
-                            seat.lagMs()));
+                            seat.lagMs(),
+                            seat.host().slownessMs()));
         }
     }
 

@@ -6,6 +6,7 @@ import io.surety.platform.HeapBudget;
 import io.surety.platform.Platform;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -25,6 +26,7 @@ public record Host(
         Predicate<String> isLost,
         BooleanSupplier mayLead,
         BooleanSupplier warm,
+        LongSupplier roundTripMs,
         IntSupplier groupCount) {
     /**
      * A group's unit of log on the heap. It holds six at most: two waiting, three past its snapshot and one behind it.
@@ -33,6 +35,11 @@ public record Host(
     long logBytes() {
         long unit = Math.clamp(platform.heapBytes() / 32 / Math.max(1, groupCount.getAsInt()), 2 << 20, 32 << 20);
         return Math.clamp(platform.heap().room(HeapBudget.Use.LOGS) / 4, 256 << 10, unit);
+    }
+
+    /** What this node's disk and network have lately added to each commit that it led, or would have. */
+    long slownessMs() {
+        return log.typicalLatencyMs() + roundTripMs.getAsLong();
     }
 
     public void deleteStored(String group) {

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +19,12 @@ final class Leadership {
     private static final int FIRST_CONTACT_MS = 500;
     /** A leader hands over when it has stalled for this much longer than twice what its followers take. */
     private static final int MAX_STALL_MS = 200;
+    /** A node limps if it is this much slower than twice another. It gets the lead back only at half of that. */
+    static final int LIMP_MS = 24;
+
+    /** Under overload the leader is always the slowest, so limping must not pass the lead round quickly. */
+    private static final int LEAST_TENURE_MS = 5_000;
+
     /** The longest that proposals wait for a successor to catch up, and then for it to stand. */
     private static final int HANDOVER_STEP_MS = 40;
 
@@ -105,6 +112,9 @@ final class Leadership {
             resign(voters, "it may not lead");
         } else if (othersWouldDoBetter(voters)) {
             resign(voters, "its disk or its machine has stalled");
+        } else if (seat.nowMs() - electedMs >= LEAST_TENURE_MS
+                && othersAre(voters, link -> seat.host().slownessMs() > LIMP_MS + 2 * link.slownessMs())) {
+            resign(voters, "its disk or its network is slow");
         } else if (successor != null && seat.nowMs() >= handoverDeadlineMs) {
             successor = null;
         }
@@ -141,9 +151,13 @@ final class Leadership {
 
     private boolean othersWouldDoBetter(List<FollowerLink> voters) {
         long toleratedLagMs = (seat.stalledMs() - MAX_STALL_MS) / 2;
-        List<FollowerLink> better = voters.stream()
-                .filter(link -> link.isResponsive() && link.lagMs() < toleratedLagMs)
-                .toList();
+        return othersAre(voters, link -> link.lagMs() < toleratedLagMs);
+    }
+
+    /** Whether a majority that could do without this replica passes a test. */
+    private boolean othersAre(List<FollowerLink> voters, Predicate<FollowerLink> test) {
+        List<FollowerLink> better =
+                voters.stream().filter(FollowerLink::isResponsive).filter(test).toList();
         return better.size() >= members.majority() && better.stream().anyMatch(FollowerLink::couldLead);
     }
 

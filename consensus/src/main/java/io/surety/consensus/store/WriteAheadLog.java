@@ -3,6 +3,7 @@ package io.surety.consensus.store;
 import io.surety.consensus.model.Entry;
 import io.surety.consensus.model.Vote;
 import io.surety.platform.Platform;
+import io.surety.platform.TypicalDelay;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +32,7 @@ public final class WriteAheadLog {
     /** Repeated at the start of every segment, so that no vote keeps an old one. */
     private final Map<String, Vote> votes = new TreeMap<>();
 
+    private final TypicalDelay typical = new TypicalDelay();
     private List<LogRecord> queued = new ArrayList<>();
     private List<Runnable> waiting = new ArrayList<>();
     private long segment;
@@ -119,6 +121,10 @@ public final class WriteAheadLog {
         return Math.max(stalledMs(), recent ? lastWriteMs : 0);
     }
 
+    public long typicalLatencyMs() {
+        return typical.ms();
+    }
+
     private void add(LogRecord record) {
         queued.add(record);
         if (!writing) {
@@ -168,6 +174,7 @@ public final class WriteAheadLog {
     private void written(List<Runnable> tasks) {
         lastWriteEndedMs = platform.clock().monotonicMs();
         lastWriteMs = lastWriteEndedMs - writeStartedMs;
+        typical.add(lastWriteMs);
         needed.headMap(segment).entrySet().removeIf(old -> {
             if (!old.getValue().isEmpty()) {
                 return false;

@@ -20,6 +20,7 @@ public final class SimulatedNetwork {
     private static final class Link {
         final long[] lastArrivalUs = new long[Lane.values().length];
         boolean cut;
+        long addedDelayMs;
         long idleAtUs;
         long openAtUs;
     }
@@ -77,6 +78,11 @@ public final class SimulatedNetwork {
         link(from, to).cut = false;
     }
 
+    /** Adds a delay to all that a machine sends. */
+    public void delaySending(String address, long ms) {
+        machines.keySet().forEach(to -> link(address, to).addedDelayMs = ms);
+    }
+
     /** Ends every cut. The conditions stay. */
     public void healAll() {
         links.values().forEach(link -> link.cut = false);
@@ -110,7 +116,8 @@ public final class SimulatedNetwork {
     }
 
     private long arrivalUs(Link link, Lane lane) {
-        long arrivalUs = events.nowUs() + random.nextLong(conditions.minDelayUs(), conditions.maxDelayUs() + 1);
+        long arrivalUs = events.usAfter(link.addedDelayMs)
+                + random.nextLong(conditions.minDelayUs(), conditions.maxDelayUs() + 1);
         if (happens(conditions.reordering())) {
             return arrivalUs + random.nextLong(REORDER_DELAYS * conditions.maxDelayUs() + 1);
         }
