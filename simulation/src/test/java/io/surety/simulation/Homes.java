@@ -12,6 +12,7 @@ import io.surety.sql.ManifestCompiler;
 import java.util.List;
 import java.util.function.LongBinaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import tools.jackson.databind.JsonNode;
 
 /** Homes of two plugs that send readings to a simulated cluster, for tests about what subscribers are told. */
@@ -71,18 +72,16 @@ final class Homes {
     /** Sends a reading for each plug of some homes, and returns their slide. */
     long send(long timeMs, long firstHome, int homes, LongBinaryOperator loadOf) {
         ReadingBatch batch = new ReadingBatch(route.schema(), homes * PLUGS);
-        for (long home = firstHome; home < firstHome + homes; home++) {
-            for (long plug = 0; plug < PLUGS; plug++) {
-                int row = batch.addRow();
-                long[] cells = {timeMs, home, plug, loadOf.applyAsLong(home, plug)};
-                IntStream.range(0, cells.length).forEach(column -> batch.longs(column)[row] = cells[column]);
-            }
-        }
-        for (ReadingBatch.Part part : route.split(batch)) {
-            var _ = cluster.gateway(0)
-                    .ingest(route.id(), part.partition(), part.readings().encode());
-        }
+        addTo(batch, timeMs, firstHome, homes, loadOf);
+        send(batch);
         return timeMs / 1000 + 1;
+    }
+
+    /** Sends all the homes' readings of a run of seconds at once. */
+    void sendSeconds(long first, int seconds) {
+        ReadingBatch batch = new ReadingBatch(route.schema(), seconds * count * PLUGS);
+        LongStream.range(first, first + seconds).forEach(second -> addTo(batch, second * 1000, 0, count, loads));
+        send(batch);
     }
 
     long now() {
@@ -124,6 +123,23 @@ final class Homes {
         List<JsonNode> results = Results.read(cluster, 0, task, query(from, until, ResultQuery.Rows.ALL));
         assertThat(results).hasSize((int) (until - from + 1));
         return results;
+    }
+
+    private static void addTo(ReadingBatch batch, long timeMs, long firstHome, int homes, LongBinaryOperator loadOf) {
+        for (long home = firstHome; home < firstHome + homes; home++) {
+            for (long plug = 0; plug < PLUGS; plug++) {
+                int row = batch.addRow();
+                long[] cells = {timeMs, home, plug, loadOf.applyAsLong(home, plug)};
+                IntStream.range(0, cells.length).forEach(column -> batch.longs(column)[row] = cells[column]);
+            }
+        }
+    }
+
+    private void send(ReadingBatch batch) {
+        for (ReadingBatch.Part part : route.split(batch)) {
+            var _ = cluster.gateway(0)
+                    .ingest(route.id(), part.partition(), part.readings().encode());
+        }
     }
 
     private void sendEverySecond() {

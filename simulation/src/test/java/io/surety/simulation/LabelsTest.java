@@ -3,7 +3,10 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.cluster.api.ClusterStatus;
+import io.surety.query.manifest.Manifest;
+import io.surety.sql.ManifestCompiler;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -33,6 +36,42 @@ class LabelsTest {
         assertThat(rows).isLessThan(550);
         assertThat(tolerant.at("/quality/coverage").asDouble()).isBetween(rows / 600.0 - 0.05, rows / 600.0 + 0.05);
         assertThat(tolerant.get("slide_readings").asInt()).isEqualTo(rows * Homes.PLUGS);
+    }
+
+    @Test
+    void theCeilingCoversMergingThePartitionsRowsOnAnyOneControlNode() {
+        Homes homes = new Homes(1, 9);
+        // The first stream is placed on the control nodes, so that nothing of the second is.
+        homes.simulation.await(homes.cluster
+                .gateway(0)
+                .apply(
+                        ManifestCompiler.compile(
+                                "streams: {first: {columns: {ts: TIMESTAMP, k: BIGINT}, time: ts, key: [k], lateness: 3s, partitions: 1}}",
+                                new Manifest(List.of(), List.of())),
+                        false));
+        homes.apply(", partitions: 1", Homes.task("t", SUMS + " ORDER BY s DESC LIMIT 3", ""));
+
+        homes.keepSending();
+        homes.run(15);
+        int controller = homes.indexOf(homes.cluster.status(0).controller());
+
+        long spared = stallWorkers(homes, controller);
+        assertThat(homes.results("t", spared - 2, spared + 2))
+                .noneMatch(result -> result.at("/quality/delayed").asBoolean());
+        long held = stallWorkers(homes, 0, 1, 2);
+        JsonNode quality = homes.results("t", held - 2, held - 2).getFirst().get("quality");
+        assertThat(quality.get("delayed").asBoolean()).isTrue();
+        assertThat(quality.get("cause").asString()).isEqualTo("waited for the partitions' rows to be merged");
+    }
+
+    /** Returns the second in which it began. */
+    private static long stallWorkers(Homes homes, int... nodes) {
+        long second = homes.now();
+        for (int node : nodes) {
+            IntStream.range(0, 2).forEach(worker -> homes.cluster.machine(node).stallWorker(worker, 3_000));
+        }
+        homes.run(10);
+        return second;
     }
 
     @Test

@@ -164,10 +164,7 @@ class SharedViewTest {
 
     @Test
     void readersOfHistoryGiveWayToTheTaskAndToLiveSubscribers() {
-        homes.cluster.machine(0).kill();
-        homes.cluster.machine(0).setHeapBytes(128 << 20);
-        homes.cluster.restart(0);
-        homes.cluster.awaitServing();
+        restartWithSmallHeap();
         long start = start(3_000, 20);
         Follower live = new Follower(null, CHANGES, 1, false);
         homes.run(1);
@@ -190,6 +187,25 @@ class SharedViewTest {
         assertThat(heap.usedBytes()).isLessThanOrEqualTo(heap.limitBytes());
         assertThat(live.lines).hasSize(lines + 5);
         assertThat(homes.status("t").state()).isEqualTo("running");
+    }
+
+    @Test
+    void subscribersWhoStopReadingAreDroppedBeforeTheirLinesFillTheHeap() {
+        restartWithSmallHeap();
+        homes.windowSeconds = 1;
+        start(8_000, 6);
+        Follower live = new Follower(null, ALL, 1, false);
+        Follower stalled = new Follower(null, ALL, 1, false);
+        stalled.paused = true;
+        homes.run(1);
+        HeapBudget heap = homes.cluster.gateway(0).heap();
+        heap.charge(HeapBudget.Use.REQUESTS, heap.limitBytes() - heap.usedBytes() - heap.limitBytes() / 12);
+        int lines = live.lines.size();
+        homes.run(30);
+
+        assertThat(stalled.subscription.join().dropped()).isCompleted();
+        assertThat(live.lines).hasSize(lines + 30);
+        assertThat(heap.usedBytes()).isLessThanOrEqualTo(heap.limitBytes());
     }
 
     @Test
@@ -241,6 +257,13 @@ class SharedViewTest {
                             homes.simulation.await(homes.cluster.gateway(0).subscribe("t", query)))
                     .hasStackTraceContaining("must be in epoch seconds, not milliseconds");
         }
+    }
+
+    private void restartWithSmallHeap() {
+        homes.cluster.machine(0).kill();
+        homes.cluster.machine(0).setHeapBytes(128 << 20);
+        homes.cluster.restart(0);
+        homes.cluster.awaitServing();
     }
 
     /** Returns the first slide that has readings. */

@@ -42,7 +42,7 @@ public final class FanIn {
         this.nextRows = rowsPoll("tree.next-rows", this::nextRows);
         this.storedRows = rowsPoll(
                 "tree.rows",
-                (topic, ask) -> reader.read(
+                (topic, ask) -> reader.readUnlessLarge(
                         FeedId.rows(topic.taskId(), ask.partition()), ask.after(), topic.limit(), topic.patienceMs()));
     }
 

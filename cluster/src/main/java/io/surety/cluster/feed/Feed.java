@@ -3,6 +3,7 @@ package io.surety.cluster.feed;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Waiters;
 import io.surety.platform.Loop;
+import io.surety.platform.Network;
 import io.surety.protocol.SuretyException;
 import io.surety.storage.SlideLog;
 import io.surety.storage.Span;
@@ -22,6 +23,7 @@ public final class Feed {
     public static final long MAX_HOLD_SLIDES = 3_600;
 
     private static final int MAX_READ_BYTES = 256 << 10;
+    private static final int MAX_WHOLE_VALUE_BYTES = Network.MAX_MESSAGE_BYTES / 4;
     private static final int SCRUB_BYTES = 128 << 10;
 
     /** The local operator that writes a feed, and those that read it from the disk. */
@@ -111,9 +113,18 @@ public final class Feed {
         });
     }
 
-    /** At least one slide of (after, through], once there is one. */
+    /** At least one slide of (after, through], once there is one, as far as {@link #withoutLargeValues} allows. */
     public CompletableFuture<Span> read(long after, long through) {
-        return whenPast(after, _ -> log().read(after, through, MAX_READ_BYTES));
+        return whenPast(after, _ -> withoutLargeValues(log().read(after, through, MAX_READ_BYTES)));
+    }
+
+    /** Ends a span before any value that must be fetched in pieces. That may leave it with no slide. */
+    public static Span withoutLargeValues(Span span) {
+        return span.items().stream()
+                .filter(item -> item.value().length > MAX_WHOLE_VALUE_BYTES)
+                .findFirst()
+                .map(large -> span.slice(span.after(), large.slide() - 1))
+                .orElse(span);
     }
 
     /**

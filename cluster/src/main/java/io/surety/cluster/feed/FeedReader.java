@@ -51,14 +51,29 @@ public final class FeedReader {
 
     /** At least one slide past {@code after}. Fails if no replica has one soon. */
     public CompletableFuture<Span> read(FeedId feed, long after, long through, long patienceMs) {
+        return orInPieces(feed, readUnlessLarge(feed, after, through, patienceMs));
+    }
+
+    /** The same, but with no slide if the next value is too large for one message. */
+    public CompletableFuture<Span> readUnlessLarge(FeedId feed, long after, long through, long patienceMs) {
         return links.rpc()
                 .askAny(directory.replicas(feed), patienceMs, READ, new Request(feed, after, through))
                 .thenApply(Answer::value);
     }
 
-    /** The slides past {@code after}, from one node. */
+    /** The slides past {@code after}, from one node if they fit a message. */
     public CompletableFuture<Span> readFrom(String node, FeedId feed, long after) {
-        return links.rpc().call(node, READ, new Request(feed, after, Long.MAX_VALUE));
+        return orInPieces(feed, links.rpc().call(node, READ, new Request(feed, after, Long.MAX_VALUE)));
+    }
+
+    /** Fetches the large value at which a read has stopped, if it has. */
+    public CompletableFuture<Span> orInPieces(FeedId feed, CompletableFuture<Span> read) {
+        return read.thenCompose(span -> span.through() > span.after()
+                ? read
+                : Copying.fetch(
+                        links,
+                        directory.replicas(feed),
+                        new Copying.First(new Request(feed, span.after(), span.after() + 1), true)));
     }
 
     /**

@@ -164,7 +164,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
 
     /** The next rows, for a reader who has all up to a slide. */
     CompletableFuture<Span> follow(long after, long limit) {
-        return next(after, limit, changes -> changes, () -> rows.read(after, limit));
+        return next(after, limit, Feed::withoutLargeValues, () -> rows.read(after, limit));
     }
 
     private <T> CompletableFuture<T> next(

@@ -42,7 +42,8 @@ final class Gathers {
                         unwanted.remove(task.entry().id());
                         TaskGather gather = gathers.computeIfAbsent(task.entry().id(), _ -> start(task.entry()));
                         gather.loop()
-                                .execute(() -> gather.keepUpWith(task.results().safe()));
+                                .execute(() -> gather.keepUpWith(
+                                        task.results().safe(), task.entry().priority()));
                     });
         }
         for (long id : unwanted) {

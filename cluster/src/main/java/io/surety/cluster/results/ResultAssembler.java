@@ -16,20 +16,20 @@ import java.util.Objects;
 final class ResultAssembler {
     private final TaskEntry task;
     private final boolean readsRows;
-    private final RowView view;
+
     private final TaskRows rows;
     private FeedCursor headers;
 
     ResultAssembler(TaskFeeds feeds, TaskEntry task, HashRange share, boolean readsRows) {
         this.task = task;
         this.readsRows = readsRows;
-        this.view = new RowView(task.plan(), share);
-        this.rows = new TaskRows(feeds, task, share, view);
+
+        this.rows = new TaskRows(feeds, task, share);
         this.headers = feeds.cursor(FeedId.results(task.id()), task.start());
     }
 
     RowView view() {
-        return view;
+        return rows.view();
     }
 
     /** No result before this slide can be made any more. */
@@ -55,6 +55,7 @@ final class ResultAssembler {
 
     /** Publishes a result that needs no more reads. Throws if the query fails there; later ones can still be made. */
     ResultLines make(long windowEnd) {
+        RowView view = view();
         ResultHeader header = header();
         Globals globals = rows.globalsAt(windowEnd);
         String failure = view.settle(windowEnd, globals, header.failure());

@@ -75,7 +75,7 @@ final class TaskFeeds {
     private CompletableFuture<Span> read(FeedId feed, long after, long patienceMs) {
         if (feed.kind() == FeedId.Kind.ROWS) {
             Poller<Span> rows = patienceMs == FeedReader.PATIENCE_FOR_NEW_MS ? nextRows : storedRows;
-            return rows.ask(new PartitionPoll.Ask(feed.part(), after));
+            return services.feeds().reader().orInPieces(feed, rows.ask(new PartitionPoll.Ask(feed.part(), after)));
         }
         return services.fanIn().decisions().readForSubscriber(feed, after, patienceMs);
     }

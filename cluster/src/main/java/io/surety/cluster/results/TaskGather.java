@@ -6,16 +6,18 @@ import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.dataflow.FailedSlides;
 import io.surety.cluster.dataflow.GatherCalls;
 import io.surety.cluster.dataflow.NodeServices;
+import io.surety.cluster.dataflow.OperatorHeap;
 import io.surety.cluster.feed.Feed;
 import io.surety.cluster.net.Nudge;
 import io.surety.cluster.net.Waiters;
-import io.surety.operators.rows.RowView;
 import io.surety.platform.Loop;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.SuretyException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a gather that spans partitions before each of its results is decided. So the ceiling covers it, and the header can
@@ -29,8 +31,7 @@ final class TaskGather {
     private final TaskEntry task;
     private final Nudge work;
     private final Waiters waiters;
-    private final RowView view;
-    private final TaskRows rows;
+    private final OperatorHeap.Part heap;
     private final List<FailedSlides> failures = new ArrayList<>();
 
     /** Failures are known in (decided, through]. */
@@ -41,6 +42,7 @@ final class TaskGather {
     /** Every partition has its rows up to here. */
     private long wanted;
 
+    private @Nullable TaskRows rows;
     private boolean stopped;
 
     TaskGather(NodeServices services, Loop loop, TaskEntry task) {
@@ -49,8 +51,7 @@ final class TaskGather {
         this.task = task;
         this.work = new Nudge(loop, this::work);
         this.waiters = new Waiters(loop);
-        this.view = new RowView(task.plan(), HashRange.ALL);
-        this.rows = new TaskRows(new TaskFeeds(services, loop, task.id(), work), task, HashRange.ALL, view);
+        this.heap = services.operatorHeap().join(task.id() + " gather", loop, work);
         this.decided = task.start();
         this.through = decided;
         this.wanted = decided;
@@ -61,7 +62,8 @@ final class TaskGather {
     }
 
     /** A copy that is behind goes straight to the newest decided result, to be ready for the next. */
-    void keepUpWith(long newlyDecided) {
+    void keepUpWith(long newlyDecided, int priority) {
+        heap.describe("the merged rows of " + task.name(), priority);
         decided = Math.max(decided, newlyDecided);
         failures.removeIf(run -> run.through() <= decided);
         through = Math.max(through, task.resultThrough(decided) - 1);
@@ -77,6 +79,9 @@ final class TaskGather {
             if (stopped || after < decided) {
                 throw SuretyException.unavailable("this node has moved on");
             }
+            if (through <= after && heap.isStopped()) {
+                throw SuretyException.unavailable(heap.shortage());
+            }
             return through <= after
                     ? null
                     : new GatherCalls.Gathered(
@@ -89,6 +94,8 @@ final class TaskGather {
 
     void stop() {
         stopped = true;
+        rows = null;
+        heap.leave();
         waiters.wake();
     }
 
@@ -97,27 +104,39 @@ final class TaskGather {
         if (stopped || stream == null) {
             return;
         }
+        if (!heap.isStopped()) {
+            rows = Objects.requireNonNullElseGet(
+                    rows, () -> new TaskRows(new TaskFeeds(services, loop, task.id(), work), task, HashRange.ALL));
+            advance(rows, stream);
+        }
+        if (rows != null && !heap.hold(rows.heapBytes())) {
+            rows = null;
+            heap.hold(0);
+        }
+        waiters.wake();
+    }
+
+    private void advance(TaskRows input, StreamEntry stream) {
         long windowEnd = task.resultAfter(through);
         List<PartitionEntry> owners = stream.ownersOf(windowEnd);
         try {
             if (windowEnd > wanted) {
                 through = Math.max(through, wanted);
-                rows.readAhead(windowEnd);
-            } else if (!owners.isEmpty() && rows.read(windowEnd, owners, _ -> false)) {
-                settle(windowEnd);
+                input.readAhead(windowEnd);
+            } else if (!owners.isEmpty() && input.read(windowEnd, owners, _ -> false)) {
+                settle(input, windowEnd);
                 work.run();
             }
         } catch (SuretyException outOfReach) {
             loop.schedule(RETRY_DELAY_MS, work);
         }
-        waiters.wake();
     }
 
-    private void settle(long windowEnd) {
-        String failure = view.settle(windowEnd, rows.globalsAt(windowEnd), null);
+    private void settle(TaskRows input, long windowEnd) {
+        String failure = input.view().settle(windowEnd, input.globalsAt(windowEnd), null);
 
         // With no rows, nothing differs until some come. That makes idle years cheap.
-        through = view.hasNoInput() ? Math.clamp(rows.nextPossibleItem() - 1, windowEnd, wanted) : windowEnd;
+        through = input.view().hasNoInput() ? Math.clamp(input.nextPossibleItem() - 1, windowEnd, wanted) : windowEnd;
         if (failure != null) {
             new FailedSlides(task.resultThrough(windowEnd - 1), through, failure).appendTo(failures);
         }

@@ -31,12 +31,16 @@ final class TaskRows {
     private long rowsAt = Long.MIN_VALUE;
     private long preparedFor = Long.MIN_VALUE;
 
-    TaskRows(TaskFeeds feeds, TaskEntry task, HashRange share, RowView view) {
+    TaskRows(TaskFeeds feeds, TaskEntry task, HashRange share) {
         this.feeds = feeds;
         this.task = task;
         this.share = share;
-        this.view = view;
+        this.view = new RowView(task.plan(), share);
         this.globals = feeds.cursor(FeedId.globals(task.id()), task.start());
+    }
+
+    RowView view() {
+        return view;
     }
 
     /** No result before this slide can be read any more. */

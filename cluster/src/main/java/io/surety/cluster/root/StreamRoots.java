@@ -9,6 +9,7 @@ import io.surety.cluster.dataflow.NodeServices;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -58,8 +59,11 @@ final class StreamRoots {
 
     void advance() {
         roots.values().forEach(TaskRoot::advance);
-        users.forEach((found, using) -> found.consumedThrough(
-                using.stream().mapToLong(TaskRoot::globalsThrough).min().orElseThrow()));
+        users.forEach((found, using) -> {
+            LongSummaryStatistics decided =
+                    using.stream().mapToLong(TaskRoot::globalsThrough).summaryStatistics();
+            found.consumedThrough(decided.getMin(), decided.getMax());
+        });
     }
 
     void stop() {

@@ -9,6 +9,7 @@ import io.surety.cluster.net.Answer;
 import io.surety.cluster.net.Async;
 import io.surety.operators.counts.RankBounds;
 import io.surety.operators.counts.WindowTotal;
+import io.surety.platform.HeapBudget;
 import io.surety.platform.Loop;
 import io.surety.protocol.SuretyException;
 import java.math.BigDecimal;
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class WindowSeries {
     private static final int MAX_SUMMARIES_AHEAD = 8_192;
+    private static final long SUMMARY_BYTES = 320;
+    private static final long QUANTILE_BYTES = 112;
     private static final long RANK_PATIENCE_MS = 40;
 
     private final NodeServices services;
@@ -48,6 +51,7 @@ final class WindowSeries {
     private List<CompletableFuture<Answer<RangeCalls.Totals>>> asked = List.of();
     private long through = Long.MIN_VALUE;
     private long consumed = Long.MIN_VALUE;
+    private long chargedBytes;
     private long progressedAtMs;
     private boolean busy;
     private boolean stopped;
@@ -99,14 +103,15 @@ final class WindowSeries {
         return Objects.requireNonNullElse(summaries.higherKey(slide), Long.MAX_VALUE);
     }
 
-    /** Forgets what every task has decided, and looks further ahead if there is room. */
-    void consumedThrough(long slide) {
+    /** Forgets what every task has decided, up to {@code slide}, and looks further ahead if there is room. */
+    void consumedThrough(long slide, long byQuickest) {
         Long oldestNeeded = summaries.floorKey(slide + 1);
         if (oldestNeeded != null) {
             summaries.headMap(oldestNeeded).clear();
         }
         consumed = slide;
-        if (!busy && summaries.size() < MAX_SUMMARIES_AHEAD) {
+        charge(stopped ? 0 : Math.max(0, summaries.size() - MAX_SUMMARIES_AHEAD));
+        if (!busy && hasRoom(byQuickest)) {
             busy = true;
             Async.insist(loop, () -> !stopped, this::nextBatch, batch -> {
                 summaries.putAll(batch.summaries);
@@ -131,6 +136,24 @@ final class WindowSeries {
 
     void stop() {
         stopped = true;
+        charge(0);
+    }
+
+    /** A task that is stuck on another window has its summaries kept for it while the others go on, heap permitting. */
+    private boolean hasRoom(long consumedByQuickest) {
+        return summaries.size() < MAX_SUMMARIES_AHEAD
+                || (summaries.tailMap(consumedByQuickest).size() < MAX_SUMMARIES_AHEAD
+                        && heap().admits(0, Integer.MIN_VALUE));
+    }
+
+    private void charge(int kept) {
+        long bytes = kept * (SUMMARY_BYTES + QUANTILE_BYTES * quantiles.size());
+        heap().charge(HeapBudget.Use.TASKS, bytes - chargedBytes);
+        chargedBytes = bytes;
+    }
+
+    private HeapBudget heap() {
+        return services.links().platform().heap();
     }
 
     private CompletableFuture<Batch> nextBatch() {
