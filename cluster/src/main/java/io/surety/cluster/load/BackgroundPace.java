@@ -1,6 +1,8 @@
 package io.surety.cluster.load;
 
 import io.surety.platform.Clock;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.DoubleAdder;
 
 /**
  * A node's one allowance for work that no result waits for: copies of history, imports and the loading of new replicas.
@@ -22,34 +24,34 @@ public final class BackgroundPace {
 
     private final Clock clock;
     private final int cores;
-    private double spareShare = MOST_BUSY / 2;
-    private double computedMs;
-    private double paidUpAtMs = Double.NEGATIVE_INFINITY;
-    private long stopEndsAtMs = Long.MIN_VALUE;
+    private final DoubleAdder computedMs = new DoubleAdder();
+    private final AtomicLong paidUpAtUs;
+    private volatile double spareShare = MOST_BUSY / 2;
+    private volatile long stopEndsAtMs = Long.MIN_VALUE;
     private boolean ceilingNear;
 
     public BackgroundPace(Clock clock, int cores) {
         this.clock = clock;
         this.cores = cores;
+        this.paidUpAtUs = new AtomicLong(Long.MIN_VALUE / 2);
     }
 
-    /** Takes in the CPU time that the whole process has used in a period, background work included. */
-    synchronized void measured(double processMs, double periodMs) {
-        spareShare = MOST_BUSY - Math.max(0, processMs - computedMs) / periodMs / cores;
-        computedMs = 0;
+    /** Takes in the CPU time that the whole process has used in a period, background work included. Called on the main loop. */
+    void measured(double processMs, double periodMs) {
+        spareShare = MOST_BUSY - Math.max(0, processMs - computedMs.sumThenReset()) / periodMs / cores;
     }
 
-    /** Takes in whether some task's results are coming near their ceiling. */
-    public synchronized void setCeilingNear(boolean near) {
-        if (near && !ceilingNear) {
-            stopEndsAtMs = clock.monotonicMs() + LONGEST_STOP_MS;
+    /** Takes in whether some task's results are coming near their ceiling. Called on the main loop. */
+    public void setCeilingNear(boolean near) {
+        if (near != ceilingNear) {
+            ceilingNear = near;
+            stopEndsAtMs = near ? clock.monotonicMs() + LONGEST_STOP_MS : Long.MIN_VALUE;
         }
-        ceilingNear = near;
     }
 
     /** How long to rest after computing for so long. */
-    public synchronized long restAfterComputing(double cpuMs) {
-        computedMs += cpuMs;
+    public long restAfterComputing(double cpuMs) {
+        computedMs.add(cpuMs);
         return restAfter(cpuMs);
     }
 
@@ -59,15 +61,17 @@ public final class BackgroundPace {
     }
 
     /** How long to rest after a step of which only the duration is known. */
-    public synchronized long restAfter(double workMs) {
+    public long restAfter(double workMs) {
         long nowMs = clock.monotonicMs();
-        double share = ceilingNear && nowMs < stopEndsAtMs ? LEAST_SHARE : Math.max(LEAST_SHARE, spareShare);
-        paidUpAtMs = Math.max(paidUpAtMs, nowMs - workMs) + workMs / (share * cores);
+        double share = nowMs < stopEndsAtMs ? LEAST_SHARE : Math.max(LEAST_SHARE, spareShare);
+        long beganAtUs = nowMs * 1000 - Math.round(workMs * 1000);
+        long priceUs = Math.round(workMs * 1000 / (share * cores));
+        paidUpAtUs.updateAndGet(atUs -> Math.max(atUs, beganAtUs) + priceUs);
         return backlogMs();
     }
 
     /** How long the work done so far has yet to be rested for. */
-    public synchronized long backlogMs() {
-        return (long) Math.max(0, paidUpAtMs - clock.monotonicMs());
+    public long backlogMs() {
+        return Math.max(0, Math.floorDiv(paidUpAtUs.get(), 1000) - clock.monotonicMs());
     }
 }
