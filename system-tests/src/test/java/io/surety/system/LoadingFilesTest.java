@@ -42,20 +42,23 @@ class LoadingFilesTest {
         Files.writeString(dir.resolve("a.csv"), "ts;load\n1800005400;1,5\n1800003600;1\n1800001800;1\n1800000000;1\n");
         Files.writeString(dir.resolve("b.csv"), "ts,load\n1800000010,10\n1800000,7\n1800003610,20\n");
         try (Site site = RealCluster.start(dir)) {
-            site.api().apply(MANIFEST, false);
-            assertThat(run(site, LOAD))
-                    .startsWith("6 saved, 0 duplicate, 1 refused")
-                    .contains("1 late, first at b.csv line 3: ts: 1970-01-21", "time_unit is s");
-            assertThat(run(site, "results hourly --from 1800003600 --until 1800007200 --format csv")
-                            .lines())
-                    .endsWith("1800003600,12.000,exact,0,1", "1800007200,22.500,exact,0,1");
+            loadNewStream(site);
             assertThat(run(site, LOAD)).startsWith("0 saved, 6 duplicate, 1 refused");
 
             site.api().delete("/v1/tasks/hourly");
             site.api().delete("/v1/streams/s");
-            site.api().apply(MANIFEST, false);
-            assertThat(run(site, LOAD)).startsWith("6 saved, 0 duplicate, 1 refused");
+            loadNewStream(site);
         }
+    }
+
+    /** A row that was resent during an election may be reported as a duplicate, so the results show what counted. */
+    private void loadNewStream(Site site) throws IOException, InterruptedException {
+        site.api().apply(MANIFEST, false);
+        assertThat(run(site, LOAD))
+                .contains(", 1 refused", "1 late, first at b.csv line 3: ts: 1970-01-21", "time_unit is s");
+        assertThat(run(site, "results hourly --from 1800003600 --until 1800007200 --format csv")
+                        .lines())
+                .endsWith("1800003600,12.000,exact,0,1", "1800007200,22.500,exact,0,1");
     }
 
     private String run(Site site, String arguments) throws IOException {
