@@ -148,6 +148,31 @@ class SmallHeapTest {
         live.cluster.awaitServing();
         live.forgetClosedSlides();
 
+        floodUntilRefused();
+        live.run(10);
+        for (int node = 0; node < 3; node++) {
+            HeapBudget heap = live.cluster.gateway(node).heap();
+            assertThat(heap.usedBytes()).isLessThan(heap.limitBytes());
+        }
+        assertThat(live.checkedLabels("outliers")).containsOnly("exact");
+        assertThat(live.refused()).isZero();
+    }
+
+    @Test
+    void aSmallStreamIsSavedThoughAnotherHoldsAllTheRoom() {
+        createMeters("");
+        advanceTo(0);
+        floodUntilRefused();
+        restartAllWithHeap(48 << 20);
+        live.run(10);
+
+        int refusedDuringRestart = live.refused();
+        live.run(20);
+        assertThat(live.cluster.gateway(0).heap().room(HeapBudget.Use.READINGS)).isZero();
+        assertThat(live.refused()).isEqualTo(refusedDuringRestart);
+    }
+
+    private void floodUntilRefused() {
         assertThatThrownBy(() -> {
                     for (int batch = 0; batch < 100; batch++) {
                         long first = batch / 10 * 5_000L;
@@ -156,13 +181,6 @@ class SmallHeapTest {
                     }
                 })
                 .hasStackTraceContaining("give the nodes more memory");
-        live.run(10);
-        for (int node = 0; node < 3; node++) {
-            HeapBudget heap = live.cluster.gateway(node).heap();
-            assertThat(heap.usedBytes()).isLessThan(heap.limitBytes());
-        }
-        assertThat(live.checkedLabels("outliers")).containsOnly("exact");
-        assertThat(live.refused()).isZero();
     }
 
     private void assertOnlyItWaits(String task) {

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -27,6 +28,9 @@ public final class PartitionHeap {
 
     /** Keys are counted with what their tasks will need. They may take this share of the budget. */
     private static final double KEYS_SHARE = 0.6;
+
+    /** Shared out equally, and never refused, since a stream with a manual clock may hold all the rest for ever. */
+    private static final double FLOOR_SHARE = 0.1;
 
     private static final long TICK_MS = 250;
 
@@ -45,16 +49,24 @@ public final class PartitionHeap {
         Amount least(Amount other) {
             return new Amount(Math.min(bytes, other.bytes), Math.min(keyBytes, other.keyBytes));
         }
+
+        Amount atLeast(long floor) {
+            return new Amount(Math.max(bytes, floor), Math.max(keyBytes, floor));
+        }
     }
 
-    record Warning(String node, Amount free) {}
+    /** What a node has left for its partitions, and what each may hold regardless. */
+    record Spare(Amount free, long floorBytes) {}
 
-    private record Heard(Amount free, long untilMs) {}
+    record Warning(String node, Spare spare) {}
+
+    private record Heard(Spare spare, long untilMs) {}
 
     private final Links links;
     private final ControlView control;
     private final HeapBudget budget;
     private final AtomicLong keyBytes = new AtomicLong();
+    private final AtomicInteger accounts = new AtomicInteger();
     private final Map<String, Heard> warnings = new ConcurrentHashMap<>();
     private long peakBytes;
 
@@ -64,7 +76,7 @@ public final class PartitionHeap {
         this.control = control;
         this.budget = links.platform().heap();
         links.rpc().serve(WARN, warning -> {
-            warnings.put(warning.node, new Heard(warning.free, nowMs() + WARNING_LASTS_MS));
+            warnings.put(warning.node, new Heard(warning.spare, nowMs() + WARNING_LASTS_MS));
             return CompletableFuture.completedFuture(true);
         });
         links.platform().mainLoop().schedule(TICK_MS, this::tick);
@@ -74,6 +86,15 @@ public final class PartitionHeap {
     public final class Account {
         private Amount held = Amount.NONE;
 
+        public Account() {
+            accounts.incrementAndGet();
+        }
+
+        public void close() {
+            hold(Amount.NONE);
+            accounts.decrementAndGet();
+        }
+
         public void hold(Amount amount) {
             budget.charge(HeapBudget.Use.READINGS, amount.bytes - held.bytes);
             keyBytes.addAndGet(amount.keyBytes - held.keyBytes);
@@ -82,26 +103,29 @@ public final class PartitionHeap {
 
         /** The most that the partition may hold now, given the nodes that it is on. */
         public Amount allowance(Collection<String> hosts) {
-            Amount here = free();
-            Amount most = grownBy(here, 1);
+            Amount most = grownBy(spare(), 1);
             for (String host : hosts) {
                 Heard heard = warnings.get(host);
                 if (heard != null && heard.untilMs > nowMs()) {
                     // Other leaders have the same news, and do not see what this one takes.
-                    most = most.least(grownBy(heard.free, TIMES_FREE));
+                    most = most.least(grownBy(heard.spare, TIMES_FREE));
                 }
             }
             return most;
         }
 
-        private Amount grownBy(Amount free, int takers) {
+        private Amount grownBy(Spare spare, int takers) {
+            Amount free = spare.free;
             return new Amount(held.bytes + free.bytes / takers, held.keyBytes + free.keyBytes / takers)
-                    .least(new Amount(TIMES_FREE * free.bytes, TIMES_FREE * free.keyBytes));
+                    .least(new Amount(TIMES_FREE * free.bytes, TIMES_FREE * free.keyBytes))
+                    .atLeast(spare.floorBytes);
         }
     }
 
-    private Amount free() {
-        return new Amount(budget.room(HeapBudget.Use.READINGS), Math.max(0, mostKeyBytes() - keyBytes.get()));
+    private Spare spare() {
+        return new Spare(
+                new Amount(budget.room(HeapBudget.Use.READINGS), Math.max(0, mostKeyBytes() - keyBytes.get())),
+                (long) (FLOOR_SHARE * budget.limitBytes()) / Math.max(1, accounts.get()));
     }
 
     private long mostKeyBytes() {
@@ -116,9 +140,10 @@ public final class PartitionHeap {
     }
 
     private void warnIfShort() {
-        Amount free = free();
+        Spare spare = spare();
+        Amount free = spare.free;
         if (free.bytes < budget.mostForIngest() / 2 || free.keyBytes < mostKeyBytes() / 2) {
-            Warning warning = new Warning(links.self(), free);
+            Warning warning = new Warning(links.self(), spare);
             control.map().startedStreams().stream()
                     .flatMap(stream -> stream.partitions().stream())
                     .map(partition -> partition.placement().hosts())

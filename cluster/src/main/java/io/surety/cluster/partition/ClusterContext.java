@@ -94,6 +94,10 @@ final class ClusterContext implements PartitionContext {
         heap.hold(new PartitionHeap.Amount(bytes, (long) keys * bytesPerKey));
     }
 
+    void close() {
+        heap.close();
+    }
+
     private void followMap() {
         ClusterMap map = state.map();
         if (followedVersion == map.version()) {

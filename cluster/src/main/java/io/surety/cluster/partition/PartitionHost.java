@@ -292,7 +292,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         headStart.stop();
         handover.stop();
         partition.stop();
-        context.hold(0, 0);
+        context.close();
         producers.values().forEach(RowProducer::delete);
         producers.clear();
         blocks.delete();
