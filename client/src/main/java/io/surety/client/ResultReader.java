@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.HttpsURLConnection;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps one connection to some node open, and feeds its lines to the sequence. */
 final class ResultReader implements Runnable {
@@ -53,7 +54,7 @@ final class ResultReader implements Runnable {
             }
             for (URI node = sequence.swapNode(null); !sequence.ended(); node = sequence.swapNode(node)) {
                 try {
-                    follow(node);
+                    resume(node);
                 } catch (IOException e) {
                     failed(HttpFailures.unreachable(node, e));
                 } catch (SuretyException e) {
@@ -74,9 +75,25 @@ final class ResultReader implements Runnable {
         pauseMs = Math.clamp(2 * pauseMs, 10, MOST_PAUSE_MS);
     }
 
-    private void follow(URI node) throws IOException, InterruptedException {
+    /** Changes go on from the last result that was had, whose line is dropped. Only then can a node say what it withholds. */
+    private void resume(URI node) throws IOException, InterruptedException {
+        Long last = query.rows() == Results.RowMode.CHANGES ? sequence.last() : null;
+        if (last != null) {
+            try {
+                follow(node, last);
+                return;
+            } catch (SuretyException e) {
+                if (e.code() != ErrorCode.GONE) {
+                    throw e;
+                }
+            }
+        }
+        follow(node, sequence.next());
+    }
+
+    private void follow(URI node, @Nullable Long from) throws IOException, InterruptedException {
         HttpURLConnection http =
-                (HttpURLConnection) query.uri(node, sequence.next()).toURL().openConnection(Proxy.NO_PROXY);
+                (HttpURLConnection) query.uri(node, from).toURL().openConnection(Proxy.NO_PROXY);
         if (http instanceof HttpsURLConnection https) {
             query.credentials().tls().ifPresent(tls -> {
                 https.setSSLSocketFactory(tls.getSocketFactory());
@@ -115,10 +132,15 @@ final class ResultReader implements Runnable {
                 }
                 boolean whole =
                         query.rows() == Results.RowMode.ALL || (first && query.rows() == Results.RowMode.CHANGES);
-                sequence.offer(new Results.Line(Long.parseLong(result.group(1)), json, whole, Instant.now()));
+                long windowEnd = Long.parseLong(result.group(1));
+                boolean isNew = !Objects.equals(sequence.last(), windowEnd);
+                sequence.offer(new Results.Line(windowEnd, json, whole, Instant.now()));
+                // The line that a connection goes on from shows no progress.
+                if (!first || isNew) {
+                    fruitlessWaits = 0;
+                    pauseMs = 0;
+                }
                 first = false;
-                fruitlessWaits = 0;
-                pauseMs = 0;
                 deadlineNs = System.nanoTime() + patience().toNanos();
             } else if (System.nanoTime() - deadlineNs > 0) {
                 fruitlessWaits++;

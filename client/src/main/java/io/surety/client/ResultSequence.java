@@ -19,6 +19,7 @@ final class ResultSequence {
     private final ArrayDeque<URI> freeNodes;
     private final ArrayDeque<Results.Line> unread = new ArrayDeque<>();
     private @Nullable Long next;
+    private @Nullable Long last;
     private long count;
     private long servedNs = System.nanoTime();
     private boolean ended;
@@ -56,6 +57,11 @@ final class ResultSequence {
         return next;
     }
 
+    /** The window_end of the last line that was taken in; null before the first. */
+    synchronized @Nullable Long last() {
+        return last;
+    }
+
     /** Two connections that each start at their node's newest result could leave a gap, so a spare waits for the first. */
     synchronized void awaitStart() throws InterruptedException {
         while (next == null && !ended) {
@@ -69,7 +75,8 @@ final class ResultSequence {
         }
         if (!ended && isNew(line)) {
             unread.add(line);
-            next = line.windowEnd() + query.step();
+            last = line.windowEnd();
+            next = last + query.step();
             ended = ++count == query.limit() || next > query.until();
             notifyAll();
         }

@@ -20,8 +20,9 @@ public final class Results implements AutoCloseable {
     /**
      * One result.
      *
-     * @param whole whether it has every row. With {@link RowMode#CHANGES} that is so for the first line of each new
-     *     connection: forget the rows that you hold before applying it.
+     * @param whole whether it has every row. With {@link RowMode#CHANGES} that is so for the first line, and after a change of
+     *     nodes if the line before is no longer retained: forget the rows that you hold before applying it. Other lines name
+     *     the keys that are {@code removed}, and those of them that are only {@code withheld}.
      * @param received when its last byte arrived
      */
     public record Line(long windowEnd, String json, boolean whole, Instant received) {}

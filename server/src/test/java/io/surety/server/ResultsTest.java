@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.client.Results;
+import io.surety.cluster.api.ResultsGoneException;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import java.io.IOException;
@@ -56,7 +57,20 @@ class ResultsTest {
             cluster.http.get(1).close();
             lines.addAll(readAll(results));
             assertThat(lines).extracting(Results.Line::windowEnd).containsExactly(100L, 102L, 104L, 106L, 108L);
-            assertThat(lines).extracting(Results.Line::whole).containsExactly(true, false, true, true, false);
+            assertThat(lines).extracting(Results.Line::whole).containsExactly(true, false, false, false, false);
+        }
+    }
+
+    @Test
+    void asksForTheNextResultWholeIfTheLastIsGone() throws Exception {
+        cluster.gateways.get(0).newest = 102;
+        cluster.gateways.get(0).afterNewest = CompletableFuture.failedFuture(SuretyException.unavailable("cut off"));
+        cluster.gateways.get(1).newest = 0;
+        cluster.gateways.get(1).afterNewest = CompletableFuture.failedFuture(new ResultsGoneException(200));
+        try (Results results =
+                Results.of(cluster.urls(), "t").rows(Results.RowMode.CHANGES).open()) {
+            assertThatThrownBy(() -> readAll(results)).hasMessageContaining("before 200");
+            assertThat(cluster.gateways.get(1).query.from()).isEqualTo(103);
         }
     }
 
