@@ -52,8 +52,9 @@ final class Gathers {
         }
     }
 
+    /** Loops are taken from the other end than subscribers take them, so that a task's two copies run side by side. */
     private TaskGather start(TaskEntry task) {
         return new TaskGather(
-                services, services.links().platform().subscriberLoop(started++ & Integer.MAX_VALUE), task);
+                services, services.links().platform().subscriberLoop(--started & Integer.MAX_VALUE), task);
     }
 }
