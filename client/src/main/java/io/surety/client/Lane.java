@@ -3,7 +3,6 @@ package io.surety.client;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
-import io.surety.protocol.Verdict;
 import io.surety.protocol.merge.MergedBatch;
 import io.surety.protocol.wire.Message;
 import java.time.Duration;
@@ -185,8 +184,8 @@ final class Lane {
             flights.remove(flight);
             backoffNs = 0;
             windowRows += flight.batch.size();
-            if (flight.atLarge > 1 && judged.verdicts().count(Verdict.FUTURE) > 0) {
-                outbox.completeExceptFuture(flight.batch, judged.verdicts());
+            if (flight.atLarge > 1) {
+                outbox.completeAfterResend(flight.batch, judged.verdicts());
             } else {
                 outbox.complete(flight.batch, judged.verdicts());
             }

@@ -6,7 +6,6 @@ import io.surety.protocol.Routing;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
-import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.protocol.merge.MergedBatch;
 import io.surety.protocol.merge.Send;
@@ -25,6 +24,11 @@ import org.jspecify.annotations.Nullable;
 final class Outbox {
     /** A batch of this many rows is worth a log entry of its own. */
     private static final int PROMPT_ROWS = 1 << 15;
+
+    private static final String AHEAD =
+            "a reading is too far ahead of the clock, but an unanswered attempt might still save it later";
+    private static final String FORGOTTEN =
+            "a reading is older than the stream remembers, so it is unknown whether an unanswered attempt saved it";
 
     private final StreamSchema schema;
     private final Executor callbacks;
@@ -133,12 +137,14 @@ final class Outbox {
         finish(batch, () -> batch.complete(verdicts));
     }
 
-    /** Completes a batch that has another attempt at large. Of all refusals, only `future` can lapse and let it save a row. */
-    void completeExceptFuture(MergedBatch batch, Verdicts verdicts) {
-        SuretyException unknown = SuretyException.unavailable(
-                "a reading is too far ahead of the clock, but an unanswered attempt might still save it later");
+    /** Completes a batch that has another attempt at large, except for the sends whose refused rows that may have saved. */
+    void completeAfterResend(MergedBatch batch, Verdicts verdicts) {
         finish(batch, () -> {
-            batch.failSendsWith(Verdict.FUTURE, verdicts, unknown);
+            for (Verdicts.Run run : verdicts.runs()) {
+                if (run.doubtfulAfterResend()) {
+                    batch.failSendsIn(run, SuretyException.unavailable(run.forgotten() ? FORGOTTEN : AHEAD));
+                }
+            }
             batch.complete(verdicts);
         });
     }

@@ -4,6 +4,7 @@ import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.api.NodeSettings;
 import io.surety.cluster.api.Refusals;
+import io.surety.cluster.api.StreamsView;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.control.ControlCalls;
@@ -87,6 +88,17 @@ final class Member {
             throw SuretyException.unavailable("node " + address.id() + " is " + obstacle);
         }
         return requests;
+    }
+
+    /** Refuses as {@link #requests} does. */
+    NodeServices servingWith() {
+        var _ = requests();
+        return services;
+    }
+
+    /** Safe on any thread. */
+    StreamsView streams() {
+        return requests.streams();
     }
 
     ControlView control() {

@@ -3,13 +3,16 @@ package io.surety.cluster;
 import io.surety.cluster.api.Applied;
 import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.Gateway;
+import io.surety.cluster.api.KeptBatches;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.api.NodeSettings;
 import io.surety.cluster.api.Refusals;
 import io.surety.cluster.api.ResultQuery;
+import io.surety.cluster.api.StreamsView;
 import io.surety.cluster.api.Subscription;
 import io.surety.cluster.gateway.ClientRequests;
 import io.surety.cluster.gateway.StatusReport;
+import io.surety.cluster.kept.KeptRequests;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Formation;
 import io.surety.cluster.net.Messenger;
@@ -33,7 +36,7 @@ public final class Node implements Gateway {
     private final Formation formation;
     private final NodeSettings settings;
     private final Refusals refusals = new Refusals();
-    private @Nullable Member member;
+    private volatile @Nullable Member member;
 
     private Node(Platform platform, NodeSettings settings) {
         this.platform = platform;
@@ -89,6 +92,22 @@ public final class Node implements Gateway {
     @Override
     public CompletableFuture<Void> advanceClock(String stream, long nowMs) {
         return done(serve(requests -> requests.advanceClock(stream, nowMs)));
+    }
+
+    @Override
+    public StreamsView streams() {
+        Member known = member;
+        return known == null ? StreamsView.NONE : known.streams();
+    }
+
+    @Override
+    public CompletableFuture<Void> updateStreams() {
+        return done(serve(_ -> member().control().current()));
+    }
+
+    @Override
+    public KeptBatches kept() {
+        return new KeptRequests(loop, () -> member().servingWith());
     }
 
     @Override

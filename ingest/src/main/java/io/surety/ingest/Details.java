@@ -2,6 +2,7 @@ package io.surety.ingest;
 
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
+import io.surety.protocol.Verdicts;
 import io.surety.storage.block.HashKeyTable;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -30,8 +31,8 @@ final class Details {
         conflict = "a reading with this " + (schema.sequenceColumn() < 0 ? "key and time" : "key, time and sequence")
                 + " is already saved with other values";
         late = "its second has closed; the stream's lateness is " + duration(schema.latenessMs());
-        forgotten = "its second closed longer ago than the stream remembers (" + duration(schema.rememberMs())
-                + "), so an earlier send may have counted";
+        forgotten = "its second closed longer ago than the stream remembers (" + duration(schema.rememberMs()) + "), "
+                + Verdicts.MAY_HAVE_COUNTED;
         wrongPartition = key + ": the key does not belong to partition " + spec.partition();
         tooManyKeys = key + ": the key is new, and its partition already has " + HashKeyTable.MAX_KEYS + " keys in use";
     }

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The verdict of every row of a batch. Runs are in row order, and rows that no run covers were saved. */
 public record Verdicts(int rows, List<Run> runs) {
+    /** How the detail of a forgotten row ends. */
+    public static final String MAY_HAVE_COUNTED = "so an earlier send may have counted";
+
     private static final int FORMAT_VERSION = 1;
     private static final Verdict[] BY_ORDINAL = Verdict.values();
 
@@ -20,6 +23,21 @@ public record Verdicts(int rows, List<Run> runs) {
     public record Run(int first, int last, Verdict verdict, String detail) {
         public int size() {
             return last - first + 1;
+        }
+
+        /** Different details are different causes, except that those of future rows merely show different dates. */
+        public boolean hasCauseOf(Run other) {
+            return verdict == other.verdict && (verdict == Verdict.FUTURE || detail.equals(other.detail));
+        }
+
+        /** Whether the rows are late by more than the stream remembers, so that it cannot tell if they are saved. */
+        public boolean forgotten() {
+            return verdict == Verdict.LATE && detail.endsWith(MAY_HAVE_COUNTED);
+        }
+
+        /** Whether an earlier attempt that got no answer may have saved these refused rows, or may yet. */
+        public boolean doubtfulAfterResend() {
+            return verdict == Verdict.FUTURE || forgotten();
         }
     }
 
@@ -163,11 +181,8 @@ public record Verdicts(int rows, List<Run> runs) {
             return new Verdicts(rows, runs);
         }
 
-        /** Different details are different causes, except that those of future rows merely show different dates. */
         private static boolean continues(Run run, @Nullable Run next) {
-            return next != null
-                    && next.verdict == run.verdict
-                    && (run.verdict == Verdict.FUTURE || next.detail.equals(run.detail));
+            return next != null && run.hasCauseOf(next);
         }
 
         private void cover(int row) {

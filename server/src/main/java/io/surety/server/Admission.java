@@ -1,49 +1,34 @@
 package io.surety.server;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Closes a port's new connections while the clients of all ports hold some share of the process's files. A node that
- * cannot open a data file halts, so they must never hold them all. It runs on the one thread that accepts.
- */
+/** Closes a port's new connections while clients hold their share of the files. It runs on the one thread that accepts. */
 @ChannelHandler.Sharable
 final class Admission extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
-    private static final int MAX_FILES_COUNTED = 125_000;
     private static final long WARN_EVERY_NS = TimeUnit.MINUTES.toNanos(1);
 
     private final String port;
-    private final int limit;
-    private final AtomicInteger open;
+    private final int percent;
+    private final ClientFiles files;
     private long nextWarningNs = System.nanoTime();
 
-    Admission(String port, int limit, AtomicInteger open) {
-        this.open = open;
+    Admission(String port, int percent, ClientFiles files) {
         this.port = port;
-        this.limit = limit;
-    }
-
-    static Admission ofFiles(String port, int percent, AtomicInteger open) {
-        long files =
-                ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount();
-        return new Admission(port, (int) Math.min(MAX_FILES_COUNTED, files) * percent / 100, open);
+        this.percent = percent;
+        this.files = files;
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
         Channel connection = (Channel) accepted;
-        if (open.get() < limit) {
-            open.incrementAndGet();
-            var _ = connection.closeFuture().addListener(_ -> open.decrementAndGet());
+        if (files.admit(connection, percent)) {
             context.fireChannelRead(connection);
             return;
         }
@@ -54,7 +39,7 @@ final class Admission extends ChannelInboundHandlerAdapter {
             LOG.warn(
                     "the {} port is closing new connections, as clients hold {}: add nodes, or raise the limit on open files",
                     port,
-                    limit);
+                    files.held());
         }
     }
 }

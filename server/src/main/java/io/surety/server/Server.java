@@ -22,7 +22,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** A node's client ports: HTTP, the binary protocol and MQTT. */
 public final class Server implements AutoCloseable {
@@ -30,9 +29,8 @@ public final class Server implements AutoCloseable {
     private static final long HTTP_BUDGET_BYTES = Math.clamp(HEAP_BYTES / 10, 64 << 20, 192 << 20);
     private static final long BINARY_BUDGET_BYTES = Math.clamp(HEAP_BYTES / 32, 16 << 20, 64 << 20);
     private static final long MQTT_BUDGET_BYTES = Math.clamp(HEAP_BYTES / 16, 16 << 20, 128 << 20);
-    private static final int FILES_PERCENT = 90;
-    /** Less, so that a fleet cannot lock its operators out. */
-    private static final int MQTT_FILES_PERCENT = 80;
+    /** Of the clients' files. The rest keeps a fleet from locking its operators out. */
+    private static final int MQTT_FILES_PERCENT = 89;
 
     /** A connection that overflows its queue waits a second or more to try again. By Linux's default, each holds 4,096. */
     private static final int MQTT_ACCEPT_QUEUES = 8;
@@ -48,6 +46,8 @@ public final class Server implements AutoCloseable {
     private final EventLoopGroup mqttLoops = loops("mqtt-io", Math.min(CORES, 8));
     private final ScheduledExecutorService merging =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("merge", true));
+    private final ScheduledExecutorService keeping =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("keep", true));
     private final ExecutorService parsers =
             Executors.newFixedThreadPool(Math.min(CORES, 4), new DefaultThreadFactory("http-parse", true));
     private final ScheduledExecutorService statusLog =
@@ -85,31 +85,37 @@ public final class Server implements AutoCloseable {
         Server server = new Server();
         Merger merger = new Merger(gateway, server.merging);
         Endpoints endpoints = new Endpoints(gateway, merger, registry, server.parsers, server.compiler);
-        AtomicInteger connections = new AtomicInteger();
+        ClientFiles files = ClientFiles.ofThisProcess();
         HttpPort http = new HttpPort(endpoints, httpAddress, access, new MemoryBudget(node.heap(), httpBytes));
         MemoryBudget binaryBudget = new MemoryBudget(node.heap(), binaryBytes);
-        MqttPort mqtt =
-                new MqttPort(gateway, merger, server.merging, access, new MemoryBudget(node.heap(), MQTT_BUDGET_BYTES));
+        MqttPort mqtt = new MqttPort(
+                gateway,
+                merger,
+                server.merging,
+                server.keeping,
+                access,
+                new MemoryBudget(node.heap(), MQTT_BUDGET_BYTES));
         Listener listener = new Listener(server.accepting, access, bindHost);
         try {
-            server.httpPort = listener.listen(
-                    httpPort, 1, server.httpLoops, Admission.ofFiles("HTTP", FILES_PERCENT, connections), http::serve);
+            server.httpPort =
+                    listener.listen(httpPort, 1, server.httpLoops, new Admission("HTTP", 100, files), http::serve);
             server.ingestPort = listener.listen(
                     ingestPort,
                     1,
                     server.binaryLoops,
-                    Admission.ofFiles("binary", FILES_PERCENT, connections),
+                    new Admission("binary", 100, files),
                     pipeline -> pipeline.addLast(new BinaryConnection(gateway, access, binaryBudget)));
             server.mqttPort = listener.listen(
                     mqttPort,
                     MQTT_ACCEPT_QUEUES,
                     server.mqttLoops,
-                    Admission.ofFiles("MQTT", MQTT_FILES_PERCENT, connections),
+                    new Admission("MQTT", MQTT_FILES_PERCENT, files),
                     mqtt::serve);
         } catch (UncheckedIOException e) {
             server.close();
             throw e;
         }
+        files.keepMeasuring(server.statusLog);
         StatusLog.start(gateway, server.statusLog);
         RefusalLog.start(gateway.refusals(), server.statusLog);
         return server;
@@ -135,6 +141,7 @@ public final class Server implements AutoCloseable {
         binaryLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         mqttLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         merging.shutdownNow();
+        keeping.shutdownNow();
         parsers.shutdownNow();
         compiler.shutdownNow();
         statusLog.shutdownNow();

@@ -3,21 +3,44 @@ package io.surety.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
+    private final List<EmbeddedChannel> clients = new ArrayList<>();
+    private long ownFiles = 200;
+    private final ClientFiles files = new ClientFiles(1024, () -> ownFiles + open());
+    private final EmbeddedChannel port = new EmbeddedChannel(new Admission("test", 100, files));
+
+    private long open() {
+        return clients.stream().filter(EmbeddedChannel::isOpen).count();
+    }
+
+    private void connect(int count) {
+        for (int client = 0; client < count; client++) {
+            clients.add(new EmbeddedChannel());
+            port.writeInbound(clients.getLast());
+        }
+    }
+
     @Test
     void closesConnectionsPastTheLimitUntilOneEnds() {
-        EmbeddedChannel port = new EmbeddedChannel(new Admission("test", 2, new AtomicInteger()));
-        List<EmbeddedChannel> clients =
-                List.of(new EmbeddedChannel(), new EmbeddedChannel(), new EmbeddedChannel(), new EmbeddedChannel());
-        port.writeInbound(clients.get(0), clients.get(1), clients.get(2));
-        assertThat(clients.get(2).isOpen()).isFalse();
+        connect(1000);
+        assertThat(open()).isEqualTo(1024 - 200 - 256);
+        assertThat(port.inboundMessages()).containsExactlyElementsOf(clients.subList(0, 568));
+        var _ = clients.getFirst().close();
+        connect(2);
+        assertThat(clients.get(1000).isOpen()).isTrue();
+        assertThat(clients.get(1001).isOpen()).isFalse();
+    }
 
-        var _ = clients.get(0).close();
-        port.writeInbound(clients.get(3));
-        assertThat(port.inboundMessages()).containsExactly(clients.get(0), clients.get(1), clients.get(3));
+    @Test
+    void theNewestConnectionsMakeWayForTheNodesOwnFiles() {
+        connect(1000);
+        ownFiles = 400;
+        files.measure();
+        assertThat(open()).isEqualTo(1024 - 400 - 200);
+        assertThat(clients.getFirst().isOpen()).isTrue();
     }
 }

@@ -6,10 +6,12 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.surety.cluster.api.Applied;
 import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.Gateway;
+import io.surety.cluster.api.KeptBatches;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.api.Refusals;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.api.ResultsGoneException;
+import io.surety.cluster.api.StreamsView;
 import io.surety.cluster.api.Subscription;
 import io.surety.platform.HeapBudget;
 import io.surety.protocol.Column;
@@ -22,6 +24,7 @@ import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.query.manifest.Manifest;
+import io.surety.query.manifest.StreamDefinition;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
@@ -52,6 +55,7 @@ final class FakeGateway implements Gateway {
     final Map<List<Long>, Long> saved;
     final HeapBudget heap = new HeapBudget(4L << 30);
     final Refusals refusals = new Refusals();
+    final FakeKept kept = new FakeKept();
     final AtomicInteger batches = new AtomicInteger();
     final AtomicInteger resultsRead = new AtomicInteger();
     final List<String> calls = new CopyOnWriteArrayList<>();
@@ -60,6 +64,7 @@ final class FakeGateway implements Gateway {
     volatile List<String> nodes = List.of("127.0.0.1:0");
     volatile int leader;
     volatile long horizonMs = Long.MAX_VALUE;
+    volatile String lateDetail = "closed";
     volatile boolean serving = true;
     volatile ResultQuery query;
     volatile String padding = "";
@@ -75,6 +80,42 @@ final class FakeGateway implements Gateway {
     FakeGateway(Map<List<Long>, Long> saved) {
         this.saved = saved;
         refusals.setStreams(Map.of(7L, "readings"));
+    }
+
+    @Override
+    public StreamsView streams() {
+        long clockMs = horizonMs - SCHEMA.aheadMs();
+        return new StreamsView() {
+            @Override
+            public long version() {
+                return 1;
+            }
+
+            @Override
+            public List<Stream> streams() {
+                return List.of(new Stream(7, new StreamDefinition("readings", SCHEMA, true, 0)));
+            }
+
+            @Override
+            public long clockMs(long streamId) {
+                return clockMs;
+            }
+
+            @Override
+            public long clockBeforePauseMs(long streamId) {
+                return clockMs;
+            }
+        };
+    }
+
+    @Override
+    public CompletableFuture<Void> updateStreams() {
+        return completedFuture(null);
+    }
+
+    @Override
+    public KeptBatches kept() {
+        return kept;
     }
 
     @Override
@@ -99,7 +140,7 @@ final class FakeGateway implements Gateway {
             }
             long load = batch.longs(2)[row];
             if (batch.longs(0)[row] < 0) {
-                verdicts.add(row, Verdict.LATE, "closed");
+                verdicts.add(row, Verdict.LATE, lateDetail);
                 continue;
             }
             if (batch.longs(0)[row] > horizonMs) {

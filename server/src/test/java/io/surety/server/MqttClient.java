@@ -60,11 +60,15 @@ final class MqttClient implements AutoCloseable {
     }
 
     void publish(int packetId, String topic, String payload) throws IOException {
+        publish(packetId, MqttQoS.AT_LEAST_ONCE, topic, payload.getBytes(UTF_8));
+    }
+
+    void publish(int packetId, MqttQoS qos, String topic, byte[] payload) throws IOException {
         send(MqttMessageBuilders.publish()
                 .messageId(packetId)
                 .topicName(topic)
-                .qos(MqttQoS.AT_LEAST_ONCE)
-                .payload(Unpooled.copiedBuffer(payload, UTF_8))
+                .qos(qos)
+                .payload(Unpooled.wrappedBuffer(payload))
                 .build());
     }
 

@@ -4,20 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttMessageIdVariableHeader;
 import io.netty.handler.codec.mqtt.MqttMessageType;
-import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttPubReplyMessageVariableHeader;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
-import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodes;
 import io.netty.handler.codec.mqtt.MqttUnsubAckMessage;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdicts;
 import io.surety.server.access.Access;
 import io.surety.server.request.Merger;
 import java.io.IOException;
@@ -200,27 +198,6 @@ class MqttTest {
         assertThat(clients.getFirst().subscribe("rejections/#")).isZero();
     }
 
-    @Test
-    void disconnectsAClientWhoseRejectionIsLargerThanItTakes() throws IOException {
-        MqttProperties small = new MqttProperties();
-        small.add(new MqttProperties.IntegerProperty(MqttProperties.MAXIMUM_PACKET_SIZE, 64));
-        try (MqttClient client = new MqttClient(server.mqttPort())) {
-            client.send(MqttMessageBuilders.connect()
-                    .protocolVersion(MqttVersion.MQTT_5)
-                    .clientId("a")
-                    .properties(small)
-                    .build());
-            client.readConnAck();
-            client.subscribe("rejections/a");
-            client.send(MqttMessageBuilders.publish()
-                    .topicName("typo")
-                    .qos(MqttQoS.AT_MOST_ONCE)
-                    .payload(Unpooled.EMPTY_BUFFER)
-                    .build());
-            assertThat(client.readDisconnect()).isEqualTo(MqttReasonCodes.Disconnect.IMPLEMENTATION_SPECIFIC_ERROR);
-        }
-    }
-
     @ParameterizedTest
     @CsvSource({
         "a topic alias,           3209000161000103230001, TOPIC_ALIAS_INVALID",
@@ -258,13 +235,6 @@ class MqttTest {
     }
 
     @Test
-    void neverAcknowledgesAWrongTopicToAClientThatCannotBeTold() throws IOException {
-        MqttClient client = connect(MqttVersion.MQTT_3_1_1, "a");
-        client.publish(1, "streams/typo/csv", reading(1));
-        assertThat(client.read()).isNull();
-    }
-
-    @Test
     void ridesOutAnElectionButDoesNotSayFutureAfterOne() throws IOException {
         gateway.horizonMs = 1000;
         AtomicInteger calls = new AtomicInteger();
@@ -278,18 +248,42 @@ class MqttTest {
         assertThat(client.readDisconnect()).isEqualTo(MqttReasonCodes.Disconnect.SERVER_BUSY);
     }
 
+    /** Meanwhile the device may have been told `future` by another node. */
+    @Test
+    void aRetryNeverSavesARowThatWasAheadWhenItArrived() throws IOException {
+        gateway.horizonMs = 1000;
+        gateway.beforeIngest = () -> {
+            gateway.horizonMs = 2000;
+            gateway.beforeIngest = () -> CompletableFuture.completedFuture(null);
+            return CompletableFuture.failedFuture(SuretyException.unavailable("cut off"));
+        };
+        MqttClient client = connect(MqttVersion.MQTT_5, "a");
+        client.publish(1, CSV, "ts,home,load\n2,1,0");
+        assertThat(client.readDisconnect()).isEqualTo(MqttReasonCodes.Disconnect.SERVER_BUSY);
+        assertThat(gateway.saved).isEmpty();
+    }
+
+    @Test
+    void aRetryThatOutlastsTheStreamsMemoryDoesNotSayLate() throws IOException {
+        gateway.lateDetail = "long closed, " + Verdicts.MAY_HAVE_COUNTED;
+        AtomicInteger calls = new AtomicInteger();
+        gateway.beforeIngest = () -> calls.getAndIncrement() == 1
+                ? CompletableFuture.failedFuture(SuretyException.unavailable("the reply was lost"))
+                : CompletableFuture.completedFuture(null);
+        MqttClient client = connect(MqttVersion.MQTT_5, "a");
+        client.publish(1, CSV, "ts,home,load\n-1,1,0");
+        assertThat(client.readAck().reasonCode()).isEqualTo((byte) 0x83);
+        client.publish(2, CSV, "ts,home,load\n-1,1,0");
+        assertThat(client.readDisconnect()).isEqualTo(MqttReasonCodes.Disconnect.SERVER_BUSY);
+    }
+
     @Test
     void saysWhyItDisconnects() throws IOException {
         MqttClient replaced = connect(MqttVersion.MQTT_5, "a");
         MqttClient client = connect(MqttVersion.MQTT_5, "a");
         assertThat(replaced.readDisconnect()).isEqualTo(MqttReasonCodes.Disconnect.SESSION_TAKEN_OVER);
-        client.send(MqttMessageBuilders.publish()
-                .messageId(1)
-                .topicName(CSV)
-                .qos(MqttQoS.EXACTLY_ONCE)
-                .payload(Unpooled.EMPTY_BUFFER)
-                .build());
-        assertThat(client.readDisconnect()).isEqualTo(MqttReasonCodes.Disconnect.QOS_NOT_SUPPORTED);
+        client.sendHex("30ffffffff01");
+        assertThat(client.readDisconnect()).isEqualTo(MqttReasonCodes.Disconnect.MALFORMED_PACKET);
     }
 
     @ParameterizedTest

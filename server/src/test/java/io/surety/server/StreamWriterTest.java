@@ -94,6 +94,21 @@ class StreamWriterTest {
     }
 
     @Test
+    void neverSaysLateForARowThatALostAttemptMayHaveSaved() throws Exception {
+        StreamWriter writer = open(ClientOptions.DEFAULTS);
+        cluster.gateways.forEach(gateway -> gateway.lateDetail = "long closed, " + Verdicts.MAY_HAVE_COUNTED);
+        ReadingBatch forgotten = readings(1, 1);
+        forgotten.longs(0)[0] = -1;
+        assertThat(writer.send(forgotten).join().of(0)).isEqualTo(Verdict.LATE);
+
+        cluster.gateways.getFirst().beforeIngest =
+                () -> CompletableFuture.failedFuture(SuretyException.unavailable("the reply was lost"));
+        CompletableFuture<Verdicts> timely = writer.send(readings(1, 1));
+        assertThatThrownBy(writer.send(forgotten)::join).hasMessageContaining("unknown whether");
+        assertThat(timely.join().refused()).isZero();
+    }
+
+    @Test
     void neverSaysFutureWhileAnEarlierAttemptCouldStillLand() throws Exception {
         StreamWriter writer = open(ClientOptions.DEFAULTS.withSilence(Duration.ofSeconds(1)));
         cluster.gateways.forEach(gateway -> gateway.horizonMs = 1000);

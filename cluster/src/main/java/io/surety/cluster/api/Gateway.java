@@ -34,6 +34,14 @@ public interface Gateway {
     /** Starts or advances a manual clock. Completes once every partition would judge by it. */
     CompletableFuture<Void> advanceClock(String stream, long nowMs);
 
+    /** Costs next to nothing, and is always answered. */
+    StreamsView streams();
+
+    /** Completes once {@link #streams} has every change that was answered before this call. */
+    CompletableFuture<Void> updateStreams();
+
+    KeptBatches kept();
+
     CompletableFuture<StreamRoute> route(String stream);
 
     /** Saves one partition's encoded {@link ReadingBatch}, finding its leader and riding out a short failover. */

@@ -7,6 +7,29 @@ import java.util.List;
 public interface StreamsView {
     long UNKNOWN_CLOCK = Long.MIN_VALUE;
 
+    /** That of a node with no cluster. */
+    StreamsView NONE = new StreamsView() {
+        @Override
+        public long version() {
+            return -1;
+        }
+
+        @Override
+        public List<Stream> streams() {
+            return List.of();
+        }
+
+        @Override
+        public long clockMs(long streamId) {
+            return UNKNOWN_CLOCK;
+        }
+
+        @Override
+        public long clockBeforePauseMs(long streamId) {
+            return UNKNOWN_CLOCK;
+        }
+    };
+
     /** Its id is never reused, even by a later stream of the same name. */
     record Stream(long id, StreamDefinition definition) {
         public String name() {

@@ -3,6 +3,7 @@ package io.surety.cluster.gateway;
 import io.surety.cluster.api.Applied;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.api.ResultQuery;
+import io.surety.cluster.api.StreamsView;
 import io.surety.cluster.api.Subscription;
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.ControlState;
@@ -112,6 +113,11 @@ public final class ClientRequests {
                         loop,
                         control.edit(ControlCalls.SET_CLOCK, new ControlCalls.SetClock(stream.id(), nowMs)),
                         state -> partitions.sync(state, stream.id())));
+    }
+
+    /** Safe on any loop. */
+    public StreamsView streams() {
+        return router.streams();
     }
 
     public CompletableFuture<StreamRoute> route(String name) {

@@ -1,5 +1,6 @@
 package io.surety.cluster.gateway;
 
+import io.surety.cluster.api.StreamsView;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.StreamEntry;
@@ -32,6 +33,9 @@ final class IngestRouter {
     private static final long PATIENCE_MS = 2_000;
     private static final long RETRY_DELAY_MS = 15;
 
+    /** For a second's rounding, and clocks that differ. */
+    private static final long CLOCK_SLACK_MS = 2_000;
+
     /** Large batches are retried less often, or carrying them would starve the election that they wait for. */
     private static final int RETRY_BYTES_A_MS = 4000;
 
@@ -62,6 +66,11 @@ final class IngestRouter {
             var _ = find(state, stream.id());
             return answer;
         }));
+    }
+
+    /** Safe on any loop. */
+    StreamsView streams() {
+        return stalls.streams();
     }
 
     private static StreamEntry find(ControlState state, long streamId) {
@@ -121,11 +130,19 @@ final class IngestRouter {
                         // yet save what is in the future or was handed back.
                         if (reply.resent()
                                 && (verdicts.count(Verdict.DUPLICATE) + verdicts.count(Verdict.FUTURE) > 0
-                                        || !receipt.elsewhere().isEmpty())) {
+                                        || !receipt.elsewhere().isEmpty()
+                                        || mayHaveForgotten(verdicts, clockMs))) {
                             throw SuretyException.unavailable("the partition changed leader");
                         }
                         return receipt;
                     });
+        }
+
+        /** Whether a row that was saved in this round could be past the stream's memory already. */
+        private boolean mayHaveForgotten(Verdicts verdicts, long roundBeganMs) {
+            return verdicts.runs().stream().anyMatch(Verdicts.Run::forgotten)
+                    && clockMs(stream, stalls.now()) - roundBeganMs + CLOCK_SLACK_MS
+                            >= stream.schema().rememberMs();
         }
 
         CompletableFuture<Receipt> shareOut(ReadingBatch batch, long clockMs) {

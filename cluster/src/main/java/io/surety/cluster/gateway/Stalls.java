@@ -1,5 +1,6 @@
 package io.surety.cluster.gateway;
 
+import io.surety.cluster.api.StreamsView;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.control.ControlView;
 import io.surety.cluster.net.Links;
@@ -27,11 +28,13 @@ final class Stalls {
     private final ControlView control;
     private final Deque<Stall> recent = new ArrayDeque<>();
     private Moment last;
+    private volatile Moment oldestRemembered;
 
     Stalls(Links links, ControlView control) {
         this.links = links;
         this.control = control;
         last = now();
+        oldestRemembered = last;
         keepLooking();
     }
 
@@ -45,6 +48,13 @@ final class Stalls {
     /** Safe on any loop. */
     Moment now() {
         return new Moment(links.platform().clock().monotonicMs(), links.clock().nowMs(), control.state());
+    }
+
+    /** Safe on any loop, even before the main loop has noticed a stall. */
+    StreamsView streams() {
+        Moment now = now();
+        Moment earlier = oldestRemembered;
+        return new KnownStreams(now, now.monotonicMs - earlier.monotonicMs > LEAST_STALL_MS ? earlier : now);
     }
 
     private void keepLooking() {
@@ -61,5 +71,6 @@ final class Stalls {
             recent.remove();
         }
         last = now;
+        oldestRemembered = recent.isEmpty() ? now : recent.element().before;
     }
 }

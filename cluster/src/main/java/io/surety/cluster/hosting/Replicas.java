@@ -3,6 +3,7 @@ package io.surety.cluster.hosting;
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.CountsEntry;
+import io.surety.cluster.catalog.KeptEntry;
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.Placement;
 import io.surety.cluster.catalog.StreamEntry;
@@ -10,6 +11,7 @@ import io.surety.cluster.combine.Combiners;
 import io.surety.cluster.dataflow.Hosted;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.kept.KeptHost;
 import io.surety.cluster.load.LoadMeter;
 import io.surety.cluster.load.PartLoop;
 import io.surety.cluster.partition.PartitionHost;
@@ -22,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Starts and deletes this node's replicas as the controller places them. Used on the main loop. */
 public final class Replicas {
@@ -33,6 +36,7 @@ public final class Replicas {
     private final ReplicaHealth health;
     private final CloseTimer closes;
     private long placedVersion = -1;
+    private boolean knowsOfKept;
 
     public Replicas(NodeServices services) {
         this.services = services;
@@ -86,13 +90,34 @@ public final class Replicas {
                 }
             }
         }
+        placeKept(map.kept(), unwanted);
         for (String name : unwanted) {
             Hosted host = Objects.requireNonNull(hosted.remove(name));
             if (host instanceof PartitionHost partition) {
                 partition.leaveGroup();
+            } else if (host instanceof KeptHost kept) {
+                kept.leaveGroup();
             }
             host.loop().execute(host::delete);
         }
+    }
+
+    private void placeKept(@Nullable KeptEntry kept, Set<String> unwanted) {
+        if (kept == null) {
+            return;
+        }
+        String self = services.links().self();
+        if (kept.placement().inTransitAt(self)) {
+            inTransit.add(KeptEntry.NAME);
+        }
+        boolean wanted = kept.placement().hosts().contains(self);
+        if (wanted && !unwanted.remove(KeptEntry.NAME)) {
+            boolean brandNew = !knowsOfKept && services.control().newToThisRun(kept.version());
+            hosted.put(KeptEntry.NAME, new KeptHost(services, kept, brandNew));
+        } else if (!wanted && !knowsOfKept) {
+            KeptHost.deleteLeftovers(services.links().platform());
+        }
+        knowsOfKept = true;
     }
 
     private void host(FeedId id, Placement placement, Set<String> unwanted, Function<PartLoop, Hosted> start) {

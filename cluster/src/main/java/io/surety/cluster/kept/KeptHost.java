@@ -5,6 +5,7 @@ import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.KeptEntry;
 import io.surety.cluster.catalog.Placement;
 import io.surety.cluster.dataflow.Hosted;
+import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.net.Answer;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.ClusterClock;
@@ -47,11 +48,12 @@ public final class KeptHost implements Hosted {
     private boolean deleted;
 
     /** Called on the main loop. */
-    public KeptHost(Links links, KeptEntry entry, boolean brandNew) {
-        this.links = links;
+    public KeptHost(NodeServices services, KeptEntry entry, boolean brandNew) {
+        this.links = services.links();
         this.loop = loopOf(links.platform());
         this.placement = entry.placement();
-        this.machine = new KeptMachine(loop, new PageFiles(links.platform().disk(), loop), this::askPeers);
+        this.machine =
+                new KeptMachine(loop, new PageFiles(links.platform().disk(), loop), services.pace(), this::askPeers);
         this.group = links.consensus()
                 .open(
                         new GroupSpec(KeptEntry.NAME, placement.founders(), brandNew, placement.replicas()),

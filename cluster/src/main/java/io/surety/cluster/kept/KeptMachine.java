@@ -2,6 +2,7 @@ package io.surety.cluster.kept;
 
 import io.surety.cluster.api.KeptBatches.Batch;
 import io.surety.cluster.api.KeptBatches.Space;
+import io.surety.cluster.load.BackgroundPace;
 import io.surety.cluster.net.Async;
 import io.surety.consensus.ReplicatedMachine;
 import io.surety.platform.Loop;
@@ -22,20 +23,20 @@ final class KeptMachine implements ReplicatedMachine<Boolean> {
     private static final int KEEP = 0;
     private static final int DISCARD = 1;
 
-    /** Leaves the disk and the network to live traffic: 10 MB a second. */
-    private static final long COPY_GAP_MS = 25;
-
     private final Loop loop;
     private final PageFiles files;
+    private final BackgroundPace pace;
     private final Function<Long, CompletableFuture<List<Batch>>> askPeers;
     private List<PagedSpace> spaces;
     private long newestMs;
     private long discardedThroughMs;
     private boolean deleted;
 
-    KeptMachine(Loop loop, PageFiles files, Function<Long, CompletableFuture<List<Batch>>> askPeers) {
+    KeptMachine(
+            Loop loop, PageFiles files, BackgroundPace pace, Function<Long, CompletableFuture<List<Batch>>> askPeers) {
         this.loop = loop;
         this.files = files;
+        this.pace = pace;
         this.askPeers = askPeers;
         spaces = List.of(new PagedSpace(files), new PagedSpace(files));
     }
@@ -156,7 +157,7 @@ final class KeptMachine implements ReplicatedMachine<Boolean> {
 
     @Override
     public CompletableFuture<Boolean> prepareFor(byte[] snapshot, String sender) {
-        KeptMachine offered = new KeptMachine(loop, files, askPeers);
+        KeptMachine offered = new KeptMachine(loop, files, pace, askPeers);
         offered.adopt(snapshot);
         NavigableSet<Long> missing = pagesOf(offered.spaces);
         missing.removeAll(files.names());
@@ -174,7 +175,7 @@ final class KeptMachine implements ReplicatedMachine<Boolean> {
         Async.when(
                 loop,
                 Async.then(loop, load(page), _ -> files.forced()),
-                _ -> loop.schedule(COPY_GAP_MS, () -> copy(missing, ready)),
+                _ -> loop.schedule(pace.restAfterCopying(PagedSpace.PAGE_BYTES), () -> copy(missing, ready)),
                 _ -> ready.complete(false));
     }
 

@@ -13,7 +13,7 @@ import java.util.TreeMap;
 
 /** One space's batches, oldest first: full pages on disk, and the last page in memory. All replicas cut the same pages. */
 final class PagedSpace {
-    private static final int PAGE_BYTES = 256 << 10;
+    static final int PAGE_BYTES = 256 << 10;
     /** What a batch takes in the last page's heap, which is more than in a file. */
     private static final int BATCH_OVERHEAD_BYTES = 48;
 

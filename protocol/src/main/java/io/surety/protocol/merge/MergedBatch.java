@@ -3,13 +3,13 @@ package io.surety.protocol.merge;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
-import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /** One partition's rows from any number of sends, and the way back from its verdicts to theirs. */
 public final class MergedBatch {
@@ -77,13 +77,14 @@ public final class MergedBatch {
         answered.complete(null);
     }
 
-    /** Fails the sends that have a row with this verdict. The others can still be completed. */
-    public void failSendsWith(Verdict doubted, Verdicts verdicts, SuretyException failure) {
-        for (int index = 0; index < pieces.size(); index++) {
-            Piece piece = pieces.get(index);
-            if (IntStream.range(piece.first(), end(index)).anyMatch(row -> verdicts.of(row) == doubted)) {
-                piece.send().future.completeExceptionally(failure);
-            }
+    /** Fails the sends that have a row in this run. The others can still be completed. */
+    public void failSendsIn(Verdicts.Run run, SuretyException failure) {
+        int found = Collections.binarySearch(
+                pieces, new Piece(pieces.getFirst().send(), run.first()), Comparator.comparingInt(Piece::first));
+        for (int piece = found >= 0 ? found : -found - 2;
+                piece < pieces.size() && pieces.get(piece).first() <= run.last();
+                piece++) {
+            pieces.get(piece).send().future.completeExceptionally(failure);
         }
     }
 

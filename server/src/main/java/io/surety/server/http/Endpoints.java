@@ -46,6 +46,7 @@ public final class Endpoints {
         MetricsCall metrics = new MetricsCall(gateway, registry, compiler);
         TopCall top = new TopCall(gateway, compiler);
         HealthCall health = new HealthCall(gateway);
+        RefusedCalls refused = new RefusedCalls(gateway, compiler);
         table = List.of(
                 new Endpoint(
                         POST,
@@ -84,6 +85,8 @@ public final class Endpoints {
                 endpoint(GET, "/v1/manifest", _ -> manifests.show()),
                 endpoint(DELETE, "/v1/tasks/NAME", control::deleteTask),
                 endpoint(DELETE, "/v1/streams/NAME", control::deleteStream),
+                endpoint(GET, "/v1/refused", refused::list, "after"),
+                endpoint(DELETE, "/v1/refused", refused::delete, "through"),
                 endpoint(POST, "/v1/cluster", control::form),
                 endpoint(POST, "/v1/nodes/NAME/drain", request -> control.drainNode(request, true)),
                 endpoint(DELETE, "/v1/nodes/NAME/drain", request -> control.drainNode(request, false)),

@@ -4,7 +4,6 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
-import io.surety.protocol.Verdicts;
 import io.surety.protocol.wire.Frame;
 import io.surety.server.request.Merger;
 import io.surety.server.request.Summary;
@@ -49,10 +48,10 @@ record ReadingsCall(MeteredGateway gateway, Merger merger, Executor parsers) {
         TextOptions options = options(request);
         return gateway.route(request.name())
                 .thenComposeAsync(route -> save(request.body(), format, options, route), parsers)
-                .thenApply(verdicts -> Reply.ok(Summary.of(verdicts, Integer.MAX_VALUE)));
+                .thenApply(Reply::ok);
     }
 
-    private CompletableFuture<Verdicts> save(
+    private CompletableFuture<Summary> save(
             Body body, TextReader.Format format, TextOptions options, StreamRoute route) {
         try (InputStream in = body.open()) {
             TextReader reader = TextReader.open(format, in, body.bytes(), route.schema(), options);
@@ -62,7 +61,8 @@ record ReadingsCall(MeteredGateway gateway, Merger merger, Executor parsers) {
                 return new Upload(first, reader, route, body.lease()).save(gateway, parsers);
             }
             body.lease().take(Merger.bytesHeldBy(first));
-            return merger.save(new Merger.Target(route), first, true);
+            return merger.save(new Merger.Target(route), first, true)
+                    .thenApply(verdicts -> Summary.of(verdicts, Summary.MAX_REJECTIONS));
         } catch (IOException e) {
             throw Body.unreadable(e);
         }

@@ -1,19 +1,19 @@
 package io.surety.server.http;
 
-import io.surety.cluster.api.Gateway;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
-import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.protocol.wire.Frame;
 import io.surety.server.request.Failures;
 import io.surety.server.request.MemoryBudget;
+import io.surety.server.request.Summary;
 import io.surety.server.text.Chunk;
 import io.surety.server.text.TextReader;
 import io.surety.server.watch.MeteredGateway;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,89 +21,123 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
-/** One request's readings as encoded batches. All are parsed before any is sent, so an unreadable body saves nothing. */
+/**
+ * One request's readings as encoded batches. All are parsed before any is sent, so an unreadable body saves nothing. They
+ * are sent a slice at a time, so that the earlier row wins an identity, and only one slice's verdicts are in memory.
+ */
 final class Upload {
     private static final int MAX_ROWS = 4_000_000;
     private static final int REQUEST_OVERHEAD_BYTES = 1024;
-    private static final int INVALID_ROW_BYTES = 28;
+    private static final int RUN_BYTES = 40;
 
-    private record Batch(int partition, byte[] encoded, int[] requestRows) {}
+    /** A partition's run with a detail of its own, and its copy among the slice's. */
+    private static final int JUDGED_RUN_BYTES = 200;
+
+    private record Batch(int partition, byte[] encoded, int[] sliceRows) {}
+
+    /** Consecutive rows, with at most one batch for each partition. */
+    private record Slice(int rows, List<Batch> batches, List<Verdicts.Run> invalid) {}
 
     private final long streamId;
-    private final List<Batch> batches = new ArrayList<>();
-    private final Verdicts.Builder verdicts = new Verdicts.Builder();
-    private int rows;
-    private int invalidRows;
-    private String invalidDetail = "";
+    private final MemoryBudget.Lease lease;
+    private final ArrayDeque<Slice> unsent = new ArrayDeque<>();
+    private final Summary.Builder summary = new Summary.Builder(Summary.MAX_REJECTIONS);
+    private long verdictBytes;
+    private long chargedBytes;
 
     Upload(Chunk first, TextReader reader, StreamRoute route, MemoryBudget.Lease lease) throws IOException {
-        streamId = route.id();
-        int chunkRows = Frame.maxRows(route.schema());
-        for (Chunk chunk = first; chunk.rows() > 0; chunk = reader.read(chunkRows)) {
-            if (rows + chunk.rows() > MAX_ROWS) {
+        this.streamId = route.id();
+        this.lease = lease;
+        int rows = 0;
+        for (Chunk chunk = first; chunk.rows() > 0; chunk = reader.read(Frame.maxRows(route.schema()))) {
+            rows += chunk.rows();
+            if (rows > MAX_ROWS) {
                 throw new SuretyException(
                         ErrorCode.TOO_LARGE, "a request may hold " + MAX_ROWS + " rows at most; send it in parts");
             }
-            addInvalid(chunk.invalid(), lease);
-            invalidRows += chunk.invalid().size();
-            invalidDetail = chunk.invalid().isEmpty()
-                    ? invalidDetail
-                    : chunk.invalid().getFirst().detail();
-            for (ReadingBatch.Part part : route.split(chunk.readings())) {
-                int[] requestRows = part.sourceRows();
-                for (int i = 0; i < requestRows.length; i++) {
-                    requestRows[i] = rows + chunk.rowOfReading()[requestRows[i]];
-                }
-                batches.add(new Batch(part.partition(), part.readings().encode(), requestRows));
-                lease.take(batches.getLast().encoded().length
-                        + (long) Integer.BYTES * requestRows.length
-                        + REQUEST_OVERHEAD_BYTES);
-            }
-            rows += chunk.rows();
+            unsent.add(new Slice(chunk.rows(), batchesOf(chunk, route), invalidRunsOf(chunk)));
         }
     }
 
-    /** Sends to all partitions at once, but each one's batches in turn, so that the earlier row wins an identity. */
-    CompletableFuture<Verdicts> save(MeteredGateway gateway, Executor worker) {
-        Map<Integer, CompletableFuture<Verdicts>> lastOfPartition = new HashMap<>();
-        List<CompletableFuture<Verdicts>> answers = new ArrayList<>();
-        for (Batch batch : batches) {
-            answers.add(lastOfPartition.compute(
-                    batch.partition(),
-                    (_, previous) ->
-                            previous == null ? send(gateway, batch) : previous.thenCompose(_ -> send(gateway, batch))));
+    private List<Batch> batchesOf(Chunk chunk, StreamRoute route) {
+        List<Batch> batches = new ArrayList<>();
+        for (ReadingBatch.Part part : route.split(chunk.readings())) {
+            int[] sliceRows = part.sourceRows();
+            for (int i = 0; i < sliceRows.length; i++) {
+                sliceRows[i] = chunk.rowOfReading()[sliceRows[i]];
+            }
+            batches.add(new Batch(part.partition(), part.readings().encode(), sliceRows));
+            lease.take(batches.getLast().encoded().length
+                    + (long) Integer.BYTES * sliceRows.length
+                    + REQUEST_OVERHEAD_BYTES);
         }
+        return batches;
+    }
+
+    /** Rows with one cause share one detail, or a body of nothing but bad rows would fill the heap with them. */
+    private List<Verdicts.Run> invalidRunsOf(Chunk chunk) {
+        Map<String, String> details = new HashMap<>();
+        Verdicts.Builder joined = new Verdicts.Builder();
+        for (Verdicts.Run run : chunk.invalid()) {
+            joined.add(run.first(), run.verdict(), details.computeIfAbsent(run.detail(), detail -> detail));
+        }
+        List<Verdicts.Run> runs = joined.build(chunk.rows()).runs();
+        lease.take((long) RUN_BYTES * runs.size()
+                + details.keySet().stream().mapToInt(String::length).sum());
+        return runs;
+    }
+
+    CompletableFuture<Summary> save(MeteredGateway gateway, Executor worker) {
+        Slice slice = unsent.poll();
+        if (slice == null) {
+            return CompletableFuture.completedFuture(summary.build());
+        }
+        List<CompletableFuture<Verdicts>> answers = slice.batches.stream()
+                .map(batch -> Failures.attempt(() -> gateway.ingest(streamId, batch.partition(), batch.encoded()))
+                        .thenApply(this::charged))
+                .toList();
         return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
                 .handleAsync(
                         (_, thrown) -> {
                             if (thrown != null) {
                                 throw Failures.explainIngest(thrown);
                             }
-                            for (int i = 0; i < batches.size(); i++) {
-                                verdicts.scatter(
-                                        answers.get(i).join(), batches.get(i).requestRows());
-                            }
-                            if (invalidRows > 0) {
-                                gateway.countInvalid(
-                                        streamId,
-                                        List.of(new Verdicts.Run(0, invalidRows - 1, Verdict.INVALID, invalidDetail)));
-                            }
-                            return verdicts.build(rows);
+                            gateway.countInvalid(streamId, slice.invalid);
+                            summarize(slice, answers);
+                            return slice;
                         },
-                        worker);
+                        worker)
+                .thenCompose(_ -> save(gateway, worker));
     }
 
-    private CompletableFuture<Verdicts> send(Gateway gateway, Batch batch) {
-        return Failures.attempt(() -> gateway.ingest(streamId, batch.partition(), batch.encoded()));
+    private synchronized Verdicts charged(Verdicts judged) {
+        verdictBytes += (long) JUDGED_RUN_BYTES * judged.runs().size();
+        charge();
+        return judged;
     }
 
-    /** Rows with one cause share one detail, or a body of nothing but bad rows would fill the heap with them. */
-    private void addInvalid(List<Verdicts.Run> invalid, MemoryBudget.Lease lease) {
-        Map<String, String> details = new HashMap<>();
-        for (Verdicts.Run run : invalid) {
-            verdicts.add(rows + run.first(), run.verdict(), details.computeIfAbsent(run.detail(), detail -> detail));
+    private synchronized void summarize(Slice slice, List<CompletableFuture<Verdicts>> answers) {
+        Verdicts.Builder verdicts = new Verdicts.Builder();
+        slice.invalid.forEach(run -> verdicts.add(run.first(), run.last(), run.verdict(), run.detail()));
+        for (int i = 0; i < answers.size(); i++) {
+            verdicts.scatter(answers.get(i).resultNow(), slice.batches.get(i).sliceRows);
         }
-        lease.take((long) INVALID_ROW_BYTES * invalid.size()
-                + details.keySet().stream().mapToInt(String::length).sum());
+        summary.add(verdicts.build(slice.rows));
+        charge();
+        verdictBytes = 0;
+    }
+
+    /** With no room the request fails, to be sent again. One that could never have room goes on, as it is partly saved. */
+    private void charge() {
+        long more = Math.max(0, verdictBytes + summary.bytes() - chargedBytes);
+        try {
+            lease.take(more);
+        } catch (SuretyException refusal) {
+            if (refusal.code().retryable()) {
+                throw refusal;
+            }
+            lease.overdraw(more);
+        }
+        chargedBytes += more;
     }
 }

@@ -12,6 +12,7 @@ import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttPubReplyMessageVariableHeader;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
 import io.netty.handler.codec.mqtt.MqttQoS;
@@ -97,7 +98,6 @@ final class Device {
         MqttProperties limits = new MqttProperties();
         limits.add(new MqttProperties.IntegerProperty(MqttProperties.RECEIVE_MAXIMUM, MAX_UNANSWERED));
         limits.add(new MqttProperties.IntegerProperty(MqttProperties.MAXIMUM_PACKET_SIZE, MAX_PACKET_BYTES));
-        limits.add(new MqttProperties.IntegerProperty(MqttProperties.MAXIMUM_QOS, 1));
         limits.add(new MqttProperties.IntegerProperty(MqttProperties.SESSION_EXPIRY_INTERVAL, 0));
         limits.add(new MqttProperties.IntegerProperty(MqttProperties.SHARED_SUBSCRIPTION_AVAILABLE, 0));
         limits.add(new MqttProperties.IntegerProperty(MqttProperties.SUBSCRIPTION_IDENTIFIER_AVAILABLE, 0));
@@ -110,24 +110,36 @@ final class Device {
                 .build());
     }
 
-    void acknowledge(int packetId, @Nullable Refusal refusal) {
-        MqttMessageBuilders.PubAckBuilder ack = MqttMessageBuilders.pubAck().packetId(packetId);
+    /** At QoS 2 nothing is remembered for the release that follows, since a reading that is sent twice counts once. */
+    void acknowledge(int packetId, MqttQoS qos, @Nullable Refusal refusal) {
+        MqttMessageType type = qos == MqttQoS.EXACTLY_ONCE ? MqttMessageType.PUBREC : MqttMessageType.PUBACK;
         if (refusal != null && version5) {
-            ack.reasonCode(refusal.code().byteValue()).properties(reason(wantsReasons ? refusal.reason() : ""));
+            reply(type, packetId, refusal.code().byteValue(), reason(wantsReasons ? refusal.reason() : ""));
+        } else {
+            reply(type, packetId, (byte) 0, MqttProperties.NO_PROPERTIES);
         }
-        send(ack.build());
     }
 
-    /** At QoS 0, so that nothing is kept. Returns whether the client takes so large a packet. Any thread may call it. */
-    boolean deliver(String topic, byte[] payload) {
-        boolean fits = fits(topic, payload.length);
-        if (fits) {
+    void complete(int packetId) {
+        reply(MqttMessageType.PUBCOMP, packetId, (byte) 0, MqttProperties.NO_PROPERTIES);
+    }
+
+    private void reply(MqttMessageType type, int packetId, byte code, MqttProperties properties) {
+        if (channel.isActive()) {
+            send(new MqttMessage(
+                    new MqttFixedHeader(type, false, MqttQoS.AT_MOST_ONCE, false, 0),
+                    new MqttPubReplyMessageVariableHeader(packetId, code, properties)));
+        }
+    }
+
+    /** At QoS 0, so that nothing is kept. It is left out if the client takes no packet so large. Any thread may call it. */
+    void deliver(String topic, byte[] payload) {
+        if (fits(topic, payload.length)) {
             send(new MqttPublishMessage(
                     new MqttFixedHeader(MqttMessageType.PUBLISH, false, MqttQoS.AT_MOST_ONCE, false, 0),
                     new MqttPublishVariableHeader(topic, 0),
                     Unpooled.wrappedBuffer(payload)));
         }
-        return fits;
     }
 
     /** Ends the connection even if the client has stopped reading. Any thread may call it. */

@@ -65,12 +65,19 @@ final class Devices {
     }
 
     /**
-     * Publishes a rejection, and returns whether its sender asked for it and was sent it.
+     * Publishes a rejection.
      *
      * @param unasked whether to send it to a sender that has not subscribed, as the standard lets a server do
      */
-    boolean announce(Device sender, ObjectNode document, boolean unasked) {
-        byte[] payload = Json.MAPPER.writeValueAsBytes(document);
+    void announce(Device sender, String topic, int packetId, Refusal refusal, boolean unasked) {
+        boolean due = sender.ownRejections == Device.OwnRejections.SUBSCRIBED
+                || watchers.contains(sender)
+                || (unasked && sender.ownRejections == Device.OwnRejections.NOT_MENTIONED);
+        if (!due && watchers.isEmpty()) {
+            return;
+        }
+        ObjectNode document = Json.MAPPER.createObjectNode().put("topic", topic).put("packet_id", packetId);
+        byte[] payload = Json.MAPPER.writeValueAsBytes(document.setAll(refusal.document()));
         for (Device watcher : watchers) {
             if (!watcher.channel.isWritable()) {
                 watcher.disconnect(
@@ -79,8 +86,8 @@ final class Devices {
                 watcher.deliver(sender.rejectionTopic(), payload);
             }
         }
-        boolean asked = sender.ownRejections == Device.OwnRejections.SUBSCRIBED || watchers.contains(sender);
-        boolean due = asked || (unasked && sender.ownRejections == Device.OwnRejections.NOT_MENTIONED);
-        return due && sender.deliver(sender.rejectionTopic(), payload) && asked;
+        if (due) {
+            sender.deliver(sender.rejectionTopic(), payload);
+        }
     }
 }

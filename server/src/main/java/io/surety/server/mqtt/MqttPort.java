@@ -9,7 +9,9 @@ import io.netty.handler.codec.mqtt.MqttDecoder;
 import io.netty.handler.codec.mqtt.MqttEncoder;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.surety.cluster.api.Gateway;
+import io.surety.cluster.api.Refusals;
 import io.surety.server.access.Access;
+import io.surety.server.kept.Keeper;
 import io.surety.server.request.MemoryBudget;
 import io.surety.server.request.Merger;
 import java.util.concurrent.ScheduledExecutorService;
@@ -24,13 +26,25 @@ public final class MqttPort {
     final Access access;
     final MemoryBudget budget;
     final Publisher publisher;
+    final Refusals refusals;
+    final Keeper acknowledged;
+    final Keeper others;
     final Devices devices = new Devices();
 
+    /** Refused messages are compressed on a thread of their own, {@code keeping}, so that they hold up no readings. */
     public MqttPort(
-            Gateway gateway, Merger merger, ScheduledExecutorService timer, Access access, MemoryBudget budget) {
+            Gateway gateway,
+            Merger merger,
+            ScheduledExecutorService timer,
+            ScheduledExecutorService keeping,
+            Access access,
+            MemoryBudget budget) {
         this.access = access;
         this.budget = budget;
         this.publisher = new Publisher(gateway, merger, timer);
+        this.refusals = gateway.refusals();
+        this.acknowledged = new Keeper(gateway, Keeper.ACKNOWLEDGED, keeping);
+        this.others = new Keeper(gateway, Keeper.OTHERS, keeping);
     }
 
     public void serve(ChannelPipeline pipeline) {
@@ -39,14 +53,14 @@ public final class MqttPort {
                 .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(64, 512, MAX_READ_BYTES))
                 .setWriteBufferWaterMark(UNSENT_BYTES)
                 .setOption(ChannelOption.SO_KEEPALIVE, true);
-        PartialPacket partial = new PartialPacket(budget);
+        Packets packets = new Packets(budget);
         pipeline.addLast(
                 // A client with a backlog gets its acknowledgements in one write, so catching up is cheaper than
                 // keeping up.
                 new FlushConsolidationHandler(Device.MAX_UNANSWERED, true),
-                partial,
-                new MqttDecoder(Device.MAX_PACKET_BYTES, Device.MAX_ID_CHARS),
+                packets,
+                new MqttDecoder(Packets.MAX_FIXED_HEADER_BYTES + Packets.MAX_READ_BYTES, Device.MAX_ID_CHARS),
                 MqttEncoder.INSTANCE,
-                new MqttConnection(this, partial));
+                new MqttConnection(this, packets));
     }
 }

@@ -1,7 +1,9 @@
 package io.surety.server.mqtt;
 
 import io.surety.cluster.api.Gateway;
+import io.surety.cluster.api.StreamsView;
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
@@ -9,139 +11,250 @@ import io.surety.server.request.Failures;
 import io.surety.server.request.MemoryBudget;
 import io.surety.server.request.Merger;
 import io.surety.server.text.Chunk;
-import io.surety.server.text.TextReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Takes one message to its verdicts, through elections and overload. Thread-safe. */
+/** Takes one message to its verdicts, through elections and overload, and counts those that fail whole. Thread-safe. */
 final class Publisher {
-    private static final Pattern TOPIC = Pattern.compile("streams/([^/]+)/(csv|ndjson)(/.*)?");
     private static final int MAX_ROWS = 10_000;
-    private static final long ROUTE_LIFE_MS = 1000;
     private static final long PATIENCE_NS = Duration.ofSeconds(10).toNanos();
     private static final long RETRY_MS = 100;
+    private static final long CHECK_INTERVAL_MS = 10;
+
+    /** A first attempt that starts later than this is treated as a retry. */
+    private static final long PROMPT_NS = Duration.ofMillis(500).toNanos();
 
     private final Gateway gateway;
     private final Merger merger;
     private final ScheduledExecutorService timer;
-    /** Asking for each message would load the node's main loop. */
-    private final Map<String, CompletableFuture<Merger.Target>> targets = new ConcurrentHashMap<>();
+    private volatile Topics topics;
+    private @Nullable CompletableFuture<Void> nextCheck;
 
     Publisher(Gateway gateway, Merger merger, ScheduledExecutorService timer) {
         this.gateway = gateway;
         this.merger = merger;
         this.timer = timer;
+        this.topics = new Topics(gateway, gateway.streams());
     }
 
-    /** Parses on the given loop. A retryable failure means that the outcome is unknown. */
-    CompletableFuture<Verdicts> publish(String topic, byte[] payload, MemoryBudget.Lease lease, Executor loop) {
-        Matcher levels = TOPIC.matcher(topic);
-        if (!levels.matches()) {
-            throw new SuretyException(ErrorCode.NOT_FOUND, "the topic must be streams/NAME/csv or streams/NAME/ndjson");
-        }
-        TextReader.Format format = levels.group(2).equals("csv") ? TextReader.Format.CSV : TextReader.Format.NDJSON;
-        Delivery delivery = new Delivery(levels.group(1), format, payload, lease, loop);
-        delivery.attempt();
+    /** Gives a refusal for each stream that did not save all of the message, and fails if that is unknown. Called on the loop. */
+    CompletableFuture<List<Refusal>> publish(Message message, MemoryBudget.Lease lease, Executor loop) {
+        Delivery delivery = new Delivery(message, lease, loop);
+        delivery.attempt(delivery.atArrival);
         return delivery.result;
     }
 
-    private CompletableFuture<Merger.Target> targetOf(String stream) {
-        CompletableFuture<Merger.Target> known = targets.get(stream);
-        if (known != null) {
-            return known;
+    private Topics topicsOf(StreamsView view) {
+        Topics known = topics;
+        if (known.version != view.version()) {
+            known = new Topics(gateway, view);
+            topics = known;
         }
-        CompletableFuture<Merger.Target> asked =
-                Failures.attempt(() -> gateway.route(stream)).thenApply(Merger.Target::new);
-        targets.put(stream, asked);
-        var _ = asked.whenComplete((_, thrown) -> {
-            var _ = timer.schedule(
-                    () -> targets.remove(stream, asked), thrown == null ? ROUTE_LIFE_MS : 0, TimeUnit.MILLISECONDS);
-        });
-        return asked;
+        return known;
     }
 
-    /** One message. Its steps run on several threads, but one after another. */
+    /** Many messages share a check, so that a flood of them costs the node little. */
+    private synchronized CompletableFuture<Void> streamsKnown() {
+        CompletableFuture<Void> check = nextCheck;
+        if (check == null) {
+            CompletableFuture<Void> due = new CompletableFuture<>();
+            check = due.thenCompose(_ -> startCheck());
+            nextCheck = check;
+            var _ = timer.schedule(() -> due.complete(null), CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        }
+        return check;
+    }
+
+    private synchronized CompletableFuture<Void> startCheck() {
+        nextCheck = null;
+        return gateway.updateStreams();
+    }
+
+    /** One message, which goes to its streams in turn. Its steps run on several threads, but one after another. */
     private final class Delivery {
-        final CompletableFuture<Verdicts> result = new CompletableFuture<>();
-        private final long deadlineNs = System.nanoTime() + PATIENCE_NS;
-        private final String stream;
-        private final TextReader.Format format;
-        private final byte[] payload;
+        final CompletableFuture<List<Refusal>> result = new CompletableFuture<>();
+        final StreamsView atArrival = gateway.streams();
+        private final long arrivedNs = System.nanoTime();
+        private final Message message;
         private final MemoryBudget.Lease lease;
         private final Executor loop;
-        private int attempts;
+        private final List<Refusal> refusals = new ArrayList<>(0);
+        private final List<Long> streamsDone = new ArrayList<>(1);
+        private boolean streamsAreCurrent;
+        private boolean charged;
+        private boolean retried;
         private boolean attemptAtLarge;
 
-        Delivery(String stream, TextReader.Format format, byte[] payload, MemoryBudget.Lease lease, Executor loop) {
-            this.stream = stream;
-            this.format = format;
-            this.payload = payload;
+        Delivery(Message message, MemoryBudget.Lease lease, Executor loop) {
+            this.message = message;
             this.lease = lease;
             this.loop = loop;
         }
 
-        void attempt() {
-            var _ = targetOf(stream)
-                    .whenCompleteAsync(
-                            (target, thrown) -> {
-                                if (thrown == null) {
-                                    var _ = Failures.attempt(() -> save(target)).whenComplete(this::answered);
-                                } else {
-                                    retryOrFail(Failures.explain(thrown), false);
-                                }
-                            },
-                            loop);
+        /** Each attempt looks at the topics afresh, since a node that was cut off may learn of a change. */
+        void attempt(StreamsView view) {
+            Topics current = topicsOf(view);
+            List<Topics.Destination> destinations = current.destinationsOf(message.topic());
+            for (Topics.Destination destination : destinations) {
+                if (!streamsDone.contains(destination.stream().id())) {
+                    deliver(current, destination, destinations.getLast() == destination);
+                    return;
+                }
+            }
+            if (!streamsDone.isEmpty()) {
+                result.complete(refusals);
+            } else if (streamsAreCurrent) {
+                refuseUnwanted();
+            } else {
+                var _ = streamsKnown().whenComplete((_, thrown) -> {
+                    streamsAreCurrent = thrown == null;
+                    if (thrown == null) {
+                        again();
+                    } else {
+                        retryOrGiveUp(Topics.streamNamedBy(message.topic()), Failures.explainIngest(thrown));
+                    }
+                });
+            }
         }
 
-        private CompletableFuture<Verdicts> save(Merger.Target target) {
+        private void again() {
+            loop.execute(() -> attempt(gateway.streams()));
+        }
+
+        private void refuseUnwanted() {
+            String stream = Topics.streamNamedBy(message.topic());
+            refuse(
+                    stream,
+                    new SuretyException(
+                            ErrorCode.NOT_FOUND,
+                            stream.isEmpty()
+                                    ? "no stream takes this message: its topic is not streams/NAME/csv or"
+                                            + " streams/NAME/ndjson, and no stream's mqtt mapping fits it"
+                                    : "there is no stream " + stream));
+            result.complete(refusals);
+        }
+
+        private void deliver(Topics current, Topics.Destination destination, boolean last) {
+            StreamsView.Stream stream = destination.stream();
             Chunk chunk;
             try {
-                chunk = TextReader.ofMessage(format, payload, target.route().schema())
-                        .read(MAX_ROWS + 1);
+                chunk = read(destination);
+            } catch (RuntimeException e) {
+                // Even after a defect nothing was sent, and the same message would only fail again.
+                failed(stream, Failures.explain(e), last);
+                return;
+            }
+            var _ = current.targetOf(stream)
+                    .thenCompose(target -> {
+                        requireNoRowWasAhead(stream, chunk.readings());
+                        return merger.save(target, chunk, false);
+                    })
+                    .whenComplete((verdicts, thrown) -> {
+                        if (thrown == null) {
+                            judged(stream, verdicts, last);
+                        } else {
+                            failed(stream, Failures.explainIngest(thrown), last);
+                        }
+                    });
+        }
+
+        private Chunk read(Topics.Destination destination) {
+            if (message.packetBytes() > Device.MAX_PACKET_BYTES) {
+                throw new SuretyException(
+                        ErrorCode.TOO_LARGE, "a message may have " + (Device.MAX_PACKET_BYTES >> 10) + " KiB at most");
+            }
+            Chunk chunk;
+            try {
+                chunk = destination.reader().apply(message.payload()).read(MAX_ROWS + 1);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
             if (chunk.rows() > MAX_ROWS) {
                 throw new SuretyException(ErrorCode.TOO_LARGE, "a message may hold " + MAX_ROWS + " rows at most");
             }
-            lease.take(attempts++ == 0 ? Merger.bytesHeldBy(chunk) : 0);
-            return merger.save(target, chunk, false);
+            lease.take(charged ? 0 : Merger.bytesHeldBy(chunk));
+            charged = true;
+            return chunk;
         }
 
-        private void answered(Verdicts verdicts, @Nullable Throwable thrown) {
-            if (thrown != null) {
-                SuretyException failure = Failures.explainIngest(thrown);
-                attemptAtLarge |= failure.code() == ErrorCode.UNAVAILABLE;
-                // The stream may have been replaced since its route was cached. The next lookup will say.
-                retryOrFail(failure, failure.code() == ErrorCode.NOT_FOUND);
-            } else if (attemptAtLarge && verdicts.count(Verdict.FUTURE) > 0) {
-                // Of all refusals only this one can lapse, and let the other attempt save the reading.
-                result.completeExceptionally(SuretyException.unavailable("an earlier attempt might still be saved"));
-            } else if (attempts > 1 && verdicts.count(Verdict.DUPLICATE) > 0 && verdicts.refused() > 0) {
+        /** By now the device may have sent such a row elsewhere and been told `future`, so it must not be saved. */
+        private void requireNoRowWasAhead(StreamsView.Stream stream, ReadingBatch readings) {
+            if (!retried && System.nanoTime() - arrivedNs < PROMPT_NS) {
+                return;
+            }
+            long horizonMs = atArrival.clockBeforePauseMs(stream.id())
+                    + readings.schema().aheadMs();
+            if (Arrays.stream(readings.longs(readings.schema().timeColumn()), 0, readings.size())
+                    .anyMatch(timeMs -> timeMs > horizonMs)) {
+                throw giveUp(stream.name(), SuretyException.unavailable("the message was held up; send it again"));
+            }
+        }
+
+        private void judged(StreamsView.Stream stream, Verdicts verdicts, boolean last) {
+            if (attemptAtLarge && verdicts.runs().stream().anyMatch(Verdicts.Run::doubtfulAfterResend)) {
+                giveUp(stream.name(), SuretyException.unavailable("an earlier attempt may count"));
+            } else if (retried && verdicts.count(Verdict.DUPLICATE) > 0 && verdicts.refused() > 0) {
                 // A refusal is reported with the counts, and only a device's own resend may find its rows duplicates.
-                result.completeExceptionally(
-                        SuretyException.unavailable("an earlier attempt may have saved some rows"));
+                giveUp(stream.name(), SuretyException.unavailable("an earlier attempt may have saved some rows"));
             } else {
-                result.complete(verdicts);
+                if (verdicts.refused() > 0) {
+                    refusals.add(Refusal.of(stream.name(), verdicts));
+                }
+                done(stream, last);
             }
         }
 
-        private void retryOrFail(SuretyException failure, boolean staleRoute) {
-            if ((failure.code().retryable() || staleRoute) && System.nanoTime() - deadlineNs < 0) {
-                var _ = timer.schedule(this::attempt, RETRY_MS, TimeUnit.MILLISECONDS);
+        private void failed(StreamsView.Stream stream, SuretyException failure, boolean last) {
+            // If the stream has gone, the next look at the topics will say so.
+            if (failure.code().retryable() || failure.code() == ErrorCode.NOT_FOUND) {
+                // Even with overload, the message's rows for another partition may have been saved.
+                attemptAtLarge = true;
+                retryOrGiveUp(stream.name(), failure);
             } else {
-                result.completeExceptionally(failure);
+                refuse(stream.name(), failure);
+                done(stream, last);
             }
+        }
+
+        private void done(StreamsView.Stream stream, boolean last) {
+            if (last) {
+                result.complete(refusals);
+            } else {
+                streamsDone.add(stream.id());
+                charged = false;
+                again();
+            }
+        }
+
+        private void refuse(String stream, SuretyException failure) {
+            gateway.refusals().countRequest(stream, failure);
+            refusals.add(Refusal.of(stream, failure));
+        }
+
+        private void retryOrGiveUp(String stream, SuretyException failure) {
+            if (result.isDone()) {
+                return;
+            } else if (System.nanoTime() - arrivedNs < PATIENCE_NS) {
+                retried = true;
+                var _ = timer.schedule(this::again, RETRY_MS, TimeUnit.MILLISECONDS);
+            } else {
+                giveUp(stream, failure);
+            }
+        }
+
+        private SuretyException giveUp(String stream, SuretyException unknown) {
+            gateway.refusals().countRequest(stream, unknown);
+            result.completeExceptionally(unknown);
+            return unknown;
         }
     }
 }

@@ -11,13 +11,13 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * Why all or part of a message was refused.
  *
- * @param document for the rejection topic
- * @param misaddressed whether the message may be sound, and could be saved once its topic or token is put right
+ * @param stream empty if the message was meant for none
+ * @param document for the rejection topic, and to be kept with the message
  */
-record Refusal(MqttReasonCodes.PubAck code, String reason, ObjectNode document, boolean misaddressed) {
+record Refusal(String stream, MqttReasonCodes.PubAck code, String reason, ObjectNode document) {
     private static final int MAX_REJECTIONS = 100;
 
-    static Refusal of(Verdicts verdicts) {
+    static Refusal of(String stream, Verdicts verdicts) {
         Summary summary = Summary.of(verdicts, MAX_REJECTIONS);
         Summary.Rejection first = summary.rejections().getFirst();
         MqttReasonCodes.PubAck code = switch (verdicts.of(first.first() - 1)) {
@@ -27,10 +27,10 @@ record Refusal(MqttReasonCodes.PubAck code, String reason, ObjectNode document, 
         };
         String reason = first.reason() + ": row " + first.first() + ": " + first.detail() + " (" + summary.refused()
                 + " of " + verdicts.rows() + " rows refused)";
-        return new Refusal(code, reason, Json.MAPPER.valueToTree(summary), false);
+        return new Refusal(stream, code, reason, Json.MAPPER.valueToTree(summary));
     }
 
-    static Refusal of(SuretyException failure) {
+    static Refusal of(String stream, SuretyException failure) {
         MqttReasonCodes.PubAck code = switch (failure.code()) {
             case NOT_FOUND -> MqttReasonCodes.PubAck.TOPIC_NAME_INVALID;
             case FORBIDDEN -> MqttReasonCodes.PubAck.NOT_AUTHORIZED;
@@ -38,9 +38,15 @@ record Refusal(MqttReasonCodes.PubAck code, String reason, ObjectNode document, 
             default -> MqttReasonCodes.PubAck.IMPLEMENTATION_SPECIFIC_ERROR;
         };
         return new Refusal(
-                code,
-                failure.code().wireName() + ": " + failure.detail(),
-                Failures.document(failure),
-                code != MqttReasonCodes.PubAck.PAYLOAD_FORMAT_INVALID);
+                stream, code, failure.code().wireName() + ": " + failure.detail(), Failures.document(failure));
+    }
+
+    /** Whether no stream wants the message, as with a device's status. */
+    boolean stray() {
+        return stream.isEmpty();
+    }
+
+    boolean forbidden() {
+        return code == MqttReasonCodes.PubAck.NOT_AUTHORIZED;
     }
 }

@@ -7,9 +7,11 @@ import io.prometheus.metrics.model.snapshots.Unit;
 import io.surety.cluster.api.Applied;
 import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.Gateway;
+import io.surety.cluster.api.KeptBatches;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.api.Refusals;
 import io.surety.cluster.api.ResultQuery;
+import io.surety.cluster.api.StreamsView;
 import io.surety.cluster.api.Subscription;
 import io.surety.platform.HeapBudget;
 import io.surety.protocol.StreamRoute;
@@ -120,6 +122,21 @@ public final class MeteredGateway implements Gateway {
     @Override
     public CompletableFuture<Void> advanceClock(String stream, long nowMs) {
         return node.advanceClock(stream, nowMs);
+    }
+
+    @Override
+    public StreamsView streams() {
+        return node.streams();
+    }
+
+    @Override
+    public CompletableFuture<Void> updateStreams() {
+        return node.updateStreams();
+    }
+
+    @Override
+    public KeptBatches kept() {
+        return node.kept();
     }
 
     @Override
