@@ -25,6 +25,7 @@ import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.StreamDefinition;
+import io.surety.query.manifest.TopicMapping;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
@@ -62,6 +63,7 @@ final class FakeGateway implements Gateway {
     final CompletableFuture<Void> subscriptionClosed = new CompletableFuture<>();
     volatile Supplier<CompletableFuture<Void>> beforeIngest = () -> completedFuture(null);
     volatile List<String> nodes = List.of("127.0.0.1:0");
+    volatile List<TopicMapping> mappings = List.of();
     volatile int leader;
     volatile long horizonMs = Long.MAX_VALUE;
     volatile String lateDetail = "closed";
@@ -93,7 +95,7 @@ final class FakeGateway implements Gateway {
 
             @Override
             public List<Stream> streams() {
-                return List.of(new Stream(7, new StreamDefinition("readings", SCHEMA, true, 0)));
+                return List.of(new Stream(7, new StreamDefinition("readings", SCHEMA, true, 0, false, 0, mappings)));
             }
 
             @Override

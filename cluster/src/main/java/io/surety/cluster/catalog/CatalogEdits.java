@@ -177,7 +177,7 @@ public final class CatalogEdits {
 
     private static void checkChange(Draft draft, StreamEntry stream, StreamDefinition wanted) {
         if (!stream.schema().equals(wanted.schema())) {
-            throw conflict("only the clock, max_rate, partitions and value_ranges of stream " + stream.name()
+            throw conflict("only the clock, max_rate, mqtt, partitions and value_ranges of stream " + stream.name()
                     + " can change; create a stream under a new name");
         }
         if (stream.definition().wallClock() && !wanted.wallClock()) {

@@ -7,11 +7,14 @@ import io.surety.server.access.Role;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The clients that are connected to this node, and their subscriptions to rejections. Thread-safe. */
 final class Devices {
     private static final String EVERYONES_REJECTIONS = "rejections/#";
+    private static final Pattern MIGHT_MEAN_REJECTIONS =
+            Pattern.compile("(rejections|[+#]|\\$share)(/.*)?", Pattern.DOTALL);
     private static final int MAX_WATCHERS = 16;
     private static final WriteBufferWaterMark WATCHER_UNSENT_BYTES = new WriteBufferWaterMark(1 << 20, 1 << 20);
 
@@ -41,7 +44,10 @@ final class Devices {
         if (filter.equals(device.rejectionTopic())) {
             device.ownRejections = Device.OwnRejections.SUBSCRIBED;
         } else if (!filter.equals(EVERYONES_REJECTIONS)) {
-            return MqttReasonCodes.SubAck.TOPIC_FILTER_INVALID;
+            // Devices listen for commands, and some stop if they may not. None will come.
+            return MIGHT_MEAN_REJECTIONS.matcher(filter).matches()
+                    ? MqttReasonCodes.SubAck.TOPIC_FILTER_INVALID
+                    : MqttReasonCodes.SubAck.GRANTED_QOS_0;
         } else if (device.role == Role.INGEST) {
             return MqttReasonCodes.SubAck.NOT_AUTHORIZED;
         } else if (watchers.size() >= MAX_WATCHERS && !watchers.contains(device)) {

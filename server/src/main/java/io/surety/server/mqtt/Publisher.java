@@ -89,6 +89,7 @@ final class Publisher {
         private final Executor loop;
         private final List<Refusal> refusals = new ArrayList<>(0);
         private final List<Long> streamsDone = new ArrayList<>(1);
+        private long arrivalMs = StreamsView.UNKNOWN_CLOCK;
         private boolean streamsAreCurrent;
         private boolean charged;
         private boolean retried;
@@ -102,11 +103,10 @@ final class Publisher {
 
         /** Each attempt looks at the topics afresh, since a node that was cut off may learn of a change. */
         void attempt(StreamsView view) {
-            Topics current = topicsOf(view);
-            List<Topics.Destination> destinations = current.destinationsOf(message.topic());
+            List<Topics.Destination> destinations = topicsOf(view).destinationsOf(message.topic());
             for (Topics.Destination destination : destinations) {
-                if (!streamsDone.contains(destination.stream().id())) {
-                    deliver(current, destination, destinations.getLast() == destination);
+                if (!streamsDone.contains(destination.stream().id())
+                        && deliver(view, destination, destinations.getLast() == destination)) {
                     return;
                 }
             }
@@ -143,17 +143,22 @@ final class Publisher {
             result.complete(refusals);
         }
 
-        private void deliver(Topics current, Topics.Destination destination, boolean last) {
+        /** Returns false if the stream's mappings find no reading in the message. */
+        private boolean deliver(StreamsView view, Topics.Destination destination, boolean last) {
             StreamsView.Stream stream = destination.stream();
             Chunk chunk;
             try {
-                chunk = read(destination);
+                chunk = read(destination, view);
             } catch (RuntimeException e) {
                 // Even after a defect nothing was sent, and the same message would only fail again.
                 failed(stream, Failures.explain(e), last);
-                return;
+                return true;
             }
-            var _ = current.targetOf(stream)
+            if (chunk == null) {
+                return false;
+            }
+            var _ = topicsOf(view)
+                    .targetOf(stream)
                     .thenCompose(target -> {
                         requireNoRowWasAhead(stream, chunk.readings());
                         return merger.save(target, chunk, false);
@@ -165,25 +170,44 @@ final class Publisher {
                             failed(stream, Failures.explainIngest(thrown), last);
                         }
                     });
+            return true;
         }
 
-        private Chunk read(Topics.Destination destination) {
+        private @Nullable Chunk read(Topics.Destination destination, StreamsView view) {
             if (message.packetBytes() > Device.MAX_PACKET_BYTES) {
                 throw new SuretyException(
                         ErrorCode.TOO_LARGE, "a message may have " + (Device.MAX_PACKET_BYTES >> 10) + " KiB at most");
             }
             Chunk chunk;
             try {
-                chunk = destination.reader().apply(message.payload()).read(MAX_ROWS + 1);
+                chunk = destination.read(message.payload(), () -> arrivalMs(destination.stream(), view), MAX_ROWS + 1);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
-            if (chunk.rows() > MAX_ROWS) {
+            if (chunk == null) {
+                return null;
+            } else if (chunk.rows() > MAX_ROWS) {
                 throw new SuretyException(ErrorCode.TOO_LARGE, "a message may hold " + MAX_ROWS + " rows at most");
             }
             lease.take(charged ? 0 : Merger.bytesHeldBy(chunk));
             charged = true;
             return chunk;
+        }
+
+        /** The same at every attempt, or the node's own retry would count a reading twice. */
+        private long arrivalMs(StreamsView.Stream stream, StreamsView view) {
+            if (arrivalMs == StreamsView.UNKNOWN_CLOCK) {
+                arrivalMs = atArrival.clockMs(stream.id());
+            }
+            if (arrivalMs == StreamsView.UNKNOWN_CLOCK) {
+                arrivalMs = view.clockMs(stream.id());
+            }
+            if (arrivalMs == StreamsView.UNKNOWN_CLOCK) {
+                throw new SuretyException(
+                        stream.definition().wallClock() ? ErrorCode.UNAVAILABLE : ErrorCode.CONFLICT,
+                        "the clock of " + stream.name() + " has not started, or this node does not know it yet");
+            }
+            return arrivalMs;
         }
 
         /** By now the device may have sent such a row elsewhere and been told `future`, so it must not be saved. */
@@ -231,6 +255,7 @@ final class Publisher {
             } else {
                 streamsDone.add(stream.id());
                 charged = false;
+                arrivalMs = StreamsView.UNKNOWN_CLOCK;
                 again();
             }
         }

@@ -5,52 +5,105 @@ import io.surety.cluster.api.StreamsView;
 import io.surety.protocol.SuretyException;
 import io.surety.server.request.Failures;
 import io.surety.server.request.Merger;
+import io.surety.server.text.Chunk;
+import io.surety.server.text.MappedMessages;
 import io.surety.server.text.TextReader;
+import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Which streams each topic leads to, for one version of the catalog. Thread-safe. */
 final class Topics {
-    private static final Pattern OWN_TOPIC = Pattern.compile("streams/([^/]+)/(csv|ndjson)(/.*)?", Pattern.DOTALL);
 
-    /** A stream that a message is for, and the reader of its rows. */
-    record Destination(StreamsView.Stream stream, Function<byte[], TextReader> reader) {}
+    /** A stream that a message's topic leads to. */
+    record Destination(
+            StreamsView.Stream stream,
+            String[] levels,
+            List<MappedMessages> mappings,
+            TextReader.@Nullable Format ownFormat) {
+        /** Up to so many rows, by the first mapping that fits; null if none does. */
+        @Nullable
+        Chunk read(byte[] payload, LongSupplier arrivalMs, int maxRows) throws IOException {
+            for (MappedMessages mapping : mappings) {
+                Chunk chunk = mapping.read(levels, payload, arrivalMs, maxRows);
+                if (chunk != null) {
+                    return chunk;
+                }
+            }
+            return ownFormat == null
+                    ? null
+                    : TextReader.ofMessage(
+                                    ownFormat, payload, stream.definition().schema())
+                            .read(maxRows);
+        }
+    }
+
+    private record Mapped(StreamsView.Stream stream, List<MappedMessages> mappings) {
+        Mapped(StreamsView.Stream stream) {
+            this(
+                    stream,
+                    stream.definition().mqtt().stream()
+                            .map(mapping -> new MappedMessages(
+                                    mapping, stream.definition().schema()))
+                            .toList());
+        }
+
+        Destination destination(String[] levels, TextReader.@Nullable Format ownFormat) {
+            return new Destination(
+                    stream,
+                    levels,
+                    mappings.isEmpty()
+                            ? mappings
+                            : mappings.stream()
+                                    .filter(mapping -> mapping.matches(levels))
+                                    .toList(),
+                    ownFormat);
+        }
+    }
 
     final long version;
     private final Gateway gateway;
-    private final Map<String, StreamsView.Stream> streams;
+    private final Map<String, Mapped> streams = new LinkedHashMap<>();
     /** Asking for each message would load the node's main loop. */
     private final Map<Long, CompletableFuture<Merger.Target>> targets = new ConcurrentHashMap<>();
 
     Topics(Gateway gateway, StreamsView view) {
         this.gateway = gateway;
         version = view.version();
-        streams = view.streams().stream().collect(Collectors.toMap(StreamsView.Stream::name, stream -> stream));
+        view.streams().forEach(stream -> streams.put(stream.name(), new Mapped(stream)));
     }
 
     /** The stream that a topic names, whether or not that exists, or else an empty string. */
     static String streamNamedBy(String topic) {
-        Matcher levels = OWN_TOPIC.matcher(topic);
-        return levels.matches() ? levels.group(1) : "";
+        String[] levels = topic.split("/", -1);
+        return ownFormat(levels) == null ? "" : levels[1];
     }
 
+    /** A topic that names a stream leads to no other. */
     List<Destination> destinationsOf(String topic) {
-        Matcher levels = OWN_TOPIC.matcher(topic);
-        StreamsView.Stream stream = levels.matches() ? streams.get(levels.group(1)) : null;
-        if (stream == null) {
-            return List.of();
+        String[] levels = topic.split("/", -1);
+        TextReader.Format format = ownFormat(levels);
+        if (format != null) {
+            Mapped named = streams.get(levels[1]);
+            return named == null ? List.of() : List.of(named.destination(levels, format));
         }
-        TextReader.Format format = levels.group(2).equals("csv") ? TextReader.Format.CSV : TextReader.Format.NDJSON;
-        return List.of(new Destination(
-                stream,
-                payload -> TextReader.ofMessage(
-                        format, payload, stream.definition().schema())));
+        return streams.values().stream()
+                .map(stream -> stream.destination(levels, null))
+                .filter(destination -> !destination.mappings.isEmpty())
+                .toList();
+    }
+
+    private static TextReader.@Nullable Format ownFormat(String[] levels) {
+        return switch (levels.length >= 3 && levels[0].equals("streams") ? levels[2] : "") {
+            case "csv" -> TextReader.Format.CSV;
+            case "ndjson" -> TextReader.Format.NDJSON;
+            default -> null;
+        };
     }
 
     CompletableFuture<Merger.Target> targetOf(StreamsView.Stream stream) {

@@ -29,14 +29,17 @@ public interface TextReader {
         };
     }
 
-    /** For a short text in UTF-8, with no options. A stream's buffers would be hundreds of times its size. */
+    /** For a short text in UTF-8. A stream's buffers would be hundreds of times its size. */
     static TextReader ofMessage(Format format, byte[] message, StreamSchema schema) {
-        RowBuilder rows = new RowBuilder(schema, TextOptions.DEFAULTS, message.length);
+        return ofMessage(format, message, schema, TextOptions.DEFAULTS);
+    }
+
+    static TextReader ofMessage(Format format, byte[] message, StreamSchema schema, TextOptions options) {
+        RowBuilder rows = new RowBuilder(schema, options, message.length);
         return switch (format) {
             case CSV -> {
                 String text = new String(message, StandardCharsets.UTF_8);
-                yield new CsvReadings(
-                        new Lines(text.startsWith("\uFEFF") ? text.substring(1) : text), rows, TextOptions.DEFAULTS);
+                yield new CsvReadings(new Lines(text.startsWith("\uFEFF") ? text.substring(1) : text), rows, options);
             }
             case NDJSON -> new NdjsonReadings(new ByteArrayInputStream(message), rows, message.length + 1);
         };

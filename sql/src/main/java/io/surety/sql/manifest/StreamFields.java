@@ -49,10 +49,13 @@ public final class StreamFields {
                 "clock",
                 "time_unit",
                 "time_zone",
-                "value_ranges");
+                "value_ranges",
+                "mqtt");
+        String name = stream.checkedName();
+        StreamSchema schema = new StreamFields().schema(stream);
         return new StreamDefinition(
-                stream.checkedName(),
-                new StreamFields().schema(stream),
+                name,
+                schema,
                 !stream.get("clock").isPresent() || stream.get("clock").choice(CLOCKS) == 0,
                 stream.get("max_rate").isPresent() ? stream.get("max_rate").wholeNumber(1, MAX_RATE) : 0,
                 stream.get("value_ranges").isPresent()
@@ -60,7 +63,7 @@ public final class StreamFields {
                 stream.get("partitions").isPresent()
                         ? (int) stream.get("partitions").wholeNumber(1, StreamDefinition.MAX_PARTITIONS)
                         : 0,
-                List.of());
+                MappingFields.read(stream.get("mqtt"), schema));
     }
 
     public static void write(StreamDefinition stream, ObjectNode out) {
@@ -91,6 +94,9 @@ public final class StreamFields {
         }
         if (stream.fixedRanges()) {
             out.put("value_ranges", VALUE_RANGES.get(1));
+        }
+        if (!stream.mqtt().isEmpty()) {
+            MappingFields.write(stream.mqtt(), out.putArray("mqtt"));
         }
     }
 

@@ -1,0 +1,28 @@
+# Shelly plugs and relays, with their default topics. Enable MQTT in each one's settings, with the server NODE:7403.
+streams:
+  shelly:
+    columns:
+      ts: TIMESTAMP
+      device: VARCHAR
+      channel: BIGINT
+      power: DECIMAL(9,3)
+    time: ts
+    key: [device, channel]
+    lateness: 10s
+    mqtt:
+      # The second generation and later send what has changed, which is not always the power:
+      # {"method": "NotifyStatus", "params": {"ts": 1800000000.25, "switch:0": {"id": 0, "apower": 41.5}}}
+      - topic: "{device}/events/rpc"
+        when: /params/switch:*/apower
+        json: {ts: /params/ts, channel: "*", power: "/params/switch:*/apower"}
+      # The first generation sends a bare number, with no time. One that is sent again counts again.
+      - topic: shellies/{device}/relay/{channel}/power
+        csv: [power]
+        time: arrival
+tasks:
+  shelly_power:
+    sql: |
+      SELECT device, channel, AVG(power) AS watts, COUNT(*) AS readings
+      FROM HOP(TABLE shelly, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '5' MINUTE)
+      GROUP BY window_end, device, channel
+    contract: {quality: exact, ceiling: 11s}

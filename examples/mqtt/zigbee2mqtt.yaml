@@ -1,0 +1,28 @@
+# Plugs behind Zigbee2MQTT, with no / in their names. In its configuration.yaml:
+#   mqtt: {server: "mqtt://NODE:7403"}
+#   advanced: {last_seen: ISO_8601}
+streams:
+  zigbee:
+    columns:
+      ts: TIMESTAMP
+      device: VARCHAR
+      power: DECIMAL(9,3)
+    time: ts
+    key: [device]
+    lateness: 10s
+    mqtt:
+      # {"power": 41.5, "state": "ON", "last_seen": "2027-01-15T08:00:00.250Z"}. Lamps and sensors have no power.
+      - topic: zigbee2mqtt/{device}
+        when: [/power, /last_seen]
+        json: {ts: /last_seen}
+      # By default there is no last_seen. Such a message counts again if it is sent again.
+      - topic: zigbee2mqtt/{device}
+        when: /power
+        time: arrival
+tasks:
+  zigbee_power:
+    sql: |
+      SELECT device, AVG(power) AS watts, COUNT(*) AS readings
+      FROM HOP(TABLE zigbee, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '5' MINUTE)
+      GROUP BY window_end, device
+    contract: {quality: exact, ceiling: 11s}

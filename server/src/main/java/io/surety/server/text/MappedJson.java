@@ -1,0 +1,162 @@
+package io.surety.server.text;
+
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import io.surety.query.manifest.TopicMapping;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonPointer;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonReadFeature;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Finds rows in a short JSON text by the pointers of a mapping. Thread-safe. */
+final class MappedJson {
+    private static final Pattern INDEX_FIRST = Pattern.compile("/([0-9]+|\\*)(/.*)?", Pattern.DOTALL);
+    private static final JsonMapper JSON = JsonMapper.builder()
+            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+            .disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+            .build();
+
+    /**
+     * A pointer, cut at the step with the star.
+     *
+     * @param stem what stands before the star in that step; null if there is no star
+     */
+    private record Path(
+            String text, JsonPointer before, @Nullable String stem, JsonPointer after) {
+        static Path of(String text) {
+            int star = text.indexOf(TopicMapping.EACH);
+            if (star < 0) {
+                return new Path(text, JsonPointer.compile(text), null, JsonPointer.empty());
+            }
+            JsonPointer starred = JsonPointer.compile(text.substring(0, star));
+            return new Path(
+                    text,
+                    starred.head(),
+                    starred.last().getMatchingProperty(),
+                    JsonPointer.compile(text.substring(star + 1)));
+        }
+
+        JsonNode find(JsonNode document, String each) {
+            JsonNode found = document.at(before);
+            return stem == null
+                    ? found
+                    : found.at(JsonPointer.empty().appendProperty(stem + each)).at(after);
+        }
+
+        /** What the star can stand for; null if there is no array or object in its place. */
+        @Nullable
+        List<String> each(JsonNode document) {
+            JsonNode found = document.at(before);
+            String start = String.valueOf(stem);
+            if (found.isArray()) {
+                return IntStream.range(0, found.size())
+                        .mapToObj(Integer::toString)
+                        .toList();
+            }
+            return !found.isObject()
+                    ? null
+                    : found.propertyNames().stream()
+                            .filter(name -> name.startsWith(start))
+                            .map(name -> name.substring(start.length()))
+                            .toList();
+        }
+    }
+
+    /** Where a column's value is. With no path, it is what the star stands for. */
+    private record Field(int column, @Nullable Path path) {}
+
+    private final List<Field> fields = new ArrayList<>();
+    private final List<Path> conditions;
+    private final @Nullable Path starred;
+
+    /** Otherwise each item of an array at the top is read as a message of its own. */
+    private final boolean indexesTop;
+
+    /** @param columns the stream's, with null for those that the payload does not fill */
+    MappedJson(TopicMapping mapping, List<@Nullable String> columns) {
+        for (int column = 0; column < columns.size(); column++) {
+            String name = columns.get(column);
+            String pointer = name == null ? null : mapping.json().get(name);
+            if (pointer != null) {
+                fields.add(new Field(column, pointer.equals(TopicMapping.EACH) ? null : Path.of(pointer)));
+            } else if (name != null) {
+                JsonPointer member = JsonPointer.empty().appendProperty(name);
+                fields.add(new Field(column, new Path(member.toString(), member, null, JsonPointer.empty())));
+            }
+        }
+        conditions = mapping.when().stream().map(Path::of).toList();
+        starred = Stream.concat(conditions.stream(), fields.stream().flatMap(field -> Stream.ofNullable(field.path)))
+                .filter(path -> path.stem != null)
+                .findFirst()
+                .orElse(null);
+        indexesTop = mapping.json().values().stream().anyMatch(INDEX_FIRST.asMatchPredicate());
+    }
+
+    /** The objects of a text that holds any number of them, or arrays of them. */
+    static List<JsonNode> parse(byte[] text) {
+        List<JsonNode> documents = new ArrayList<>(1);
+        try (JsonParser parser = JSON.createParser(text)) {
+            while (parser.nextToken() != null) {
+                documents.add(JSON.readTree(parser));
+            }
+        } catch (JacksonException e) {
+            throw new SuretyException(
+                    ErrorCode.BAD_REQUEST, "the payload is not valid JSON: " + e.getOriginalMessage());
+        }
+        return documents;
+    }
+
+    /** Adds up to so many rows. Returns false if the mapping has conditions, and nothing meets them. */
+    boolean read(List<JsonNode> documents, RowBuilder rows, int maxRows) {
+        for (JsonNode document : documents) {
+            for (JsonNode item : document.isArray() && !indexesTop ? document : List.of(document)) {
+                readDocument(item, rows, maxRows);
+            }
+        }
+        return conditions.isEmpty() || rows.rows() > 0;
+    }
+
+    private void readDocument(JsonNode document, RowBuilder rows, int maxRows) {
+        List<String> each = starred == null ? List.of("") : starred.each(document);
+        if (each == null) {
+            // The row is read all the same, to be refused for what it lacks.
+            each = conditions.contains(starred) ? List.of() : List.of("0");
+        }
+        for (String one : each) {
+            if (rows.rows() < maxRows && conditions.stream().noneMatch(path -> isAbsent(path.find(document, one)))) {
+                rows.begin(rows.rows() + 1L);
+                fields.forEach(field -> fill(rows, field, document, one));
+                rows.end();
+            }
+        }
+    }
+
+    private static void fill(RowBuilder rows, Field field, JsonNode document, String each) {
+        JsonNode value = field.path == null ? JSON.stringNode(each) : field.path.find(document, each);
+        if (value.isNumber() || value.isString()) {
+            char[] text = value.asString().toCharArray();
+            int from = RowBuilder.skipSpaces(text, 0, text.length);
+            rows.set(field.column, text, from, RowBuilder.trimSpaces(text, from, text.length));
+        } else if (field.path != null) {
+            rows.refuse(
+                    field.column,
+                    field.path.text + (isAbsent(value) ? " is missing or null" : " is neither a number nor a string"));
+        }
+    }
+
+    private static boolean isAbsent(JsonNode value) {
+        return value.isMissingNode() || value.isNull();
+    }
+}

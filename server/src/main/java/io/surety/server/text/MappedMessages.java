@@ -1,0 +1,90 @@
+package io.surety.server.text;
+
+import io.surety.protocol.Column;
+import io.surety.protocol.StreamSchema;
+import io.surety.query.manifest.TopicMapping;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Reads messages by one of a stream's mappings. Thread-safe. */
+public final class MappedMessages {
+    private final TopicMapping mapping;
+    private final StreamSchema schema;
+    private final List<String> filter;
+    private final Map<String, Integer> levelOfColumn = new HashMap<>();
+    private final MappedJson json;
+
+    public MappedMessages(TopicMapping mapping, StreamSchema schema) {
+        this.mapping = mapping;
+        this.schema = schema;
+        filter = new ArrayList<>(mapping.levels());
+        for (int level = 0; level < filter.size(); level++) {
+            String column = TopicMapping.columnOf(filter.get(level));
+            if (column != null) {
+                levelOfColumn.put(column, level);
+                filter.set(level, "+");
+            }
+        }
+        List<@Nullable String> inPayload = new ArrayList<>();
+        for (Column column : schema.columns()) {
+            boolean supplied = levelOfColumn.containsKey(column.name())
+                    || mapping.set().containsKey(column.name())
+                    || (mapping.arrivalTime() && inPayload.size() == schema.timeColumn());
+            inPayload.add(supplied ? null : column.name());
+        }
+        json = new MappedJson(mapping, inPayload);
+    }
+
+    /** As MQTT matches a filter, so that a first level that starts with $ is matched only by name. */
+    public boolean matches(String[] topic) {
+        for (int level = 0; level < filter.size(); level++) {
+            String wanted = filter.get(level);
+            boolean wild = wanted.equals("+") || wanted.equals("#");
+            if (wild && level == 0 && topic[0].startsWith("$")) {
+                return false;
+            } else if (wanted.equals("#")) {
+                return true;
+            } else if (level == topic.length || !(wild || wanted.equals(topic[level]))) {
+                return false;
+            }
+        }
+        return topic.length == filter.size();
+    }
+
+    /** Up to so many rows of a message whose topic matches, or null if it does not meet the mapping's conditions. */
+    public @Nullable Chunk read(String[] topic, byte[] payload, LongSupplier arrivalMs, int maxRows)
+            throws IOException {
+        Map<String, String> constants = new HashMap<>(mapping.set());
+        levelOfColumn.forEach((column, level) -> constants.put(column, topic[level]));
+        if (mapping.arrivalTime()) {
+            constants.put(
+                    schema.columns().get(schema.timeColumn()).name(),
+                    Instant.ofEpochMilli(arrivalMs.getAsLong()).toString());
+        }
+        TextOptions options = new TextOptions(
+                StandardCharsets.UTF_8,
+                mapping.csv(),
+                null,
+                0,
+                TextOptions.DecimalMark.UNSTATED,
+                null,
+                null,
+                null,
+                constants,
+                false,
+                false);
+        if (!mapping.csv().isEmpty()) {
+            return TextReader.ofMessage(TextReader.Format.CSV, payload, schema, options)
+                    .read(maxRows);
+        }
+        RowBuilder rows = new RowBuilder(schema, options, 0);
+        return json.read(MappedJson.parse(payload), rows, maxRows) ? rows.takeChunk() : null;
+    }
+}
