@@ -1,6 +1,5 @@
 package io.surety.simulation;
 
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.cluster.api.FileSizes;
@@ -13,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -98,7 +98,8 @@ class KeptMessagesTest {
     @MethodSource("seeds")
     void everyAcknowledgedBatchOutlivesFaults(long seed) {
         cluster = new SimulatedCluster(seed, seed % 2 == 0 ? 3 : 5, SMALL_LOGS);
-        IntStream.range(0, cluster.size()).forEach(node -> cluster.machine(node).disk().slowForces(1, 80));
+        IntStream.range(0, cluster.size())
+                .forEach(node -> cluster.machine(node).disk().slowForces(1, 80));
         keepSending(100, 40_000);
         for (int round = 0; round < 8; round++) {
             cluster.simulation().runFor(cluster.simulation().random().nextInt(2_000));
@@ -121,11 +122,16 @@ class KeptMessagesTest {
         List<String> pages = allPages();
         cluster.simulation().runFor(1_500);
         List<String> copies = allPages();
-        assertThat(pages).allSatisfy(page -> assertThat(Collections.frequency(copies, page)).as(page).isEqualTo(3));
+        assertThat(pages)
+                .allSatisfy(page ->
+                        assertThat(Collections.frequency(copies, page)).as(page).isEqualTo(3));
     }
 
     private List<String> allPages() {
-        return IntStream.range(0, cluster.size()).mapToObj(this::pagesOn).flatMap(List::stream).toList();
+        return IntStream.range(0, cluster.size())
+                .mapToObj(this::pagesOn)
+                .flatMap(List::stream)
+                .toList();
     }
 
     private void strike(int node) {
