@@ -111,7 +111,7 @@ class MappedTopicsTest {
     @Test
     void aRetryKeepsTheArrivalTime() throws IOException {
         gateway.beforeIngest = () -> {
-            gateway.horizonMs += 1000;
+            gateway.horizonMs = 18_000;
             gateway.beforeIngest = () -> CompletableFuture.completedFuture(null);
             return CompletableFuture.failedFuture(SuretyException.unavailable("no leader"));
         };

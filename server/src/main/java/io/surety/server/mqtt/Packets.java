@@ -95,7 +95,7 @@ final class Packets extends ByteToMessageDecoder {
                     .putVarint(MAX_READ_BYTES)
                     .toBytes()));
             toPass = MAX_READ_BYTES;
-            toSkip = length - MAX_READ_BYTES;
+            toSkip = (long) length - MAX_READ_BYTES;
         }
     }
 

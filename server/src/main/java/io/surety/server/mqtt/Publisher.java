@@ -106,7 +106,7 @@ final class Publisher {
             List<Topics.Destination> destinations = topicsOf(view).destinationsOf(message.topic());
             for (Topics.Destination destination : destinations) {
                 if (!streamsDone.contains(destination.stream().id())
-                        && deliver(view, destination, destinations.getLast() == destination)) {
+                        && deliver(view, destination, destinations.size() == streamsDone.size() + 1)) {
                     return;
                 }
             }
