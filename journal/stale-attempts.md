@@ -55,3 +55,15 @@ A request can also sit unread in a paused node's socket. I had counted on the no
 An attempt that the network holds up is the same bytes at the same time as a new send, which must be saved, so no node can do more. Nor is a stall of under half a second
 allowed for, or a backlog that takes over 2 s to read. A horizon can also be ahead of the partition's clock, by the nodes' skew or while a
 manual clock is being moved, and a resend would have to be refused within that moment. The Java client and MQTT still say "unknown" for these.
+
+## The node's own retries
+
+"MQTT still says unknown" above was wrong. Its 10 s of retries each took a new horizon, so a node that was cut off saved a row after the heal, when the device
+had long since been told `future` elsewhere. Passing the first horizon down was the obvious cure, but a batch merges many devices' messages and has one horizon,
+so one old message would have failed them all. Instead a message notes the node's view of the clocks as it arrives. One that is retried, or
+held up for half a second, is given up as unknown if any of its rows was ahead of that.
+
+`late` can be untrue too: past `remember`, a resend cannot see what a lost attempt saved. The gateway, MQTT and the Java client now say unknown then. The gateway
+does so only if the stream's clock has moved by about `remember`, or one row from 1970 would fail a batch in every election. The Java client cannot see that clock, so it always does.
+
+An HTTP body that waits for a parser, or for its own earlier rows, still takes its horizon when it is sent on.
