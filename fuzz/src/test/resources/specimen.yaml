@@ -6,6 +6,9 @@ streams:
     lateness: 1s
     max_rate: 1000
     partitions: 2
+    mqtt:
+      - {topic: "homes/{home}/#", when: "/plug:*/w", json: {plug: "*", load: "/plug:*/w"}}
+      - {topic: "bare/{home}/{plug}", csv: [load], time: arrival}
   requests:
     columns: {ts: TIMESTAMP, service: VARCHAR, id: BIGINT, millis: BIGINT}
     time: ts

@@ -25,7 +25,14 @@ final class ManifestTarget {
 
     static Target create() {
         String[] manifests = Stream.of(
-                        "specimen", "voltline", "plug-medians", "home-reports", "response-times", "debs-2014")
+                        "specimen",
+                        "voltline",
+                        "plug-medians",
+                        "home-reports",
+                        "response-times",
+                        "debs-2014",
+                        "mqtt/tasmota",
+                        "mqtt/shelly")
                 .map(name -> Specimen.resource(name + ".yaml"))
                 .toArray(String[]::new);
         return new Decoders(SuretyException.class)

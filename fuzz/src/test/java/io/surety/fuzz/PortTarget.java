@@ -67,6 +67,8 @@ final class PortTarget implements Target {
         List<byte[]> sessions = new ArrayList<>();
         for (MqttVersion version : List.of(MqttVersion.MQTT_5, MqttVersion.MQTT_3_1_1)) {
             sessions.add(session(version, "streams/readings/csv/home", READINGS));
+            sessions.add(session(version, "homes/7/state", "[{\"ts\": 1, \"plug:1\": {\"w\": 41.5}, \"plug:2\": {}}]"));
+            sessions.add(session(version, "bare/7/1", "41.5"));
             sessions.add(session(version, "streams/requests/csv", TextTarget.CSV));
             sessions.add(session(version, "streams/requests/ndjson", TextTarget.NDJSON));
         }
