@@ -52,6 +52,42 @@ groups:
           summary: "Task {{ $labels.task }} is living on its fallback"
           description: The dashboard and every node's log give the cause.
 
+      - alert: SuretyTaskFailing
+        expr: max by (job, task) (increase(surety_task_results_total{outcome="failed"}[10m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The query of task {{ $labels.task }} has failed on its data"
+          description: "`surety record` gives the cause. Subscribers get an error in place of each such result."
+
+      # Scattered misses never last long enough for the alerts above, but they add up.
+      - alert: SuretyContractOftenMissed
+        expr: >-
+          sum by (job, task) (max by (job, task, outcome) (increase(surety_task_results_total{outcome=~"delayed|failed"}[6h])))
+          / sum by (job, task) (max by (job, task, outcome) (increase(surety_task_results_total[6h]))) > 0.01
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the results of {{ $labels.task }} in 6 hours were delayed or failed"
+          description: "`surety record` says when, and why."
+
+      # Unlike the share below, this sees a small stream beside a large one. A stray reading does not last.
+      - alert: SuretyStreamRefusing
+        expr: sum by (job, stream, reason) (rate(surety_refused_readings_total[5m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Stream {{ $labels.stream }} keeps refusing readings as {{ $labels.reason }}"
+          description: "Refused readings never count. `surety record` and the log give an example."
+
+      # Senders repeat a request that got 429 or 503, so a failover's few are no alert.
+      - alert: SuretyRequestsFailing
+        expr: sum by (job, stream, reason) (rate(surety_refused_requests_total[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Requests for {{ or $labels.stream \"no known stream\" }} keep failing as {{ $labels.reason }}"
+          description: "Their readings may not be saved. `surety record` and the log give an example."
+
       - alert: SuretyReadingsRefused
         expr: >-
           sum by (job, verdict) (rate(surety_readings_total{verdict!~"saved|duplicate"}[5m]))

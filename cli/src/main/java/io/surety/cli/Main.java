@@ -29,6 +29,7 @@ import picocli.CommandLine.ScopeType;
             IngestCommand.class,
             ResultsCommand.class,
             StatusCommand.class,
+            RecordCommand.class,
             GenerateCommand.class,
             BenchCommand.class,
             BenchShardCommand.class,

@@ -7,7 +7,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,6 +39,17 @@ final class StatusCommand implements Callable<Integer> {
         return status.serving() ? 0 : 1;
     }
 
+    private static @Nullable String cause(ClusterStatus.TaskStatus task) {
+        if (task.cause() != null) {
+            return task.cause();
+        }
+        String recent = task.recent() == null ? "" : task.recent().cause();
+        if (task.lagSeconds() > 1 || (recent.isEmpty() && !task.state().equals("running"))) {
+            return "waits for " + task.waitingFor();
+        }
+        return recent.isEmpty() ? null : recent;
+    }
+
     private static void print(ClusterStatus status) {
         System.out.println(status.node().id()
                 + (status.serving() ? " is serving." : " is not serving: " + String.join("; ", status.reasons())));
@@ -46,48 +57,52 @@ final class StatusCommand implements Callable<Integer> {
             System.out.println(
                     "Cluster " + status.cluster() + (status.singleMachine() ? ", on a single machine." : "."));
         }
-        print(
-                new Table("node", "url", "state", "zone", "cpu", "role"),
-                status.nodes(),
-                (table, node) -> table.add(
-                        node.id(),
-                        node.url(),
-                        node.state(),
-                        node.zone().isEmpty() ? null : node.zone(),
-                        node.cpu() == null ? null : Math.round(100 * node.cpu()) + "%",
-                        node.id().equals(status.controller()) ? "controller" : null));
-        print(
-                new Table("stream", "clock", "now", "partitions", "value ranges"),
-                status.streams(),
-                (table, stream) -> table.add(
-                        stream.name(),
-                        stream.clock(),
-                        stream.now() == null ? null : stream.now().toPlainString(),
-                        stream.partitions().stream()
-                                .filter(partition -> partition.state().equals("current"))
-                                .count(),
-                        stream.valueRanges().size()));
-        print(
-                new Table("task", "state", "newest", "lag (s)", "waiting for"),
-                status.tasks(),
-                (table, task) ->
-                        table.add(task.name(), task.state(), task.newest(), task.lagSeconds(), task.waitingFor()));
-        print(new Table("missing replica"), status.missingReplicas(), Table::add);
+        new Table("node", "url", "state", "zone", "cpu", "role")
+                .print(
+                        status.nodes(),
+                        (table, node) -> table.add(
+                                node.id(),
+                                node.url(),
+                                node.state(),
+                                node.zone().isEmpty() ? null : node.zone(),
+                                node.cpu() == null ? null : Math.round(100 * node.cpu()) + "%",
+                                node.id().equals(status.controller()) ? "controller" : null));
+        new Table("stream", "clock", "now", "partitions", "value ranges", "refused readings", "failed requests")
+                .print(
+                        status.streams(),
+                        (table, stream) -> table.add(
+                                stream.name(),
+                                stream.clock(),
+                                stream.now() == null ? null : stream.now().toPlainString(),
+                                stream.partitions().stream()
+                                        .filter(partition -> partition.state().equals("current"))
+                                        .count(),
+                                stream.valueRanges().size(),
+                                stream.refused() == null
+                                        ? null
+                                        : RecordCommand.listed(stream.refused().readings()),
+                                stream.refused() == null
+                                        ? null
+                                        : RecordCommand.listed(stream.refused().requests())));
+        new Table("task", "state", "newest", "lag (s)", "results", "cause")
+                .print(
+                        status.tasks(),
+                        (table, task) -> table.add(
+                                task.name(),
+                                task.state(),
+                                task.newest(),
+                                task.lagSeconds(),
+                                RecordCommand.listed(task.results()),
+                                cause(task)));
+        new Table("missing replica").print(status.missingReplicas(), Table::add);
         List<ClusterStatus.Decision> recent = status.decisions().stream()
                 .sorted(Comparator.comparingLong(ClusterStatus.Decision::atMs))
                 .skip(Math.max(0, status.decisions().size() - DECISIONS_SHOWN))
                 .toList();
-        print(
-                new Table("decided at", "action", "cause"),
-                recent,
-                (table, decision) ->
-                        table.add(Instant.ofEpochMilli(decision.atMs()), decision.action(), decision.cause()));
-    }
-
-    private static <T> void print(Table table, List<T> entries, BiConsumer<Table, T> addRow) {
-        if (!entries.isEmpty()) {
-            entries.forEach(entry -> addRow.accept(table, entry));
-            System.out.print("\n" + table);
-        }
+        new Table("decided at", "action", "cause")
+                .print(
+                        recent,
+                        (table, decision) ->
+                                table.add(Instant.ofEpochMilli(decision.atMs()), decision.action(), decision.cause()));
     }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Rows of text, in columns as wide as their contents. */
@@ -24,6 +25,14 @@ final class Table {
             widths[column] = Math.max(widths[column], row.get(column).length());
         }
         rows.add(row);
+    }
+
+    /** Prints a row for each entry after an empty line, or nothing if there are none. */
+    <T> void print(List<T> entries, BiConsumer<Table, T> addRow) {
+        if (!entries.isEmpty()) {
+            entries.forEach(entry -> addRow.accept(this, entry));
+            System.out.print("\n" + this);
+        }
     }
 
     @Override

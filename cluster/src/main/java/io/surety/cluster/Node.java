@@ -6,6 +6,7 @@ import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.KeptBatches;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.api.NodeSettings;
+import io.surety.cluster.api.RecordReport;
 import io.surety.cluster.api.Refusals;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.api.StreamsView;
@@ -133,6 +134,11 @@ public final class Node implements Gateway {
     @Override
     public Refusals refusals() {
         return refusals;
+    }
+
+    @Override
+    public CompletableFuture<RecordReport> record(long firstMs, long lastMs) {
+        return serve(requests -> requests.record(firstMs, lastMs));
     }
 
     @Override

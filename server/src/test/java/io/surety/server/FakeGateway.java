@@ -8,6 +8,7 @@ import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.KeptBatches;
 import io.surety.cluster.api.NodeAddress;
+import io.surety.cluster.api.RecordReport;
 import io.surety.cluster.api.Refusals;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.api.ResultsGoneException;
@@ -194,6 +195,11 @@ final class FakeGateway implements Gateway {
     @Override
     public Refusals refusals() {
         return refusals;
+    }
+
+    @Override
+    public CompletableFuture<RecordReport> record(long firstMs, long lastMs) {
+        return completedFuture(new RecordReport(firstMs, lastMs, List.of(), List.of(), List.of()));
     }
 
     @Override

@@ -25,6 +25,9 @@ public final class Scenario {
     /** How long each step of recovery may take once nothing is wrong any more. */
     private static final long PATIENCE_MS = 40_000;
 
+    /** Two surveys, and the second for which nodes share a status. */
+    private static final long COUNTING_MS = 5_000;
+
     private static final long LONGEST_FAULTS_MS = 300_000;
 
     /**
@@ -104,6 +107,9 @@ public final class Scenario {
         await(PATIENCE_MS, clients::unread);
         watchHealth();
         await(PATIENCE_MS, () -> healthProblems);
+        simulation.runFor(COUNTING_MS);
+        history.lastTaskStatuses =
+                calls.cluster().status(machines.nodes().getFirst()).tasks();
     }
 
     private void await(long patienceMs, Supplier<List<String>> problems) {

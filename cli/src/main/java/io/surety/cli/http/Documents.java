@@ -3,6 +3,7 @@ package io.surety.cli.http;
 import io.surety.client.ClusterApi;
 import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.NodeAddress;
+import io.surety.cluster.api.RecordReport;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
@@ -21,6 +22,11 @@ public final class Documents {
         } catch (JacksonException e) {
             throw new SuretyException(ErrorCode.BAD_REQUEST, api.urls() + " does not answer as a Surety node does");
         }
+    }
+
+    /** The record between two times in epoch seconds. */
+    public static RecordReport record(ClusterApi api, long from, long until) throws InterruptedException {
+        return Json.MAPPER.readValue(api.get("/v1/record?from=" + from + "&until=" + until), RecordReport.class);
     }
 
     public static void form(ClusterApi api, List<NodeAddress> nodes, boolean singleMachine)

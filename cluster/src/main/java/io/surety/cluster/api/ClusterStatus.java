@@ -4,6 +4,7 @@ import io.surety.protocol.HashRange;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,13 +40,22 @@ public record ClusterStatus(
             String state,
             @Nullable Double cpu) {}
 
-    /** A stream's placement. The clock is in epoch seconds, and null until a manual one starts. */
+    /**
+     * A stream's clock, refusals and placement.
+     *
+     * @param now in epoch seconds; null until a manual clock starts
+     * @param refused null while the controller does not answer
+     */
     public record StreamStatus(
             String name,
             String clock,
             @Nullable BigDecimal now,
+            @Nullable Refused refused,
             List<PartitionStatus> partitions,
             List<RangeStatus> valueRanges) {}
+
+    /** What all nodes have refused since a stream was created, by reason: single readings, and whole requests. */
+    public record Refused(SortedMap<String, Long> readings, SortedMap<String, Long> requests) {}
 
     /**
      * Where a partition lives.
@@ -97,7 +107,26 @@ public record ClusterStatus(
             @Nullable Long newest,
             long lagSeconds,
             @Nullable String waitingFor,
-            @Nullable Achieved recent) {}
+            @Nullable Achieved recent,
+            SortedMap<String, Long> results) {
+        /** As its root sees it, which keeps no totals. */
+        public TaskStatus(
+                String name,
+                String state,
+                @Nullable String cause,
+                @Nullable Long first,
+                @Nullable Long newest,
+                long lagSeconds,
+                @Nullable String waitingFor,
+                @Nullable Achieved recent) {
+            this(name, state, cause, first, newest, lagSeconds, waitingFor, recent, new TreeMap<>());
+        }
+
+        /** With how many results it has had of each {@link Outcome}. */
+        public TaskStatus withResults(SortedMap<String, Long> totals) {
+            return new TaskStatus(name, state, cause, first, newest, lagSeconds, waitingFor, recent, totals);
+        }
+    }
 
     /** Something that the controller did, at a time in epoch milliseconds, and why. */
     public record Decision(long atMs, String action, String cause) {}

@@ -55,6 +55,9 @@ public interface Gateway {
     /** Where servers count what they refuse to save. */
     Refusals refusals();
 
+    /** The record of the whole periods in which these two times fall, in epoch milliseconds, and of those between. */
+    CompletableFuture<RecordReport> record(long firstMs, long lastMs);
+
     /** Never fails. */
     CompletableFuture<ClusterStatus> status();
 }

@@ -4,6 +4,7 @@ import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -21,7 +22,11 @@ public final class Refusals {
     /** What is counted: readings that got a verdict, or whole requests and messages that got an error. */
     public enum Unit {
         READINGS,
-        REQUESTS
+        REQUESTS;
+
+        public String wireName() {
+            return name().toLowerCase(Locale.ROOT);
+        }
     }
 
     /** One kind of refusal. The reason is a verdict or an error code, as senders see it. */
@@ -90,14 +95,15 @@ public final class Refusals {
     private synchronized void add(long streamId, Unit unit, String reason, long count, String detail) {
         Kind kind = new Kind(streams.containsKey(streamId) ? streamId : NO_STREAM, unit, reason);
         Count before = counts.get(kind);
-        counts.put(kind, new Count(kind, count + (before == null ? 0 : before.count), oneLine(detail)));
+        counts.put(
+                kind, new Count(kind, count + (before == null ? 0 : before.count), oneLine(detail, MAX_DETAIL_CHARS)));
     }
 
     /** A detail may quote a sender, who must not be able to forge a line of the log or steer a terminal. */
-    private static String oneLine(String detail) {
+    public static String oneLine(String detail, int maxChars) {
         StringBuilder line = new StringBuilder();
         detail.codePoints()
-                .limit(MAX_DETAIL_CHARS)
+                .limit(maxChars)
                 .forEach(point -> line.appendCodePoint(Character.isISOControl(point) ? ' ' : point));
         return line.toString();
     }

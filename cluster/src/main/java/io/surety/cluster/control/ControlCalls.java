@@ -5,6 +5,7 @@ import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.Request;
+import io.surety.cluster.history.History;
 import io.surety.cluster.net.Codec;
 import io.surety.cluster.net.Method;
 import io.surety.platform.Network;
@@ -40,6 +41,7 @@ public final class ControlCalls {
     public record Report(
             String controller,
             List<ClusterStatus.TaskStatus> tasks,
+            SortedMap<Long, ClusterStatus.Refused> refused,
             List<String> missingReplicas,
             List<RangeLoad> rangeLoads,
             SortedMap<String, Double> busy) {}
@@ -60,6 +62,10 @@ public final class ControlCalls {
             new Method<>("apply", Network.Lane.URGENT, Codec.json(Apply.class), Codec.json(Outcome.class));
     public static final Method<Boolean, Report> REPORT =
             new Method<>("report", Network.Lane.URGENT, Codec.BOOLEAN, Codec.json(Report.class));
+
+    /** The whole {@link History}, encoded. */
+    public static final Method<Boolean, byte[]> HISTORY =
+            new Method<>("history", Network.Lane.URGENT, Codec.BOOLEAN, Codec.BYTES);
 
     /** The slide up to which a task's results are decided. */
     public static final Method<Long, Long> DECIDED =

@@ -6,6 +6,8 @@ import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.FeedStore;
+import io.surety.cluster.history.Entry;
+import io.surety.cluster.history.History;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Codec;
 import io.surety.consensus.ReplicatedMachine;
@@ -25,17 +27,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
- * The control group's replicated state: the {@link ControlState}, and each task's decided globals and results. Every
+ * The control group's replicated state: the {@link ControlState}, each task's decided globals and results, and the {@link History}. Every
  * command names the state that it follows, and is ignored otherwise, so whatever is decided is decided once.
  */
 public final class ControlMachine implements ReplicatedMachine<Boolean> {
     private static final int FORMAT_VERSION = 3;
 
-    /** Its maps lack some fields, for which they have defaults. */
+    /** Its maps lack some fields, for which they have defaults, and its snapshots end before the history. */
     private static final int OLDEST_FORMAT_VERSION = 2;
 
     private static final int UPDATE = 0;
     private static final int DECIDE = 1;
+    private static final int RECORD = 2;
     static final Codec<ControlState.Update> UPDATE_CODEC = Codec.json(ControlState.Update.class);
 
     private final Loop loop;
@@ -47,6 +50,7 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
     private final Map<String, Decided> arriving = new TreeMap<>();
 
     private ControlState state;
+    private History history = History.EMPTY;
     private boolean deleted;
 
     /** One feed that the machine writes. */
@@ -89,6 +93,16 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
         return out.toBytes();
     }
 
+    static byte[] record(Entry entry) {
+        ByteWriter out = new ByteWriter().putByte(FORMAT_VERSION).putByte(RECORD);
+        Entry.CODEC.write(out, entry);
+        return out.toBytes();
+    }
+
+    History history() {
+        return history;
+    }
+
     public ControlState state() {
         return state;
     }
@@ -114,7 +128,13 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
     @Override
     public Boolean apply(long index, byte[] command) {
         ByteReader in = open(command);
-        if (in.getByte() == DECIDE) {
+        int kind = in.getByte();
+        if (kind == RECORD) {
+            History before = history;
+            history = before.plus(Entry.CODEC.read(in));
+            return history.version() > before.version();
+        }
+        if (kind == DECIDE) {
             List<Decision> decisions = new ArrayList<>();
             for (int left = in.getCount(in.remaining()); left > 0; left--) {
                 decisions.add(new Decision(FeedId.read(in), Span.read(in)));
@@ -139,6 +159,7 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
             out.putSigned(entry.through);
             forced.add(entry.feed.log().force().thenApply(_ -> true));
         }
+        History.CODEC.write(out, history);
         return Async.map(loop, Async.all(loop, forced), _ -> out.toBytes());
     }
 
@@ -166,6 +187,7 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
         for (Decided entry : decided.values()) {
             entry.through = in.getSigned();
         }
+        history = in.remaining() == 0 ? History.EMPTY : History.CODEC.read(in);
         feeds().forEach(Feed::repair);
         onStateChange.run();
     }

@@ -10,6 +10,7 @@ import io.surety.cluster.catalog.Partitioning;
 import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.FeedStore;
+import io.surety.cluster.history.History;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Identity;
 import io.surety.cluster.net.Leaders;
@@ -37,6 +38,7 @@ public final class ControlReplica {
     private final Function<ControlReplica, TaskRoots> rootsFactory;
     private @Nullable Controller controller;
     private long ledTerm;
+    private long ledSinceMs;
     private boolean deleted;
 
     /** The roots of all tasks, which run beside the controller and decide through it. */
@@ -88,6 +90,11 @@ public final class ControlReplica {
 
     public ControlState state() {
         return machine.state();
+    }
+
+    /** How long ago this node last became the controller. Cluster time may not have been known then. */
+    public long ledForMs() {
+        return links.platform().clock().monotonicMs() - ledSinceMs;
     }
 
     /** Safe on any loop. */
@@ -149,6 +156,12 @@ public final class ControlReplica {
                 fenced -> controller()
                         .edit(draft -> Partitioning.recordFence(
                                 draft, fenced.streamId(), fenced.partition(), fenced.slide())));
+        office.serve(ControlCalls.HISTORY, _ -> {
+            History history = machine.history();
+            return Async.call(
+                    links.platform().subscriberLoop(0),
+                    () -> CompletableFuture.completedFuture(History.CODEC.encode(history)));
+        });
         office.serve(ControlCalls.APPLY, request -> controller().apply(request));
         office.serve(
                 ControlCalls.REPORT,
@@ -178,6 +191,7 @@ public final class ControlReplica {
         }
         if (leads && controller == null) {
             ledTerm = term;
+            ledSinceMs = links.platform().clock().monotonicMs();
             controller = new Controller(links, this, rootsFactory.apply(this));
             controller.start();
         }

@@ -45,6 +45,7 @@ final class Controller {
     private final Splitter splitter;
     private final Edits edits;
     private final Adoptions adoptions;
+    private final Recorder recorder;
     private final Map<String, Long> unreachableSinceMs = new TreeMap<>();
     private final Steward steward = new Steward();
     private final Admissions admissions = new Admissions();
@@ -65,6 +66,7 @@ final class Controller {
         this.loop = replica.loop();
         this.edits = new Edits(replica, links.platform().controllerLoop());
         this.adoptions = new Adoptions(links, replica);
+        this.recorder = new Recorder(links, replica);
         this.joins = new SharedCommits(loop, this::editMembers);
         this.barriers = new SharedCommits(loop, this::edit);
         this.splitter = new Splitter(links, loop);
@@ -73,6 +75,7 @@ final class Controller {
     void start() {
         marksVersion = replica.state().version();
         stateChanged();
+        recorder.start();
         loop.schedule(SURVEY_PERIOD_MS / 4, this::survey);
     }
 
@@ -87,6 +90,7 @@ final class Controller {
         roots.stop();
         edits.stop();
         adoptions.stop();
+        recorder.stop();
     }
 
     /** A result that was decided now would follow a change in the log, however late, and yet keep to the old terms. */
@@ -176,7 +180,8 @@ final class Controller {
     ControlCalls.Report report() {
         return new ControlCalls.Report(
                 links.self(),
-                roots.status(),
+                recorder.withTotals(roots.status()),
+                recorder.refused(),
                 missingReplicas(),
                 roots.rangeLoads(),
                 new TreeMap<>(survey == null ? Map.of() : survey.busy()));
@@ -234,6 +239,7 @@ final class Controller {
                                 links.clock().nowMs())),
                 taken -> {
                     survey = taken;
+                    recorder.surveyed(taken.runs());
                     Runnable again = () -> loop.schedule(
                             Math.max(
                                     LEAST_SURVEY_GAP_MS,
@@ -250,7 +256,7 @@ final class Controller {
     private Runnable actOn(Survey taken, Draft draft) {
         long nowMs = links.platform().clock().monotonicMs();
         draft.noteAcquainted(taken.loadsSince(0).keySet());
-        Retention.advance(draft, taken, replica.machine());
+        Retention.advance(draft, taken, replica.machine(), recorder);
         Shortfall shortfall = Strain.of(draft, replica.machine());
         splitter.advance(draft, taken, shortfall);
         // A replica's word that it is whole counts only if it knew the marks that it must be whole up to.

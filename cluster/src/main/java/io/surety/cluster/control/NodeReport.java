@@ -3,6 +3,7 @@ package io.surety.cluster.control;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.FeedStore;
 import io.surety.cluster.feed.Holding;
+import io.surety.cluster.history.NodeRun;
 import io.surety.cluster.load.NodeLoad;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Codec;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param holdings null if it could not force its feeds in time
  */
-public record NodeReport(NodeLoad load, @Nullable List<Holding> holdings) {
+public record NodeReport(
+        NodeRun run, NodeLoad load, @Nullable List<Holding> holdings) {
     static final long PATIENCE_MS = 3_000;
 
     private static final Codec<List<Holding>> HOLDINGS = new Codec<Holding>(
@@ -36,18 +38,23 @@ public record NodeReport(NodeLoad load, @Nullable List<Holding> holdings) {
             Codec.BOOLEAN,
             new Codec<>(
                     (out, report) -> {
+                        NodeRun.CODEC.write(out, report.run);
                         NodeLoad.CODEC.write(out, report.load);
                         if (report.holdings != null) {
                             HOLDINGS.write(out, report.holdings);
                         }
                     },
-                    in -> new NodeReport(NodeLoad.CODEC.read(in), in.remaining() == 0 ? null : HOLDINGS.read(in))));
+                    in -> new NodeReport(
+                            NodeRun.CODEC.read(in),
+                            NodeLoad.CODEC.read(in),
+                            in.remaining() == 0 ? null : HOLDINGS.read(in))));
 
     /** The load comes first, so that a replica which says that it is whole has then been forced to disk. */
-    public static CompletableFuture<NodeReport> make(Loop loop, CompletableFuture<NodeLoad> load, FeedStore feeds) {
+    public static CompletableFuture<NodeReport> make(
+            Loop loop, NodeRun run, CompletableFuture<NodeLoad> load, FeedStore feeds) {
         CompletableFuture<NodeReport> full = Async.then(
-                loop, load, measured -> Async.map(loop, feeds.secure(), held -> new NodeReport(measured, held)));
+                loop, load, measured -> Async.map(loop, feeds.secure(), held -> new NodeReport(run, measured, held)));
         CompletableFuture<NodeReport> inTime = Async.within(loop, PATIENCE_MS, "the feeds", full);
-        return Async.then(loop, load, measured -> Async.orElse(inTime, new NodeReport(measured, null)));
+        return Async.then(loop, load, measured -> Async.orElse(inTime, new NodeReport(run, measured, null)));
     }
 }

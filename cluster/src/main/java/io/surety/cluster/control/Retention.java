@@ -26,14 +26,15 @@ final class Retention {
 
     private Retention() {}
 
-    static void advance(Draft draft, Survey survey, ControlMachine machine) {
+    static void advance(Draft draft, Survey survey, ControlMachine machine, Recorder recorder) {
         ClusterMap map = draft.map();
         for (StreamEntry stream : map.startedStreams()) {
             long closed = stream.schema().closedThrough(draft.clockMs(stream));
             long blocksFloor = closed - Math.ceilDiv(stream.schema().rememberMs(), 1000);
             List<TaskEntry> tasks = map.tasksOf(stream.id());
             for (TaskEntry task : tasks) {
-                blocksFloor = Math.min(blocksFloor, advanceTask(draft, survey, machine, stream, task));
+                blocksFloor = Math.min(
+                        blocksFloor, advanceTask(draft, survey, machine, stream, task, recorder.needsAfter(task)));
             }
             for (PartitionEntry partition : stream.partitions()) {
                 if (partition.parent() != null
@@ -61,7 +62,7 @@ final class Retention {
 
     /** Returns the slide after which the task still needs blocks. */
     private static long advanceTask(
-            Draft draft, Survey survey, ControlMachine machine, StreamEntry stream, TaskEntry task) {
+            Draft draft, Survey survey, ControlMachine machine, StreamEntry stream, TaskEntry task, long counted) {
         FeedId results = FeedId.results(task.id());
         long decided = machine.decidedThrough(results);
         long expired =
@@ -73,7 +74,7 @@ final class Retention {
                 expired,
                 draft.clusterTimeMs() - task.definition().retainMs());
 
-        draft.advanceMark(results, expired, decided);
+        draft.advanceMark(results, Math.min(expired, counted), decided);
         long oldestNeeded = draft.markOf(results).floor();
         long blocksNeeded = Long.MAX_VALUE;
         if (task.plan().keyed() != null) {

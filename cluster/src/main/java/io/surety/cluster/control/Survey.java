@@ -6,6 +6,7 @@ import io.surety.cluster.catalog.Part;
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.Holding;
+import io.surety.cluster.history.NodeRun;
 import io.surety.cluster.load.NodeLoad;
 import io.surety.cluster.net.Identity;
 import io.surety.cluster.net.Links;
@@ -32,6 +33,7 @@ final class Survey {
 
     private final SortedMap<String, NodeLoad> loads = new TreeMap<>();
     private final Map<String, Double> busy = new TreeMap<>();
+    private final Map<String, NodeRun> runs = new TreeMap<>();
     private List<String> missing = List.of();
     private long missingAtVersion = -1;
 
@@ -48,6 +50,7 @@ final class Survey {
     }
 
     private void note(String node, NodeReport report) {
+        runs.put(node, report.run());
         busy.put(node, report.load().busy());
         if (report.holdings() != null) {
             loads.put(node, report.load());
@@ -60,6 +63,10 @@ final class Survey {
     /** How busy each node was, even one that was too busy to say more in time. */
     Map<String, Double> busy() {
         return busy;
+    }
+
+    Map<String, NodeRun> runs() {
+        return runs;
     }
 
     Map<String, Integer> cores() {

@@ -2,6 +2,7 @@ package io.surety.cluster.gateway;
 
 import io.surety.cluster.api.Applied;
 import io.surety.cluster.api.NodeAddress;
+import io.surety.cluster.api.RecordReport;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.api.StreamsView;
 import io.surety.cluster.api.Subscription;
@@ -16,6 +17,7 @@ import io.surety.cluster.control.ControlCalls;
 import io.surety.cluster.control.ControlView;
 import io.surety.cluster.control.PartitionSync;
 import io.surety.cluster.dataflow.NodeServices;
+import io.surety.cluster.history.History;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Links;
 import io.surety.cluster.net.Method;
@@ -63,6 +65,14 @@ public final class ClientRequests {
 
     public CompletableFuture<Manifest> manifest() {
         return control.refresh().thenApply(state -> state.map().manifest());
+    }
+
+    /** The record can be large, so it is read off the main loop. */
+    public CompletableFuture<RecordReport> record(long firstMs, long lastMs) {
+        return Async.map(
+                links.platform().subscriberLoop(0),
+                control.ask(ControlCalls.HISTORY, true, ControlView.PATIENCE_MS),
+                encoded -> History.CODEC.decode(encoded).report(firstMs, lastMs));
     }
 
     public CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun) {

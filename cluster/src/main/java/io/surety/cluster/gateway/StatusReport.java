@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Builds what a node says of itself and of its cluster. */
 public final class StatusReport {
@@ -92,7 +93,10 @@ public final class StatusReport {
                                             state,
                                             stream,
                                             report.map(ControlCalls.Report::rangeLoads)
-                                                    .orElse(List.of())))
+                                                    .orElse(List.of()),
+                                            report.map(answered ->
+                                                            answered.refused().get(stream.id()))
+                                                    .orElse(null)))
                                     .toList(),
                             report.map(ControlCalls.Report::tasks).orElse(List.of()),
                             report.map(ControlCalls.Report::missingReplicas).orElse(List.of()),
@@ -140,8 +144,11 @@ public final class StatusReport {
     }
 
     private static ClusterStatus.StreamStatus stream(
-            Links links, ControlState state, StreamEntry stream, List<ControlCalls.RangeLoad> loads) {
-
+            Links links,
+            ControlState state,
+            StreamEntry stream,
+            List<ControlCalls.RangeLoad> loads,
+            ClusterStatus.@Nullable Refused refused) {
         List<ClusterStatus.PartitionStatus> partitions = new ArrayList<>();
         for (PartitionEntry partition : stream.partitions()) {
             partitions.add(new ClusterStatus.PartitionStatus(
@@ -174,6 +181,7 @@ public final class StatusReport {
                 stream.name(),
                 stream.definition().wallClock() ? "wall" : "manual",
                 clockMs == ClusterClock.UNKNOWN ? null : Seconds.of(clockMs),
+                refused,
                 partitions,
                 ranges);
     }

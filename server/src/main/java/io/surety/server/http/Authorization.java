@@ -9,9 +9,16 @@ import java.util.List;
 
 /** Finds a request's token: a bearer token or, so that a browser can ask for it, a password with any user name. */
 final class Authorization {
-    static final List<String> CHALLENGES = List.of("Bearer realm=\"Surety\"", "Basic realm=\"Surety\"");
+    private static final String BEARER = "Bearer realm=\"Surety\"";
 
     private Authorization() {}
+
+    /** A page's own script has its own sign-in, which the browser's prompt for a password would cover. */
+    static List<String> challenges(HttpHeaders headers) {
+        return headers.contains(HttpHeaderNames.X_REQUESTED_WITH)
+                ? List.of(BEARER)
+                : List.of(BEARER, "Basic realm=\"Surety\"");
+    }
 
     /** Empty if there is none. */
     static String token(HttpHeaders headers) {

@@ -12,9 +12,12 @@ import java.util.regex.Pattern;
 
 /** Serves the dashboard from this module's resources. */
 final class DashboardFiles {
-    /** For every reply: a page may run and fetch only what this node serves, and can never turn text into markup. */
+    /**
+     * For every reply: a page may run and fetch only what this node serves, and can never turn text into markup. It may load
+     * images, which is how it finds another node that answers.
+     */
     static final String CONTENT_SECURITY_POLICY = "default-src 'none'; script-src 'self'; style-src 'self';"
-            + " img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+            + " img-src http: https:; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
             + " require-trusted-types-for 'script'; trusted-types 'none'";
 
     private static final Pattern FILE_NAME = Pattern.compile("[a-z]+\\.([a-z]+)");

@@ -44,6 +44,7 @@ public final class Endpoints {
         ManifestCalls manifests = new ManifestCalls(gateway, compiler);
         ControlCalls control = new ControlCalls(gateway);
         MetricsCall metrics = new MetricsCall(gateway, registry, compiler);
+        RecordCall record = new RecordCall(gateway, compiler);
         TopCall top = new TopCall(gateway, compiler);
         HealthCall health = new HealthCall(gateway);
         RefusedCalls refused = new RefusedCalls(gateway, compiler);
@@ -76,11 +77,13 @@ public final class Endpoints {
                         List.of(),
                         MAX_DOCUMENT_BYTES,
                         _ -> control.status()),
-                new Endpoint(GET, path("/health"), Set.of(), List.of(), 0, _ -> health.get()),
+                open("/health", _ -> health.get()),
+                endpoint(GET, "/v1/record", record::get, "from", "until"),
                 endpoint(GET, "/metrics", _ -> metrics.get()),
-                endpoint(GET, "/v1/tasks/NAME/top", top::get, "by", "order", "limit"),
-                endpoint(GET, "/", _ -> DashboardFiles.get("index.html")),
-                endpoint(GET, "/dashboard/NAME", request -> DashboardFiles.get(request.name())),
+                endpoint(GET, "/v1/tasks/NAME/top", top::get, "by", "order", "limit", "key"),
+                // The page holds no data, and asks for the token itself.
+                open("/", _ -> DashboardFiles.get("index.html")),
+                open("/dashboard/NAME", request -> DashboardFiles.get(request.name())),
                 endpoint(POST, "/v1/apply", manifests::apply, "dry_run"),
                 endpoint(GET, "/v1/manifest", _ -> manifests.show()),
                 endpoint(DELETE, "/v1/tasks/NAME", control::deleteTask),
@@ -129,6 +132,10 @@ public final class Endpoints {
                 parameters.choice("empty", "keep", "skip").equals("skip"),
                 parameters.share("share"));
         return gateway.subscribe(request.name(), query).thenApply(Reply.Lines::new);
+    }
+
+    private static Endpoint open(String path, Function<Request, CompletableFuture<Reply>> handler) {
+        return new Endpoint(GET, path(path), Set.of(), List.of(), 0, handler);
     }
 
     private static Endpoint endpoint(

@@ -73,7 +73,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 HttpRequest head = message instanceof HttpRequest first
                         ? first
                         : arriving == null ? null : arriving.request().head();
-                refuse(channel, response(port.endpoints.failed(head, e)));
+                FullHttpResponse response = response(port.endpoints.failed(head, e));
+                if (e.code() == ErrorCode.UNAUTHORIZED && head != null) {
+                    response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, Authorization.challenges(head.headers()));
+                }
+                refuse(channel, response);
             } finally {
                 ReferenceCountUtil.release(message);
             }
@@ -235,8 +239,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (reply.status() == ErrorCode.OVERLOADED.httpStatus()
                 || reply.status() == ErrorCode.UNAVAILABLE.httpStatus()) {
             response.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);
-        } else if (reply.status() == ErrorCode.UNAUTHORIZED.httpStatus()) {
-            response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, Authorization.CHALLENGES);
         }
         return response;
     }

@@ -4,6 +4,8 @@ import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
+import io.surety.query.manifest.Manifest;
+import io.surety.query.manifest.TaskDefinition;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -24,7 +26,6 @@ record TopCall(Gateway gateway, Executor executor) {
     private static final long DEFAULT_ROWS = 10;
     private static final long MAX_ROWS = 1000;
     private static final long PATIENCE_SECONDS = 10;
-    private static final ResultQuery NEWEST = new ResultQuery(null, null, ResultQuery.Rows.ALL, 1, 1, List.of(), false);
     private static final ObjectReader READER = Json.MAPPER
             .reader()
             .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
@@ -38,13 +39,37 @@ record TopCall(Gateway gateway, Executor executor) {
         String by = parameters.text("by");
         boolean ascending = parameters.choice("order", "desc", "asc").equals("asc");
         long limit = Objects.requireNonNullElse(parameters.number("limit", 1, MAX_ROWS), DEFAULT_ROWS);
-        return gateway.subscribe(request.name(), NEWEST)
+        ResultQuery newest = new ResultQuery(null, null, ResultQuery.Rows.ALL, 1, 1, parameters.list("key"), false);
+        CompletableFuture<Manifest> manifest = gateway.manifest();
+        return gateway.subscribe(request.name(), newest)
                 .thenCompose(subscription -> subscription
                         .next()
                         .copy()
                         .completeOnTimeout(new byte[0], PATIENCE_SECONDS, TimeUnit.SECONDS)
                         .whenComplete((_, _) -> subscription.close()))
-                .thenApplyAsync(line -> Reply.ok(top(line, by, ascending, limit)), executor);
+                .thenCombineAsync(
+                        manifest,
+                        (line, defined) ->
+                                Reply.ok(top(line, by, ascending, limit).set("types", types(defined, request.name()))),
+                        executor);
+    }
+
+    /** The kind of SQL type of each column and global aggregate, since JSON cannot tell a time from a number. */
+    private static ObjectNode types(Manifest manifest, String name) {
+        ObjectNode types = Json.MAPPER.createObjectNode();
+        manifest.tasks().stream()
+                .filter(task -> task.name().equals(name))
+                .map(TaskDefinition::plan)
+                .forEach(plan -> {
+                    plan.gather()
+                            .shown()
+                            .forEach(shown -> types.put(
+                                    shown.name(), shown.value().type().kind().name()));
+                    plan.columns()
+                            .forEach(column -> types.put(
+                                    column.name(), column.type().kind().name()));
+                });
+        return types;
     }
 
     /** Rows are read one at a time, so that a large result is never held as a tree. */

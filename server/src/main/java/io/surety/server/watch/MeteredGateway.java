@@ -9,6 +9,7 @@ import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.KeptBatches;
 import io.surety.cluster.api.NodeAddress;
+import io.surety.cluster.api.RecordReport;
 import io.surety.cluster.api.Refusals;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.api.StreamsView;
@@ -157,6 +158,11 @@ public final class MeteredGateway implements Gateway {
     @Override
     public Refusals refusals() {
         return node.refusals();
+    }
+
+    @Override
+    public CompletableFuture<RecordReport> record(long firstMs, long lastMs) {
+        return node.record(firstMs, lastMs);
     }
 
     @Override

@@ -2,7 +2,6 @@ package io.surety.server.watch;
 
 import io.surety.cluster.api.Refusals;
 import java.util.HashMap;
-import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -52,7 +51,7 @@ public final class RefusalLog {
     private void write(Refusals.Count count, String stream) {
         out.accept("refused %s for %s as %s: %d, such as: %s"
                 .formatted(
-                        count.kind().unit().name().toLowerCase(Locale.ROOT),
+                        count.kind().unit().wireName(),
                         stream.isEmpty() ? "no known stream" : "stream " + stream,
                         count.kind().reason(),
                         count.count() - last(count).count,

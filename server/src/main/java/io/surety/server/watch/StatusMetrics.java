@@ -1,5 +1,6 @@
 package io.surety.server.watch;
 
+import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
@@ -8,10 +9,17 @@ import io.surety.cluster.api.ClusterStatus;
 import java.util.HashMap;
 import java.util.Map;
 
-/** One status as gauges. They are made afresh for each scrape, so a deleted task leaves no series behind. */
+/** One status as metrics. They are made afresh for each scrape, so a deleted task leaves no series behind. */
 public final class StatusMetrics {
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final Map<String, Gauge> gauges = new HashMap<>();
+
+    private final Counter results = Counter.builder()
+            .name("surety_task_results_total")
+            .help("A task's results since it was created, each under its worst outcome")
+            .labelNames("task", "outcome")
+            .withoutExemplars()
+            .register(registry);
 
     private StatusMetrics() {}
 
@@ -55,6 +63,9 @@ public final class StatusMetrics {
                 .labelValues(task.name(), task.state())
                 .set(1);
         set(task, "lag_seconds", "Closed seconds with no result yet", (double) task.lagSeconds());
+        task.results()
+                .forEach((outcome, count) ->
+                        results.labelValues(task.name(), outcome).inc(count));
         Achieved recent = task.recent();
         if (recent == null) {
             return;

@@ -53,6 +53,7 @@ public final class Evidence {
         LateReadingsAreRefused.check(evidence, counted);
         ResultsAreInOrderAndTrue.check(evidence);
         LabelsKeepTheContract.check(evidence);
+        ResultsAreCountedOnce.check(evidence);
         if (history.layout.splits() > 0) {
             evidence.sightings.put(Sighting.SPLIT, history.layout.splits());
         }

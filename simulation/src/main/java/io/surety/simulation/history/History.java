@@ -1,5 +1,6 @@
 package io.surety.simulation.history;
 
+import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.Gateway;
 import io.surety.query.manifest.Contract;
 import io.surety.simulation.setup.Setup;
@@ -46,6 +47,9 @@ public final class History {
     public long liveAskedMs = Long.MAX_VALUE;
 
     public long liveConfirmedMs = Long.MAX_VALUE;
+
+    /** As they stood once the record had had time to count all that subscribers saw. */
+    public List<ClusterStatus.TaskStatus> lastTaskStatuses = List.of();
 
     public History(Setup setup) {
         this.setup = setup;
