@@ -1,64 +1,91 @@
 package io.surety.cluster.root;
 
+import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.catalog.Overload;
 import io.surety.cluster.catalog.StreamEntry;
+import io.surety.cluster.control.ControlReplica;
 import io.surety.cluster.net.ClusterClock;
-import java.util.function.Supplier;
+import io.surety.cluster.net.Links;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Remembers what has held up one task's results, to word the causes on their labels. */
 final class Causes {
-    /** Rows that follow this hard on late globals are not what held a result up. */
-    private static final long ROWS_FOLLOW_MS = 300;
+    private static final int MAX_NODES_NAMED = 5;
 
+    /**
+     * What held up the results up to a slide.
+     *
+     * @param detail starts with a semicolon, past which the record lets the causes of one incident differ
+     */
+    private record Wait(String waitingFor, String silentNodes, String detail, long sinceMs, long through) {
+        static final Wait NONE = new Wait("", "", "", 0, Long.MIN_VALUE);
+
+        String cause() {
+            return "waited for " + waitingFor
+                    + (silentNodes.isEmpty() ? "" : " while " + silentNodes + " did not answer") + detail;
+        }
+    }
+
+    private final Links links;
     private final ClusterClock clock;
-    private final Supplier<Overload> overload;
-    private final long startedAtMs;
-    private long exactGlobalsAtMs;
+    private final ControlReplica control;
 
-    /** Why the results up to a slide were held up, as seen when the last of them needed a remedy or came due. */
-    private String obstacle = "";
+    private Wait latest = Wait.NONE;
 
-    private long obstacleThrough = Long.MIN_VALUE;
+    /** Of the waits of one hold-up, since the last is often only the brief work that follows its end. */
+    private Wait longest = Wait.NONE;
+
+    private long longestMs;
 
     /** The last overload, and the slide up to which results may bear its marks. */
     private String overloadCause = "";
 
     private long overloadThrough = Long.MIN_VALUE;
 
-    Causes(ClusterClock clock, Supplier<Overload> overload) {
-        this.clock = clock;
-        this.overload = overload;
-        this.startedAtMs = clock.nowMs();
+    Causes(Links links, ControlReplica control) {
+        this.links = links;
+        this.clock = links.clock();
+        this.control = control;
     }
 
-    void noteExactGlobals() {
-        exactGlobalsAtMs = clock.nowMs();
+    /** The first few of some nodes, in order. */
+    static String named(Stream<String> nodes) {
+        List<String> all = nodes.distinct().sorted().toList();
+        return all.size() <= MAX_NODES_NAMED
+                ? String.join(", ", all)
+                : String.join(", ", all.subList(0, MAX_NODES_NAMED)) + " and " + (all.size() - MAX_NODES_NAMED)
+                        + " more";
     }
 
     void noteOverload(long windowEnd) {
-        if (overload.get().declared()) {
-            overloadCause = overload.get().cause();
+        Overload overload = control.state().map().overload();
+        if (overload.declared()) {
+            overloadCause = overload.cause();
             overloadThrough = Math.max(overloadThrough, windowEnd);
         }
     }
 
-    /** A result that waits holds up every later one that is due by then. */
     void noteWait(StreamEntry stream, long windowEnd, String waitingFor) {
+        noteWait(stream, windowEnd, waitingFor, "");
+    }
+
+    /** A result that waits holds up every later one that is due by then. */
+    void noteWait(StreamEntry stream, long windowEnd, String waitingFor, String detail) {
         noteOverload(windowEnd);
-        obstacle = waitingFor;
-        obstacleThrough = Math.max(windowEnd, stream.schema().closedThrough(clock.nowMs()));
-    }
-
-    void noteWaitForRows(StreamEntry stream, long windowEnd, String waitingFor) {
-        boolean globalsWereLate = windowEnd <= obstacleThrough && clock.nowMs() - exactGlobalsAtMs < ROWS_FOLLOW_MS;
-        noteWait(stream, windowEnd, globalsWereLate ? obstacle : waitingFor);
-    }
-
-    /** A result that was already late for want of its input keeps that cause. */
-    void noteWaitForGather(StreamEntry stream, long windowEnd, String waitingFor) {
-        if (windowEnd > obstacleThrough) {
-            noteWait(stream, windowEnd, waitingFor);
+        long nowMs = clock.nowMs();
+        long through = Math.max(windowEnd, stream.schema().closedThrough(nowMs));
+        String silent = named(control.state().map().nodes().stream()
+                .map(NodeAddress::id)
+                .filter(node -> !links.peers().reachable(node)));
+        boolean sameHoldUp = windowEnd <= latest.through;
+        boolean sameWait = sameHoldUp && waitingFor.equals(latest.waitingFor) && silent.equals(latest.silentNodes);
+        if (sameHoldUp && !sameWait && (windowEnd > longest.through || nowMs - latest.sinceMs > longestMs)) {
+            longest = new Wait(latest.waitingFor, latest.silentNodes, latest.detail, latest.sinceMs, through);
+            longestMs = nowMs - latest.sinceMs;
         }
+        latest = new Wait(waitingFor, silent, detail, sameWait ? latest.sinceMs : nowMs, through);
     }
 
     /** Why a result that is decided now is delayed or degraded, if it is. */
@@ -67,11 +94,15 @@ final class Causes {
         if (windowEnd <= overloadThrough) {
             return "overload: " + overloadCause;
         }
-        if (windowEnd <= obstacleThrough) {
-            return "waited for " + obstacle;
+        long tookOverAtMs = clock.nowMs() - control.ledForMs();
+        long sinceEndMs = tookOverAtMs - windowEnd * 1000;
+        if (windowEnd <= latest.through && sinceEndMs <= ceilingMs) {
+            return (windowEnd <= longest.through && longestMs > clock.nowMs() - latest.sinceMs ? longest : latest)
+                    .cause();
         }
-        if (startedAtMs > windowEnd * 1000 + Math.min(ceilingMs, stream.schema().latenessMs())) {
-            return "the controller changed over";
+        if (sinceEndMs > Math.min(ceilingMs, stream.schema().latenessMs())) {
+            return "it was still undecided when " + links.self() + " took over as controller; that was at "
+                    + Instant.ofEpochSecond(tookOverAtMs / 1000);
         }
         return clock.nowMs() > windowEnd * 1000 + ceilingMs ? "the task was catching up" : "";
     }

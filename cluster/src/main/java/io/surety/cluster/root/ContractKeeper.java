@@ -26,6 +26,7 @@ final class ContractKeeper {
     /** Input that moved this recently is catching up, and will soon give the exact answer. */
     private static final long CATCHING_UP_MS = 100;
 
+    private static final long USUAL_WORK_MS = 1_000;
     private static final long RETRY_MS = 100;
     private static final long COUNT_RETRY_MS = 10;
     private static final long OVERDUE_RETRY_MS = 300;
@@ -57,7 +58,6 @@ final class ContractKeeper {
 
     /** The globals to decide, given the exact ones. They differ only for a task that is on its fallback. */
     Globals affordable(TaskEntry task, long windowEnd, Globals exact, boolean onFallback) {
-        causes.noteExactGlobals();
         Contract.Fallback fallback = task.contractAt(windowEnd).contract().fallback();
         if (fallback == null || !onFallback) {
             held.release(task);
@@ -76,14 +76,21 @@ final class ContractKeeper {
             return null;
         }
         boolean open = alarm.nowMs() < deadlines.closeAtMs();
+        // A result that was due before its close is late for that, and not for the usual moment's work that follows.
+        boolean dueWhileOpen = contract.ceilingMs() <= stream.schema().latenessMs();
+        boolean waitedForClose = alarm.nowMs() < deadlines.closeAtMs() + (dueWhileOpen ? USUAL_WORK_MS : 0);
         String waitingFor =
-                open ? "slide " + windowEnd + " to close" : windows.slowest().waitingFor();
+                waitedForClose ? "its window to close" : windows.slowest().waitingFor();
         if (!mayEstimate(task, contract)) {
             causes.noteWait(stream, windowEnd, waitingFor);
             return null;
         }
         Globals best = estimates.bestFor(windowEnd);
-        causes.noteWait(stream, windowEnd, waitingFor + whatWasProven(stream, best));
+        causes.noteWait(
+                stream,
+                windowEnd,
+                waitingFor,
+                whatWasProven(stream, best) + (waitedForClose ? whatLimitsIt(stream) : ""));
         Contract.Fallback fallback = contract.fallback();
         double allowed = fallback != null && alarm.hasCome(deadlines.degradeAtMs())
                 ? fallback.rankError()
@@ -107,7 +114,7 @@ final class ContractKeeper {
         if (!alarm.hasCome(deadlines.withholdAtMs())) {
             return null;
         }
-        causes.noteWaitForRows(stream, windowEnd, rows.waitingFor(windowEnd));
+        causes.noteWait(stream, windowEnd, rows.waitingFor(windowEnd));
         Contract.Fallback fallback = contract.fallback();
         if (fallback == null || !mayWithhold(task, contract)) {
             return null;
@@ -139,7 +146,7 @@ final class ContractKeeper {
         Contract contract = task.contractAt(windowEnd).contract();
         if (alarm.hasCome(
                 Deadlines.of(windowEnd, stream.schema().latenessMs(), contract).withholdAtMs())) {
-            causes.noteWaitForGather(stream, windowEnd, waitingFor);
+            causes.noteWait(stream, windowEnd, waitingFor);
         }
     }
 
@@ -195,6 +202,11 @@ final class ContractKeeper {
     static boolean mayEstimate(TaskEntry task, Contract contract) {
         return (contract.rankError() > 0 || contract.fallback() != null)
                 && task.plan().globals().stream().allMatch(GlobalAggregate::mayBeApproximate);
+    }
+
+    private static String whatLimitsIt(StreamEntry stream) {
+        return "; an early answer's bound must allow for the max_rate of "
+                + stream.definition().maxRate() + " readings a second, so lower it if the stream has far fewer";
     }
 
     private static String whatWasProven(StreamEntry stream, @Nullable Globals best) {

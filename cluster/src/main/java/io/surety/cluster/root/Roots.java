@@ -8,6 +8,7 @@ import io.surety.cluster.control.ControlCalls;
 import io.surety.cluster.control.ControlReplica;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.net.ClusterClock;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -84,7 +85,9 @@ public final class Roots implements ControlReplica.TaskRoots {
                 && clockMs
                         > task.resultAfter(decided) * 1000
                                 + task.definition().contract().ceilingMs();
-        String waitingFor = lagSeconds > 0 ? root.waitingFor() : "slide " + task.resultAfter(decided) + " to close";
+        String waitingFor = lagSeconds > 0
+                ? root.waitingFor()
+                : "the window that ends at " + Instant.ofEpochSecond(task.resultAfter(decided)) + " to close";
         RecentLabels.Sum recent = newest == null ? null : recent(task, newest);
         String failure = recent == null ? null : recent.failure();
         return new ClusterStatus.TaskStatus(

@@ -136,7 +136,9 @@ final class RowProgress {
                 + laggards(slide)
                         .limit(5)
                         .map(followed -> String.valueOf(followed.entry.number()))
-                        .collect(Collectors.joining(", "));
+                        .collect(Collectors.joining(", "))
+                + " on "
+                + Causes.named(laggards(slide).flatMap(followed -> followed.entry.placement().replicas().stream()));
     }
 
     /** When the most stubborn of the partitions that lack a slide last moved. */

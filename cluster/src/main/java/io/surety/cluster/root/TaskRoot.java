@@ -58,7 +58,7 @@ final class TaskRoot {
                 windows,
                 rows,
                 new Alarm(clock, control.loop(), this::advance),
-                new Causes(clock, () -> control.state().map().overload()));
+                new Causes(services.links(), control));
     }
 
     boolean uses(GlobalWindow window) {

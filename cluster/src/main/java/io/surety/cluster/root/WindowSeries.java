@@ -128,10 +128,18 @@ final class WindowSeries {
     String waitingFor() {
         for (int range = 0; range < asked.size(); range++) {
             if (asked.get(range).state() != Future.State.SUCCESS) {
-                return "the counts of slide " + (through + 1) + " at value range " + range;
+                return "the counts of value range " + range + " on "
+                        + Causes.named(
+                                services
+                                        .control()
+                                        .replicas(directory
+                                                .windows(seconds)
+                                                .get(range)
+                                                .ring())
+                                        .stream());
             }
         }
-        return "the ranks of slide " + (through + 1);
+        return "the value ranges to look up its quantiles";
     }
 
     void stop() {
