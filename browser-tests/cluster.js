@@ -1,5 +1,6 @@
-// Four real nodes on free ports: with fewer, value ranges report no load.
+// Real nodes on free ports.
 
+import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
@@ -9,7 +10,7 @@ import { join } from "node:path";
 import { setTimeout } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
-const SURETY = fileURLToPath(new URL("../surety", import.meta.url));
+const SURETY = process.env.SURETY_LAUNCHER ?? fileURLToPath(new URL("../surety", import.meta.url));
 const PORTS = 40;
 
 function isFree(port) {
@@ -26,10 +27,10 @@ async function freePorts() {
   }
 }
 
-export async function startCluster() {
+export async function startCluster(...options) {
   const dir = mkdtempSync(join(tmpdir(), "surety-browser-"));
   const port = String(await freePorts());
-  const up = spawn(SURETY, ["cluster", "up", "--nodes", "4", "--dir", dir, "--port", port], { stdio: ["ignore", "ignore", "inherit"] });
+  const up = spawn(SURETY, ["cluster", "up", ...options, "--dir", dir, "--port", port], { stdio: ["ignore", "ignore", "inherit"] });
   const exited = once(up, "exit");
   const stop = async () => {
     up.kill();
@@ -42,10 +43,18 @@ export async function startCluster() {
   }
   const { nodes } = JSON.parse(readFileSync(join(dir, "cluster.json"), "utf8"));
   const url = nodes[0].url;
+  const post = async (path, type, body) => {
+    const reply = await fetch(`${url}/v1/${path}`, { method: "POST", headers: { "Content-Type": type }, body });
+    const answer = await reply.text();
+    if (reply.headers.has("Retry-After")) return setTimeout(200).then(() => post(path, type, body));
+    return assert.ok(reply.ok, answer);
+  };
   return {
     nodes,
     url,
     stop,
+    post,
+    token: (role) => readFileSync(join(dir, "secrets", `${role}.token`), "utf8").trim(),
     log: (index) => readFileSync(`${nodes[index].dir}.log`, "utf8"),
     surety: (input, ...words) => execFileSync(SURETY, [...words, "--url", url], { input, encoding: "utf8" }),
   };

@@ -1,31 +1,41 @@
-// The node's HTTP calls. The browser adds the token that it asked for, if any.
+// The node's HTTP calls.
+
+import { token } from "./session.js";
 
 const PATIENCE_MS = 12_000;
+const STATUS_PATIENCE_MS = 3_000;
+const DIGITS_OF_A_NUMBER = 15;
 
-/** Keys use all 64 bits, which a JavaScript number would round. */
+/** Keys use all 64 bits and decimals 18 digits, which a JavaScript number would round. Those stay as text. */
 function keepDigits(_, value, context) {
-  return Number.isInteger(value) && !Number.isSafeInteger(value) ? (context?.source ?? value) : value;
+  return typeof value === "number" && context?.source.length > DIGITS_OF_A_NUMBER && context.source !== String(value)
+    ? context.source
+    : value;
 }
 
-async function text(path, parameters = {}) {
-  // Not relative to the page's own address, which may hold a password that fetch would refuse.
-  const url = new URL(`${location.pathname}v1/${path}?${new URLSearchParams(parameters)}`, location.origin);
-  const reply = await fetch(url, { cache: "no-store", signal: AbortSignal.timeout(PATIENCE_MS) });
-  return reply.text();
-}
-
+/** A failure that the node explained has its code as `error`. */
 function checked(json) {
   const reply = JSON.parse(json, keepDigits);
-  if (reply.error && !("serving" in reply)) throw Object.assign(new Error(reply.detail), { oldest: reply.oldest });
+  if (reply.error && !("serving" in reply)) throw Object.assign(new Error(reply.detail), { error: reply.error, oldest: reply.oldest });
   return reply;
 }
 
+async function text(path, parameters = {}, patienceMs = PATIENCE_MS) {
+  // Not relative to the page's own address, which may hold a password that fetch would refuse.
+  const url = new URL(`${location.pathname}v1/${path}?${new URLSearchParams(parameters)}`, location.origin);
+  const headers = { "X-Requested-With": "dashboard", ...(token() && { Authorization: `Bearer ${token()}` }) };
+  const reply = await fetch(url, { cache: "no-store", headers, signal: AbortSignal.timeout(patienceMs) });
+  return reply.text();
+}
+
 /** A node that has not caught up still gives its own view. */
-export const status = async () => checked(await text("status"));
+export const status = async () => checked(await text("status", {}, STATUS_PATIENCE_MS));
 
 export const manifest = async () => checked(await text("manifest"));
 
-export const top = async (task, order) => checked(await text(`tasks/${encodeURIComponent(task)}/top`, order));
+export const record = async (from) => checked(await text("record", { from }));
+
+export const top = async (task, parameters) => checked(await text(`tasks/${encodeURIComponent(task)}/top`, parameters));
 
 /** Those of the results that are still retained, without their rows. */
 export async function results(task, from, until) {

@@ -1,13 +1,17 @@
 // A line over time.
 
-import { html, number, svg, time } from "./dom.js";
+import { html, svg } from "./dom.js";
+import { brief, number, time } from "./format.js";
 
-const [WIDTH, HEIGHT, LEFT, TOP, BOTTOM] = [640, 120, 64, 8, 18];
+const [WIDTH, HEIGHT, LEFT, TOP, BOTTOM] = [640, 120, 84, 8, 18];
 
-/** Points are {second, value, tone}. A null value leaves a gap, a tone adds a mark, and a limit is a dashed line. */
-export function chart(title, points, from, until, limit) {
+/**
+ * Points are {second, value, tone}. A null value leaves a gap, a tone adds a mark, and a limit is a dashed line.
+ * The caption has the newest value in full, which `write` turns into text.
+ */
+export function chart(title, points, from, until, { limit, write } = {}) {
   const known = points.filter((point) => point.value !== null);
-  const values = known.map((point) => point.value).concat(limit ?? []);
+  const values = known.map((point) => Number(point.value)).concat(limit ?? []);
   const [low, high] = values.length > 0 ? [Math.min(...values), Math.max(...values)] : [0, 0];
   const x = (second) => LEFT + ((second - from) / (until - from)) * (WIDTH - LEFT - 4);
   const y = (value) => TOP + (high === low ? 0.5 : (high - value) / (high - low)) * (HEIGHT - TOP - BOTTOM);
@@ -21,11 +25,11 @@ export function chart(title, points, from, until, limit) {
   return html(
     "figure",
     {},
-    html("figcaption", {}, `${title}: `, html("b", {}, latest === null ? "none" : number(latest))),
+    html("figcaption", {}, `${title}: `, html("b", {}, latest === null ? "none" : (write ?? number)(latest))),
     svg(
       "svg",
       { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": `${title} over time` },
-      ...[...new Set([low, high])].flatMap((value) => [level(value, "rule"), label(number(value), LEFT - 6, y(value) + 3, "end")]),
+      ...[...new Set([low, high])].flatMap((value) => [level(value, "rule"), label((write ?? brief)(value), LEFT - 6, y(value) + 3, "end")]),
       ...(limit === undefined ? [] : [level(limit, "limit")]),
       label(time(from * 1000), LEFT, HEIGHT - 3, "start"),
       label(time(until * 1000), WIDTH, HEIGHT - 3, "end"),

@@ -1,6 +1,7 @@
 // Nodes, value ranges and the controller's decisions.
 
-import { html, number, show, table, time, toned } from "./dom.js";
+import { html, show, table, toned } from "./dom.js";
+import { number, time } from "./format.js";
 
 const NODE_TONES = { up: "good", unreachable: "bad", draining: "warn" };
 
@@ -43,7 +44,8 @@ function showRanges(status) {
 
 export function showCluster(status) {
   const free = `${(status.disk_free_bytes / 1e9).toFixed(1)} GB of disk free`;
-  show("summary", `cluster ${status.cluster ?? "not formed"}, seen from ${status.node.id} at ${time(Date.now())}; ${free}`);
+  const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
+  show("summary", `cluster ${status.cluster ?? "not formed"}, seen from ${status.node.id} at ${time(Date.now())} (${zone}); ${free}`);
   showNodes(status);
   showRanges(status);
   const decisions = status.decisions.toReversed().map((decision) => [time(decision.at_ms), decision.action, decision.cause]);

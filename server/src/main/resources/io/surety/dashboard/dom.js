@@ -16,11 +16,18 @@ export const toned = (tone, text) => html("span", { class: tone }, text);
 
 export const note = (text) => html("p", { class: "faint" }, text);
 
-/** A cell is text, a node, or a list of either. */
+/** A cell is text, a node, or a list of either. Each carries its heading, for screens too narrow for a table. */
 export function table(headings, rows, whenEmpty) {
-  const row = (tag, cells) => html("tr", {}, ...cells.map((cell) => html(tag, {}, ...[cell].flat())));
+  const label = (column) => (typeof headings[column] === "string" ? { "data-heading": headings[column] } : {});
+  const row = (tag, cells) => html("tr", {}, ...cells.map((cell, column) => html(tag, label(column), ...[cell].flat())));
   if (rows.length === 0) return note(whenEmpty);
   return html("table", {}, html("thead", {}, row("th", headings)), html("tbody", {}, ...rows.map((cells) => row("td", cells))));
+}
+
+/** A table of things, with a function for each heading that makes a thing's cell. */
+export function tableOf(things, columns, whenEmpty) {
+  const rows = things.map((thing) => Object.values(columns).map((cell) => cell(thing)));
+  return table(Object.keys(columns), rows, whenEmpty);
 }
 
 /** Touches only what has changed, so that focus, a selection or a click under way survives the refresh. */
@@ -36,11 +43,3 @@ function patch(shown, wanted) {
     shown.replaceWith(wanted);
   }
 }
-
-export const number = (value) => Number(value).toLocaleString("en", { maximumSignificantDigits: 6 });
-
-export const bound = (value) => value.toLocaleString("en", { maximumSignificantDigits: 2, roundingMode: "ceil" });
-
-export const seconds = (ms) => `${(ms / 1000).toFixed(2)} s`;
-
-export const time = (ms) => new Date(ms).toLocaleTimeString("en-GB");

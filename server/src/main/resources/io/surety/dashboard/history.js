@@ -2,7 +2,9 @@
 
 import * as api from "./api.js";
 import { chart } from "./chart.js";
-import { note, show } from "./dom.js";
+import { note } from "./dom.js";
+import { seconds, timestamp } from "./format.js";
+import { typeOf } from "./top.js";
 
 const SPAN_SECONDS = 300;
 
@@ -10,32 +12,46 @@ let held = { id: null, results: [] };
 
 const tone = ({ quality }) => (quality.delayed ? "bad" : quality.degraded ? "warn" : null);
 
-function numeric(value) {
-  return value === null || Number.isNaN(Number(value)) ? null : Number(value);
-}
+const numeric = (value) => (value === null || Number.isNaN(Number(value)) ? null : value);
 
 function charts(task, results) {
   const from = Math.min(results[0].window_end, task.newest - 10);
-  const draw = (title, valueOf, limit) => {
+  const draw = (title, valueOf, options) => {
     const points = results.map((result) => ({ second: result.window_end, value: numeric(valueOf(result)), tone: tone(result) }));
-    return chart(title, points, from, task.newest, limit);
+    return chart(title, points, from, task.newest, options);
   };
-  const globals = Object.keys(results.at(-1).globals).map((name) => draw(name, (result) => result.globals[name]));
+  const newest = results.at(-1);
+  const globals = Object.keys(newest.globals).map((name) =>
+    draw(`${name} (${newest.quality.level})`, (result) => result.globals[name], {
+      write: typeOf(task, name) === "TIMESTAMP" ? timestamp : undefined,
+    }),
+  );
   const readings = draw("readings in the newest slide", (result) => result.slide_readings);
-  const ceiling = task.recent?.ceiling_ms / 1000;
-  const delay = (result) => {
-    const taken = result.decided_at - result.window_end;
+  const ceilingMs = task.recent?.ceiling_ms;
+  const delayMs = (result) => {
+    const takenMs = Math.round((result.decided_at - result.window_end) * 1000);
     // Past the ceiling but not delayed, so it was made under a manual clock.
-    return taken > ceiling && !result.quality.delayed ? null : taken;
+    return takenMs > ceilingMs && !result.quality.delayed ? null : takenMs;
   };
-  return [...globals, readings, ...(ceiling > 0 ? [draw("seconds from window_end to decision", delay, ceiling)] : [])];
+  const delay = () => draw("from window_end to decision", delayMs, { limit: ceilingMs, write: seconds });
+  return [...globals, readings, ...(ceilingMs > 0 ? [delay()] : [])];
 }
 
-export async function showHistory(task) {
-  if (task.newest === null) return show("history", note("No result yet."));
+/** A subscription ends at a result that failed, so the charts start again after it. */
+async function resultsFrom(task, from) {
+  try {
+    return await api.results(task.name, from, task.newest);
+  } catch (failure) {
+    if (failure.error !== "query_failed" || from === task.newest) throw failure;
+    return resultsFrom(task, task.newest);
+  }
+}
+
+export async function drawHistory(task) {
+  if (task.newest === null) return [note("No result yet.")];
   const id = `${task.name} ${task.first}`;
   const kept = held.id === id ? held.results.filter((result) => result.window_end > task.newest - SPAN_SECONDS) : [];
   const from = (kept.at(-1)?.window_end ?? task.newest - SPAN_SECONDS) + 1;
-  held = { id, results: from > task.newest ? kept : kept.concat(await api.results(task.name, from, task.newest)) };
-  return show("history", ...charts(task, held.results));
+  held = { id, results: from > task.newest ? kept : kept.concat(await resultsFrom(task, from)) };
+  return charts(task, held.results);
 }

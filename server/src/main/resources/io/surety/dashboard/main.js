@@ -1,65 +1,117 @@
-// Refreshes each part of the page at its own pace. The address after # holds the chosen task and order.
+// Refreshes each part of the page at its own pace, and never lets what is old pass for what is current.
 
 import * as api from "./api.js";
 import { problems, showCluster } from "./cluster.js";
 import { html, note, show } from "./dom.js";
-import { showHistory } from "./history.js";
+import { moveOn } from "./failover.js";
+import { time } from "./format.js";
+import { drawHistory } from "./history.js";
+import { showRecord } from "./record.js";
+import { arrive, choice, choosing } from "./session.js";
+import { askForToken, onSignIn, signedOut } from "./signin.js";
+import { showStreams } from "./streams.js";
 import { showTasks } from "./tasks.js";
-import { showTop } from "./top.js";
+import { drawTop } from "./top.js";
 
+const STATUS_PAUSE_MS = 1_000;
+const FRESH_FOR_MS = 2_500;
+
+const lookUp = document.getElementById("look-up");
+const jobs = [];
 let manifest = { tasks: {} };
+let status;
 let chosen;
-
-const choice = () => new URLSearchParams(location.hash.slice(1));
+let expiry;
 
 const showProblems = (lines) => show("problems", ...lines.map((line) => html("li", {}, line)));
 
-/** Runs a job again after each pause, never twice at once, and not while the page is hidden. Returns a way to hurry it. */
+/** Runs a job again after each pause, never twice at once, and not while nobody can see it. Returns a way to hurry it. */
 function repeat(pauseMs, job, onFailure) {
   let hurry = () => {};
   (async () => {
     for (;;) {
       const hurried = new Promise((resolve) => (hurry = resolve));
-      if (!document.hidden) await job().catch(onFailure);
+      if (!document.hidden && !signedOut()) await job().catch((failure) => askForToken(failure) || onFailure(failure));
       await Promise.race([hurried, new Promise((resolve) => setTimeout(resolve, pauseMs))]);
     }
   })();
-  return () => hurry();
+  jobs.push(() => hurry());
+  return jobs.at(-1);
 }
 
-function taskPanel(id, pauseMs, draw) {
-  return repeat(pauseMs, async () => chosen && draw(chosen, choice()), (failure) => show(id, note(failure.message)));
+/** A panel shows only what was fetched for the present choice. Returns a way to tell it that the choice may have changed. */
+function taskPanel(id, pauseMs, draw, choices = []) {
+  const subject = () => JSON.stringify([chosen?.name, chosen?.first, chosen?.newest === null, ...choices.map((name) => choice().get(name))]);
+  let shownFor;
+  const fetchAndShow = async () => {
+    const askedFor = subject();
+    const nodes = await draw(chosen, choice()).catch((failure) => [note(failure.message)]);
+    if (askedFor === subject()) show(id, ...nodes);
+  };
+  const hurry = repeat(pauseMs, async () => chosen && fetchAndShow(), reportError);
+  return () => {
+    if (shownFor === subject()) return;
+    shownFor = subject();
+    show(id, note("Loading…"));
+    hurry();
+  };
 }
 
-const hurryHistory = taskPanel("history", 1000, showHistory);
-const hurryTop = taskPanel("top", 5000, showTop);
-// Without a controller there is no manifest to be had, and the status says so. The last one stays.
+const left = arrive();
+if (left) show("moved", `Moved here at ${time(Date.now())}, since ${left} stopped answering.`);
+
+const panels = [taskPanel("history", 1000, drawHistory), taskPanel("top", 5000, drawTop, ["by", "order", "key"])];
+// Without a controller neither of these is to be had, and the status says so. The last ones stay.
 const hurryManifest = repeat(10_000, async () => (manifest = await api.manifest()), () => {});
+const hurryRecord = repeat(10_000, showRecord, () => {});
 
-async function refresh() {
-  const status = await api.status();
-  const before = chosen;
+function showStatus() {
   chosen = status.tasks.find((task) => task.name === choice().get("task")) ?? status.tasks[0];
-  if (status.tasks.some((task) => !Object.hasOwn(manifest.tasks, task.name))) hurryManifest();
-  if (chosen?.name !== before?.name || before?.newest === null) {
-    hurryHistory();
-    hurryTop();
-  }
-  document.querySelector("main").classList.remove("stale");
+  panels.forEach((follow) => follow());
   document.querySelectorAll(".task").forEach((section) => (section.hidden = !chosen));
   document.querySelectorAll(".chosen").forEach((title) => (title.textContent = chosen?.name ?? ""));
-  showProblems(problems(status));
-  showCluster(status);
+  showStreams(status.streams);
   if (status.controller === null) show("tasks", note("Unknown while there is no controller."));
   else showTasks(status.tasks, manifest, chosen);
 }
 
-const hurryStatus = repeat(1000, refresh, (failure) => {
+function showStale() {
   document.querySelector("main").classList.add("stale");
-  showProblems([`This node does not answer (${failure.message}), so the page is out of date. Open another node's.`]);
+  if (!signedOut() && !document.hidden) showProblems(["This node does not answer, so the page is out of date. Looking for another node."]);
+}
+
+async function refresh() {
+  const before = status;
+  status = await api.status();
+  clearTimeout(expiry);
+  expiry = setTimeout(showStale, FRESH_FOR_MS);
+  // Each change to the manifest is among the controller's decisions.
+  if (before && JSON.stringify(before.decisions.at(-1)) !== JSON.stringify(status.decisions.at(-1))) hurryManifest();
+  document.querySelector("main").classList.remove("stale");
+  showProblems(problems(status));
+  showCluster(status);
+  showStatus();
+}
+
+repeat(STATUS_PAUSE_MS, refresh, async (failure) => {
+  showStale();
+  if (failure.error) showProblems([failure.message]);
+  else if (status) await moveOn(status);
+});
+
+const hurryAll = () => jobs.forEach((hurry) => hurry());
+
+onSignIn(hurryAll);
+document.addEventListener("visibilitychange", hurryAll);
+
+lookUp.elements.key.value = choice().get("key") ?? "";
+lookUp.addEventListener("submit", (event) => {
+  event.preventDefault();
+  location.hash = choosing({ task: chosen.name, key: lookUp.elements.key.value.trim() });
 });
 
 addEventListener("hashchange", () => {
-  hurryStatus();
-  if (chosen?.name === choice().get("task")) hurryTop();
+  lookUp.elements.key.value = choice().get("key") ?? "";
+  hurryRecord();
+  if (status) showStatus();
 });

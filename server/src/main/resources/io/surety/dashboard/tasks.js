@@ -1,51 +1,68 @@
 // Each task's contract, beside what it achieves.
 
-import { bound, html, seconds, show, table, toned } from "./dom.js";
+import { html, show, tableOf, toned } from "./dom.js";
+import { bound, seconds, words } from "./format.js";
+import { keptShare } from "./record.js";
+import { choosing } from "./session.js";
 
-const STATE_TONES = { running: "good", delayed: "bad" };
+const TONES = { kept: "good", degraded: "warn", delayed: "bad", failing: "bad" };
+
+/** A task that runs need not be keeping its contract. */
+function stateOf({ state, recent }) {
+  if (state !== "running" || !recent) return state;
+  if (recent.failed > 0) return "failing";
+  if (recent.delayed > 0) return "delayed";
+  return recent.degraded > 0 ? "degraded" : "kept";
+}
 
 const quality = (rankError) => (rankError ? `rank error ${rankError}` : "exact");
 
-function fallback({ fallback: allowed, quality: declared }) {
-  const terms = [];
-  if (allowed?.rank_error > (declared.rank_error ?? 0)) terms.push(quality(allowed.rank_error));
-  if (allowed?.min_coverage < 1) terms.push(`coverage ${allowed.min_coverage}`);
-  return terms.join(", ") || "none";
+function terms(contract) {
+  if (!contract) return "";
+  const fallback = [];
+  if (contract.fallback?.rank_error > (contract.quality.rank_error ?? 0)) fallback.push(quality(contract.fallback.rank_error));
+  if (contract.fallback?.min_coverage < 1) fallback.push(`coverage ${contract.fallback.min_coverage}`);
+  const promise = `${quality(contract.quality.rank_error)} within ${contract.ceiling}`;
+  return [promise, toned("faint", fallback.length > 0 ? `\nor else ${fallback.join(", ")}` : "")];
 }
 
-function achievedQuality(recent) {
-  const terms = [];
-  if (recent.max_rank_error > 0) terms.push(`rank error ≤ ${bound(recent.max_rank_error)}`);
-  if (recent.min_coverage < 1) terms.push(`coverage ≥ ${Math.floor(recent.min_coverage * 100) / 100}`);
-  if (recent.degraded > 0) terms.push(`${recent.degraded} of ${recent.results} degraded`);
-  return toned(recent.degraded > 0 ? "warn" : "good", terms.join("\n") || "exact");
+/** The recent results of a task that is held up are old ones, and say nothing good of it now. */
+const fine = (task) => (task.state === "running" ? "good" : "faint");
+
+function achievedQuality(task) {
+  const { recent } = task;
+  if (recent.failed > 0) return toned("bad", `${recent.failed} of ${recent.results} failed`);
+  const lines = [];
+  if (recent.max_rank_error > 0) lines.push(`rank error ≤ ${bound(recent.max_rank_error)}`);
+  if (recent.min_coverage < 1) lines.push(`coverage ≥ ${Math.floor(recent.min_coverage * 100) / 100}`);
+  if (recent.degraded > 0) lines.push(`${recent.degraded} of ${recent.results} degraded`);
+  return toned(recent.degraded > 0 ? "warn" : fine(task), lines.join("\n") || "exact");
 }
 
-function achievedDelay(recent) {
-  if (recent.ceiling_ms === 0) return toned("faint", "manual clock");
+function achievedDelay(task) {
+  const { recent } = task;
+  const lag = task.lag_seconds > 1 ? toned("warn", `\n${task.lag_seconds} s behind`) : "";
+  if (recent.ceiling_ms === 0) return [toned("faint", "manual clock"), lag];
   const late = recent.delayed > 0 ? `\n${recent.delayed} of ${recent.results} delayed` : "";
-  return toned(late ? "bad" : "good", `${seconds(recent.delay_ms)}, worst ${seconds(recent.max_delay_ms)}${late}`);
+  return [toned(late ? "bad" : fine(task), `${seconds(recent.delay_ms)}, worst ${seconds(recent.max_delay_ms)}${late}`), lag];
 }
 
 function cause(task) {
-  return task.state !== "running" || task.lag_seconds > 1 ? `waits for ${task.waiting_for}` : (task.recent?.cause ?? "");
+  if (task.state === "failing") return task.cause;
+  const held = task.lag_seconds > 1 || (task.state !== "running" && !task.recent?.cause);
+  return held ? `waits for ${task.waiting_for}` : (task.recent?.cause ?? "");
 }
 
 export function showTasks(tasks, manifest, chosen) {
-  const rows = tasks.map((task) => {
-    const contract = manifest.tasks[task.name]?.contract;
-    return [
-      html("a", { href: `#${new URLSearchParams({ task: task.name })}`, "aria-current": task === chosen }, task.name),
-      toned(STATE_TONES[task.state] ?? "faint", task.state.replace("_", " ")),
-      contract ? quality(contract.quality.rank_error) : "",
-      contract ? fallback(contract) : "",
-      task.recent ? achievedQuality(task.recent) : "",
-      contract?.ceiling ?? "",
-      task.recent ? achievedDelay(task.recent) : "",
-      `${task.lag_seconds} s`,
-      toned("faint", cause(task)),
-    ];
-  });
-  const headings = ["task", "state", "quality", "fallback", "achieved", "ceiling", "delay", "lag", "cause"];
-  show("tasks", table(headings, rows, "No tasks yet. Add some with surety apply."));
+  const link = (task) => choosing({ task: task.name, by: null, order: null, key: null });
+  const columns = {
+    task: (task) => html("a", { href: link(task), "aria-current": task === chosen }, task.name),
+    state: (task) => toned(TONES[stateOf(task)] ?? "faint", words(stateOf(task))),
+    record: (task) => keptShare(task.name),
+    contract: (task) => terms(manifest.tasks[task.name]?.contract),
+    quality: (task) => (task.recent ? achievedQuality(task) : ""),
+    delay: (task) => (task.recent ? achievedDelay(task) : ""),
+    cause,
+  };
+  show("tasks", tableOf(tasks, columns, "No tasks yet. Add some with surety apply."));
 }

@@ -1,24 +1,42 @@
-// The chosen task's first rows. The node picks them, so the page stays light however many there are.
+// The chosen task's first rows, or those of one key. The node picks them, so the page stays light however many there are.
 
 import * as api from "./api.js";
-import { html, note, number, show, table, time } from "./dom.js";
+import { html, note, table } from "./dom.js";
+import { brief, number, time, timestamp } from "./format.js";
+import { choosing } from "./session.js";
 
 const ROWS = 12;
 
-const cell = (value) => (typeof value === "number" && !Number.isInteger(value) ? number(value) : String(value));
+let known = { task: null, types: {} };
 
-export async function showTop(task, choice) {
-  if (task.newest === null) return show("top", note("No result yet."));
+/** The SQL type of a column or a global aggregate, once the task's rows have been fetched. */
+export const typeOf = (task, name) => (known.task === task.name ? known.types[name] : undefined);
+
+function cell(value, type) {
+  if (value !== null && type === "TIMESTAMP") return timestamp(value);
+  return value !== null && type === "DOUBLE" ? html("span", { title: value }, brief(value)) : String(value);
+}
+
+/** A key of several columns is typed with commas between them, and a comma inside one as \, is. */
+const keyParts = (key) => key.split(/(?<!\\),/).map((part) => ["key", part.trim().replaceAll("\\,", ",")]);
+
+export async function drawTop(task, choice) {
+  if (task.newest === null) return [note("No result yet.")];
   const order = choice.get("order") ?? "desc";
-  const result = await api.top(task.name, { limit: ROWS, order, ...(choice.has("by") && { by: choice.get("by") }) });
+  const key = choice.get("key");
+  const asked = Object.entries({ limit: ROWS, order, ...(choice.has("by") && { by: choice.get("by") }) });
+  const result = await api.top(task.name, [...asked, ...(key ? keyParts(key) : [])]);
+  known = { task: task.name, types: result.types };
   const by = choice.get("by") ?? result.columns.at(-1);
   const headings = result.columns.map((column) => {
-    const next = new URLSearchParams({ task: task.name, by: column, order: column === by && order === "desc" ? "asc" : "desc" });
-    return html("a", { href: `#${next}` }, column === by ? `${column} ${order === "asc" ? "↑" : "↓"}` : column);
+    const href = choosing({ task: task.name, by: column, order: column === by && order === "desc" ? "asc" : "desc" });
+    return html("a", { href }, column === by ? `${column} ${order === "asc" ? "↑" : "↓"}` : column);
   });
-  return show(
-    "top",
-    table(headings, result.rows.map((row) => row.map(cell)), "The window has no rows."),
-    note(`${result.rows.length} of ${result.row_count.toLocaleString("en")} rows at ${time(result.window_end * 1000)}, ${result.quality.level}`),
-  );
+  const rows = result.rows.map((row) => row.map((value, column) => cell(value, result.types[result.columns[column]])));
+  const { level, complete } = result.quality;
+  const label = `${level}${complete ? "" : ", with some rows withheld"}`;
+  return [
+    table(headings, rows, key ? `This result has no row for ${key}.` : "This result has no rows."),
+    note(`${result.rows.length} of ${number(result.row_count)} rows${key ? ` for ${key}` : ""} at ${time(result.window_end * 1000)}, ${label}`),
+  ];
 }

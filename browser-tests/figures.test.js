@@ -1,0 +1,121 @@
+// The dashboard shows no false figure: none rounded in silence, none old, none under another name, and no green for a broken contract.
+
+import assert from "node:assert/strict";
+import { after, afterEach, before, beforeEach, test } from "node:test";
+import { chromium } from "playwright-core";
+import { startCluster } from "./cluster.js";
+
+const START = 1_700_000_000;
+const COLUMNS = { ts: "TIMESTAMP", home: "BIGINT", load: "DECIMAL(18,3)" };
+const hop = (stream) => `HOP(TABLE ${stream}, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '1' MINUTE)`;
+const exact = (sql, ceiling = "5s") => ({ sql, contract: { quality: "exact", ceiling } });
+const MANIFEST = {
+  streams: {
+    past: { columns: COLUMNS, time: "ts", key: ["home"], lateness: "1s", clock: "manual" },
+    live: { columns: COLUMNS, time: "ts", key: ["home"], lateness: "3s", max_rate: 600_000 },
+  },
+  tasks: {
+    fleet: exact(`SELECT MIN(load) AS least, MAX(load) AS most FROM ${hop("past")} GROUP BY window_end`),
+    homes: exact(`SELECT home, SUM(load) AS total, MAX(ts) AS seen FROM ${hop("past")} GROUP BY window_end, home`),
+    broken: exact(`SELECT home, SUM(1000 / (home - 1)) AS x FROM ${hop("past")} GROUP BY window_end, home`),
+    hurried: exact(`SELECT COUNT(*) AS n FROM ${hop("live")} GROUP BY window_end`, "3001ms"),
+    fleet_now: { sql: `SELECT MEDIAN(load) AS m FROM ${hop("live")} GROUP BY window_end`, contract: { quality: { rank_error: 0.001 }, ceiling: "1s" } },
+  },
+};
+
+let cluster, browser, page, sending;
+
+const see = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+
+const rowOf = (task) => page.locator("#tasks tr", { has: page.getByRole("link", { name: task, exact: true }) });
+
+const setClock = (now) => cluster.post("streams/past/clock", "application/json", JSON.stringify({ now }));
+
+before(async () => {
+  cluster = await startCluster();
+  cluster.surety(JSON.stringify(MANIFEST), "apply", "-");
+  await setClock(START);
+  await cluster.post("streams/past/readings", "text/csv", `ts,home,load\n${START}.25,1,1100404\n${START},2,123456789012345.678\n${START},3,1234567.891`);
+  await setClock(START + 5);
+  sending = setInterval(() => cluster.post("streams/live/readings", "text/csv", `ts,home,load\n${Date.now() / 1000},1,1`).catch(() => {}), 200);
+  browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
+});
+
+beforeEach(async () => {
+  page = await browser.newPage({ timezoneId: "Europe/Berlin" });
+  page.setDefaultTimeout(30_000);
+});
+
+afterEach(() => page.close());
+
+after(async () => {
+  clearInterval(sending);
+  await browser?.close();
+  await cluster?.stop();
+});
+
+test("a global aggregate has all its digits", async () => {
+  await page.goto(`${cluster.url}/#task=fleet`);
+  await see("#history figcaption", "most");
+  assert.deepEqual((await page.locator("#history figcaption b").allTextContents()).slice(0, 2), ["1,100,404", "123,456,789,012,345.678"]);
+});
+
+test("a row has all its digits", async () => {
+  await page.goto(`${cluster.url}/#task=homes&by=total`);
+  await see("#top", "3 of 3 rows");
+  assert.deepEqual(await page.locator("#top td:nth-child(2)").allTextContents(), ["123456789012345.678", "1234567.891", "1100404"]);
+});
+
+test("a timestamp in a row is a time, in the reader's zone", async () => {
+  await page.goto(`${cluster.url}/#task=homes`);
+  await see("#top", "3 of 3 rows");
+  assert.equal(await page.locator("#top tbody td:last-child").first().textContent(), "14 Nov 2023, 23:13:20.250");
+});
+
+test("a task whose results all fail is not green, and says why", async () => {
+  await page.goto(cluster.url);
+  await rowOf("broken").filter({ hasText: "manual clock" }).waitFor();
+  assert.deepEqual(await rowOf("broken").locator(".good").allTextContents(), []);
+  assert.match(await rowOf("broken").textContent(), /failing.*zero/);
+  await see("#misses tr", /broken.*failed.*zero/);
+});
+
+test("a task whose results are all delayed is not shown as well, though it runs", async () => {
+  await page.goto(cluster.url);
+  await rowOf("hurried").filter({ hasText: /\d+ of \d+ delayed/ }).waitFor();
+  const state = rowOf("hurried").locator("td:nth-child(2) span");
+  assert.deepEqual([await state.textContent(), await state.getAttribute("class")], ["delayed", "bad"]);
+});
+
+test("a bound that a small fleet cannot meet points at max_rate", async () => {
+  await page.goto(cluster.url);
+  await rowOf("fleet_now").filter({ hasText: /max_rate.* 600000 .*lower it/ }).waitFor();
+});
+
+test("one task's rows and charts never stand under another's name", async () => {
+  await page.goto(`${cluster.url}/#task=homes`);
+  await see("#top", "3 of 3 rows");
+  await see("#history", "readings in the newest slide");
+  // The reply for the first task comes only once the second is chosen, and that for the second never does.
+  const asked = new Promise((resolve) => page.route("**/v1/tasks/homes/top*", resolve));
+  await page.route("**/v1/tasks/fleet/**", () => {});
+  const lateReply = await asked;
+  await page.getByRole("link", { name: "fleet", exact: true }).click();
+  await see(".chosen", /^fleet$/);
+  assert.equal(await page.locator("#top td, #history figure").count(), 0);
+  await Promise.all([page.waitForRequest("**/v1/tasks/fleet/top*"), lateReply.continue()]);
+  assert.equal(await page.locator("#top td").count(), 0);
+});
+
+test("the figures of a paused node turn grey within seconds, and the page then moves to another", async () => {
+  await page.goto(`${cluster.url}/#task=homes`);
+  await see("#top", "3 of 3 rows");
+  process.kill(cluster.nodes[0].pid, "SIGSTOP");
+  try {
+    await page.waitForFunction(() => document.querySelector("main.stale"), null, { timeout: 5_000 });
+    await see("#moved", `since ${cluster.nodes[0].id} stopped answering`);
+    await see("#top", "3 of 3 rows");
+  } finally {
+    process.kill(cluster.nodes[0].pid, "SIGCONT");
+  }
+});

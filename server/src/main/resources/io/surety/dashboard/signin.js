@@ -1,0 +1,48 @@
+// The form that stands in for the page while a secured node wants a token.
+
+import { show } from "./dom.js";
+import { setToken, token } from "./session.js";
+
+const form = document.getElementById("sign-in");
+const signOut = document.getElementById("sign-out");
+
+const COMPLAINTS = {
+  unauthorized: "That is not a token of this cluster.",
+  forbidden: "That token may only send readings. Use the read token.",
+};
+
+export const signedOut = () => !form.hidden;
+
+function showForm(shown) {
+  form.hidden = !shown;
+  document.querySelector("main").hidden = shown;
+  signOut.hidden = shown || !token();
+}
+
+/** Shows the form if the failure calls for it, and says whether it did. */
+export function askForToken(failure) {
+  if (failure.error !== "unauthorized" && !(failure.error === "forbidden" && token())) return false;
+  if (!signedOut()) {
+    show("complaint", token() ? COMPLAINTS[failure.error] : "");
+    setToken(null);
+    showForm(true);
+    form.elements.token.focus();
+  }
+  return true;
+}
+
+export function onSignIn(action) {
+  showForm(false);
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    // A header can hold only visible ASCII, as a token does.
+    setToken(form.elements.token.value.trim().replaceAll(/[^!-~]/g, "?"));
+    form.reset();
+    showForm(false);
+    action();
+  });
+  signOut.addEventListener("click", () => {
+    setToken(null);
+    location.reload();
+  });
+}
