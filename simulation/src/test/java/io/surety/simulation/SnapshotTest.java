@@ -126,6 +126,8 @@ class SnapshotTest {
         long leftAt = live.simulation.nowMs() / 1000;
         live.apply("added priority: 0");
         live.run(30);
+        // The one that the laggard is sent must be late enough to stand on the slides that are checked.
+        runUntilNextSnapshot(cluster.machine(0));
         cluster.machine(2).kill();
         String snapshot = "raft/snapshots/" + group + ".snapshot";
         long bytesBefore = laggard.disk().size(snapshot);
