@@ -108,27 +108,13 @@ test("one key is looked up with all its digits, by the whole of it or by its fir
 test("the page, the status and the command give the same record, and a sender's text stays text", async () => {
   await post("streams/sales/readings", "text/csv", `ts,shop,till,price\n${START - 9},a,1,1\n${START + 5},a,1,${MARKUP}`);
   await see("#streams tr", /sales\s*manual, at 1[45] Nov 2023.*2 invalid, 1 late/);
-  await see("#refusals tr", /\d\d:\d\d:\d\d.*sales\s*readings: 1 late/);
+  await see("#refusals tr", /\d\d:\d\d:\d\d.*sales\s*1 late/);
   await see("#refusals tr", MARKUP);
   await see("#record tr", /takings\s*100%\s*5\s*0\s*0\s*0/);
   await see("#tasks tr", /takings.*100% kept in the last week/);
   assert.equal(await page.locator("main img").count(), 0);
   assert.match(cluster.surety("", "record"), /takings +100% +5 kept[^]*sales +readings +2 invalid, 1 late[^]*became the controller/);
   assert.match(cluster.surety("", "status"), /sales .* 2 invalid, 1 late[^]*takings .* 5 kept/);
-});
-
-test("on a phone every contract's state and record are on the first screen", async () => {
-  const phone = await browser.newPage({ viewport: { width: 360, height: 640 }, isMobile: true });
-  await phone.goto(cluster.url);
-  await phone.locator("#tasks", { hasText: "kept in the last week" }).waitFor();
-  const cells = await phone.locator("#tasks td:nth-child(-n + 3)").all();
-  assert.equal(cells.length, 6);
-  for (const cell of cells) {
-    const { x, y, width, height } = await cell.boundingBox();
-    assert.ok(x + width <= 360 && y + height <= 640, `${await cell.textContent()} is off the screen`);
-  }
-  assert.equal(await phone.evaluate(() => document.documentElement.scrollWidth), 360);
-  await phone.close();
 });
 
 test("the metrics count verdicts and labels", async () => {

@@ -92,6 +92,20 @@ test("a bound that a small fleet cannot meet points at max_rate", async () => {
   await rowOf("fleet_now").filter({ hasText: /max_rate.* 600000 .*lower it/ }).waitFor();
 });
 
+test("on a phone every contract's state and record are on the first screen", async () => {
+  const phone = await browser.newPage({ viewport: { width: 360, height: 640 }, isMobile: true });
+  await phone.goto(cluster.url);
+  await phone.locator("#tasks tr:last-child", { hasText: "kept in the last week" }).waitFor();
+  const cells = await phone.locator("#tasks td:nth-child(-n + 3)").all();
+  assert.equal(cells.length, 15);
+  for (const cell of cells) {
+    const { x, y, width, height } = await cell.boundingBox();
+    assert.ok(x + width <= 360 && y + height <= 640, `${await cell.textContent()} is off the screen`);
+  }
+  assert.equal(await phone.evaluate(() => document.documentElement.scrollWidth), 360);
+  await phone.close();
+});
+
 test("one task's rows and charts never stand under another's name", async () => {
   await page.goto(`${cluster.url}/#task=homes`);
   await see("#top", "3 of 3 rows");

@@ -99,7 +99,8 @@ final class RecordCommand implements Callable<Integer> {
                         time(named.incident.fromMs()),
                         time(named.incident.untilMs()),
                         name(named.tally),
-                        named.incident.count() + " " + named.tally.unit() + ": " + named.incident.what(),
+                        named.incident.count() + " " + named.incident.what()
+                                + (named.tally.unit().equals("requests") ? " (whole requests)" : ""),
                         named.incident.cause()));
     }
 

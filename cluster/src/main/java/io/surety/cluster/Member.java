@@ -18,7 +18,7 @@ import io.surety.cluster.dataflow.PartitionHeap;
 import io.surety.cluster.feed.FeedStore;
 import io.surety.cluster.gateway.ClientRequests;
 import io.surety.cluster.gateway.StatusReport;
-import io.surety.cluster.history.NodeRun;
+import io.surety.cluster.history.Witness;
 import io.surety.cluster.hosting.ReplicaHealth;
 import io.surety.cluster.hosting.Replicas;
 import io.surety.cluster.load.BackgroundPace;
@@ -67,14 +67,12 @@ final class Member {
                 links, control, feeds, fanIn, pace, new PartitionHeap(links, control), new OperatorHeap(platform));
         this.replicas = new Replicas(services);
         this.requests = new ClientRequests(services);
-        long startedAtMs = platform.clock().wallMs();
+        Witness witness =
+                new Witness(links, refusals, () -> formation.identity().nodes());
         links.rpc().serve(NodeReport.ASK, ceilingNear -> {
             pace.setCeilingNear(ceilingNear);
             return NodeReport.make(
-                    platform.mainLoop(),
-                    new NodeRun(startedAtMs, refusals.counts()),
-                    replicas.health().load(controlReplica),
-                    feeds);
+                    platform.mainLoop(), witness.report(), replicas.health().load(controlReplica), feeds);
         });
         control.onChange(() -> refusals.setStreams(
                 control.map().streams().stream().collect(Collectors.toMap(StreamEntry::id, StreamEntry::name))));

@@ -23,13 +23,19 @@ export const words = (name) => name.replaceAll("_", " ");
 export const listed = (counts) => Object.entries(counts).map(([what, count]) => `${number(count)} ${words(what)}`).join(", ");
 
 /** In the reader's zone, with the date unless it is today's. */
-export function time(ms) {
+export function time(ms, dated = false) {
   const moment = new Date(ms);
   const today = moment.toDateString() === new Date().toDateString();
-  return moment.toLocaleString("en-GB", { timeStyle: "medium", ...(!today && { dateStyle: "medium" }) });
+  return moment.toLocaleString("en-GB", { timeStyle: "medium", ...((dated || !today) && { dateStyle: "medium" }) });
 }
 
-export const span = (fromMs, untilMs) => (time(fromMs) === time(untilMs) ? time(fromMs) : `${time(fromMs)} to ${time(untilMs)}`);
+export function span(fromMs, untilMs) {
+  const dated = new Date(fromMs).toDateString() !== new Date(untilMs).toDateString();
+  return time(fromMs) === time(untilMs) ? time(fromMs) : `${time(fromMs, dated)} to ${time(untilMs, dated)}`;
+}
+
+/** A node writes the times in a cause in UTC. */
+export const withLocalTimes = (cause) => cause.replaceAll(/(?<= at )\d{4}-\d\d-\d\dT\d\d:\d\d:\d\dZ/g, (utc) => time(Date.parse(utc)));
 
 /** A TIMESTAMP value, which is in epoch seconds. */
 export function timestamp(value) {

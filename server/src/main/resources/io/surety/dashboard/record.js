@@ -2,7 +2,7 @@
 
 import * as api from "./api.js";
 import { html, note, show, svg, tableOf, toned } from "./dom.js";
-import { listed, number, percent, span, time } from "./format.js";
+import { listed, number, percent, span, time, withLocalTimes } from "./format.js";
 import { choice, choosing } from "./session.js";
 
 const SPANS = { 1: "day", 7: "week", 30: "30 days", 90: "90 days" };
@@ -11,7 +11,7 @@ const [WIDTH, HEIGHT] = [672, 16];
 
 /** From the worst. */
 const TONES = { failed: "bad", delayed: "bad", degraded: "warn", kept: "good" };
-const EVENT_TONES = { "stopped answering": "bad", restarted: "warn" };
+const BAD_EVENT = /^(stopped|lost)/;
 
 let held = null;
 
@@ -62,7 +62,7 @@ function showResults(record) {
     when: (miss) => span(miss.from_ms, miss.until_ms),
     task: (miss) => miss.tally.name,
     results: (miss) => toned(TONES[miss.what], listed({ [miss.what]: miss.count })),
-    cause: (miss) => miss.cause,
+    cause: (miss) => withLocalTimes(miss.cause),
   });
 }
 
@@ -75,12 +75,12 @@ export async function showRecord() {
   list("refusals", incidents(record.streams), {
     when: (refusal) => span(refusal.from_ms, refusal.until_ms),
     stream: (refusal) => refusal.tally.name || toned("faint", "no known stream"),
-    refused: (refusal) => `${refusal.tally.unit}: ${listed({ [refusal.what]: refusal.count })}`,
+    refused: (refusal) => listed({ [refusal.what]: refusal.count }) + (refusal.tally.unit === "requests" ? " (whole requests)" : ""),
     "such as": (refusal) => refusal.cause,
   });
   list("events", record.node_events.toReversed(), {
     when: (event) => time(event.at_ms),
     node: (event) => event.node,
-    event: (event) => toned(EVENT_TONES[event.event] ?? "", event.event),
+    event: (event) => toned(BAD_EVENT.test(event.event) ? "bad" : "", event.event),
   });
 }

@@ -1,7 +1,7 @@
 // Each task's contract, beside what it achieves.
 
 import { html, show, tableOf, toned } from "./dom.js";
-import { bound, seconds, words } from "./format.js";
+import { bound, seconds, withLocalTimes, words } from "./format.js";
 import { keptShare } from "./record.js";
 import { choosing } from "./session.js";
 
@@ -62,7 +62,7 @@ export function showTasks(tasks, manifest, chosen) {
     contract: (task) => terms(manifest.tasks[task.name]?.contract),
     quality: (task) => (task.recent ? achievedQuality(task) : ""),
     delay: (task) => (task.recent ? achievedDelay(task) : ""),
-    cause,
+    cause: (task) => withLocalTimes(cause(task)),
   };
   show("tasks", tableOf(tasks, columns, "No tasks yet. Add some with surety apply."));
 }

@@ -176,6 +176,26 @@ class RecordTest {
     }
 
     @Test
+    void theLossOfAMajorityIsRecordedOnceThoughNoControllerSawIt() {
+        start(1, "wall");
+        run(5_000);
+        long pausedAtMs = simulation.nowMs();
+        cluster.machine(1).pause(10_000);
+        cluster.machine(2).pause(10_000);
+        run(20_000);
+
+        assertThat(record(0, HOUR_END).nodeEvents())
+                .filteredOn(event -> event.event().contains("majority"))
+                .extracting(
+                        RecordReport.NodeEvent::node,
+                        RecordReport.NodeEvent::event,
+                        event -> (event.atMs() - pausedAtMs) / 2_000 * 2)
+                .containsExactly(
+                        tuple("n1", "lost the majority: n2, n3 did not answer", 0L),
+                        tuple("n1", "regained the majority", 10L));
+    }
+
+    @Test
     void aCauseNamesTheNodesThatWereWaitedFor() {
         LiveCluster live = new LiveCluster(1, 7);
         live.start("t priority: 0");

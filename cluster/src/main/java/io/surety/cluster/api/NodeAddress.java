@@ -1,6 +1,8 @@
 package io.surety.cluster.api;
 
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Where a node listens.
@@ -11,6 +13,8 @@ import java.util.Objects;
  * @param zone empty if it declares none
  */
 public record NodeAddress(String id, String url, String ingest, String peer, String zone) {
+    private static final int MAX_NODES_NAMED = 5;
+
     public NodeAddress {
         // Its JSON may leave the zone out.
         zone = Objects.requireNonNullElse(zone, "");
@@ -33,5 +37,14 @@ public record NodeAddress(String id, String url, String ingest, String peer, Str
     public String host() {
         int colon = peer.lastIndexOf(':');
         return colon < 0 ? peer : peer.substring(0, colon);
+    }
+
+    /** The first few of some nodes' ids, in order, for a sentence. */
+    public static String named(Stream<String> nodes) {
+        List<String> all = nodes.distinct().sorted().toList();
+        return all.size() <= MAX_NODES_NAMED
+                ? String.join(", ", all)
+                : String.join(", ", all.subList(0, MAX_NODES_NAMED)) + " and " + (all.size() - MAX_NODES_NAMED)
+                        + " more";
     }
 }

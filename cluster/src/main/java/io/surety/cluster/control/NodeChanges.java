@@ -43,7 +43,7 @@ final class NodeChanges {
             // The node's own clock may be wrong.
             events.add(
                     new NodeEvent(Math.min(run.startedAtMs(), nowMs), node, before == null ? "started" : "restarted"));
-            before = new NodeState(run.startedAtMs(), before == null || before.answering(), new TreeMap<>());
+            before = new NodeState(run.startedAtMs(), before == null || before.answering(), 0, new TreeMap<>());
         }
         SortedMap<Refusals.Kind, Long> totals = new TreeMap<>();
         for (Refusals.Count count : run.refusals()) {
@@ -56,7 +56,14 @@ final class NodeChanges {
                         (one, other) -> new Refusals.Count(one.kind(), one.count() + other.count(), one.detail()));
             }
         }
-        NodeState now = new NodeState(run.startedAtMs(), before.answering(), totals);
+        long lastEventAtMs = before.lastEventAtMs();
+        for (NodeEvent event : run.events()) {
+            if (event.atMs() > lastEventAtMs) {
+                events.add(event);
+                lastEventAtMs = event.atMs();
+            }
+        }
+        NodeState now = new NodeState(run.startedAtMs(), before.answering(), lastEventAtMs, totals);
         if (!now.equals(recorded.get(node))) {
             changed.put(node, now);
         }
@@ -65,7 +72,7 @@ final class NodeChanges {
     void noteAnswering(String node, boolean answering, long sinceMs) {
         NodeState before = changed.getOrDefault(node, recorded.get(node));
         if (before != null && before.answering() != answering) {
-            changed.put(node, new NodeState(before.startedAtMs(), answering, before.refused()));
+            changed.put(node, new NodeState(before.startedAtMs(), answering, before.lastEventAtMs(), before.refused()));
             events.add(new NodeEvent(sinceMs, node, answering ? "answers again" : "stopped answering"));
         }
     }

@@ -1,11 +1,12 @@
 package io.surety.cluster.history;
 
+import io.surety.cluster.api.RecordReport.NodeEvent;
 import io.surety.cluster.api.Refusals;
 import io.surety.cluster.net.Codec;
 import java.util.List;
 
-/** What a node tells the record: when it started, and what it has refused since. */
-public record NodeRun(long startedAtMs, List<Refusals.Count> refusals) {
+/** What a node tells the record: when it started, what it has refused since, and its own last few events. */
+public record NodeRun(long startedAtMs, List<Refusals.Count> refusals, List<NodeEvent> events) {
     private static final Codec<List<Refusals.Count>> COUNTS = new Codec<Refusals.Count>(
                     (out, count) -> {
                         NodeState.KIND.write(out, count.kind());
@@ -15,6 +16,9 @@ public record NodeRun(long startedAtMs, List<Refusals.Count> refusals) {
             .list();
 
     public static final Codec<NodeRun> CODEC = new Codec<>(
-            (out, run) -> COUNTS.write(out.putSigned(run.startedAtMs), run.refusals),
-            in -> new NodeRun(in.getSigned(), COUNTS.read(in)));
+            (out, run) -> {
+                COUNTS.write(out.putSigned(run.startedAtMs), run.refusals);
+                Entry.EVENTS.write(out, run.events);
+            },
+            in -> new NodeRun(in.getSigned(), COUNTS.read(in), Entry.EVENTS.read(in)));
 }

@@ -9,7 +9,8 @@ import java.util.SortedMap;
  *
  * @param startedAtMs by the node's own clock; it tells one run from the next
  */
-public record NodeState(long startedAtMs, boolean answering, SortedMap<Refusals.Kind, Long> refused) {
+public record NodeState(
+        long startedAtMs, boolean answering, long lastEventAtMs, SortedMap<Refusals.Kind, Long> refused) {
     static final Codec<Refusals.Kind> KIND = new Codec<>(
             (out, kind) -> out.putSigned(kind.streamId())
                     .putBoolean(kind.unit() == Refusals.Unit.READINGS)
@@ -20,6 +21,8 @@ public record NodeState(long startedAtMs, boolean answering, SortedMap<Refusals.
     private static final Codec<SortedMap<Refusals.Kind, Long>> REFUSED = KIND.mapTo(Codec.LONG);
 
     static final Codec<NodeState> CODEC = new Codec<>(
-            (out, node) -> REFUSED.write(out.putSigned(node.startedAtMs).putBoolean(node.answering), node.refused),
-            in -> new NodeState(in.getSigned(), in.getBoolean(), REFUSED.read(in)));
+            (out, node) -> REFUSED.write(
+                    out.putSigned(node.startedAtMs).putBoolean(node.answering).putSigned(node.lastEventAtMs),
+                    node.refused),
+            in -> new NodeState(in.getSigned(), in.getBoolean(), in.getSigned(), REFUSED.read(in)));
 }

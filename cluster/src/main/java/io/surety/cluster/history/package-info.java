@@ -1,2 +1,2 @@
-/** The lasting record of results' outcomes, refusals and node events, as immutable values. */
+/** The lasting record of results' outcomes, refusals and node events. */
 package io.surety.cluster.history;

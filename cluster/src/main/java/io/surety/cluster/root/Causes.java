@@ -7,13 +7,9 @@ import io.surety.cluster.control.ControlReplica;
 import io.surety.cluster.net.ClusterClock;
 import io.surety.cluster.net.Links;
 import java.time.Instant;
-import java.util.List;
-import java.util.stream.Stream;
 
 /** Remembers what has held up one task's results, to word the causes on their labels. */
 final class Causes {
-    private static final int MAX_NODES_NAMED = 5;
-
     /**
      * What held up the results up to a slide.
      *
@@ -50,15 +46,6 @@ final class Causes {
         this.control = control;
     }
 
-    /** The first few of some nodes, in order. */
-    static String named(Stream<String> nodes) {
-        List<String> all = nodes.distinct().sorted().toList();
-        return all.size() <= MAX_NODES_NAMED
-                ? String.join(", ", all)
-                : String.join(", ", all.subList(0, MAX_NODES_NAMED)) + " and " + (all.size() - MAX_NODES_NAMED)
-                        + " more";
-    }
-
     void noteOverload(long windowEnd) {
         Overload overload = control.state().map().overload();
         if (overload.declared()) {
@@ -76,7 +63,7 @@ final class Causes {
         noteOverload(windowEnd);
         long nowMs = clock.nowMs();
         long through = Math.max(windowEnd, stream.schema().closedThrough(nowMs));
-        String silent = named(control.state().map().nodes().stream()
+        String silent = NodeAddress.named(control.state().map().nodes().stream()
                 .map(NodeAddress::id)
                 .filter(node -> !links.peers().reachable(node)));
         boolean sameHoldUp = windowEnd <= latest.through;

@@ -2,6 +2,7 @@ package io.surety.cluster.root;
 
 import static io.surety.cluster.root.RowCounts.UNKNOWN;
 
+import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
@@ -138,7 +139,8 @@ final class RowProgress {
                         .map(followed -> String.valueOf(followed.entry.number()))
                         .collect(Collectors.joining(", "))
                 + " on "
-                + Causes.named(laggards(slide).flatMap(followed -> followed.entry.placement().replicas().stream()));
+                + NodeAddress.named(
+                        laggards(slide).flatMap(followed -> followed.entry.placement().replicas().stream()));
     }
 
     /** When the most stubborn of the partitions that lack a slide last moved. */

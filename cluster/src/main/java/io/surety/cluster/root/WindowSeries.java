@@ -1,5 +1,6 @@
 package io.surety.cluster.root;
 
+import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.catalog.CountsEntry;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.dataflow.Milestone;
@@ -129,7 +130,7 @@ final class WindowSeries {
         for (int range = 0; range < asked.size(); range++) {
             if (asked.get(range).state() != Future.State.SUCCESS) {
                 return "the counts of value range " + range + " on "
-                        + Causes.named(
+                        + NodeAddress.named(
                                 services
                                         .control()
                                         .replicas(directory
