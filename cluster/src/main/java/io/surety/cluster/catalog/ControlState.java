@@ -84,10 +84,10 @@ public record ControlState(
                 .map(stream -> new StartedStream(stream, markOf(FeedId.blocks(id, 0))));
     }
 
-    /** Empty for a task that is deleted, or whose stream's clock has not started. */
+    /** Empty for a task that is deleted, whose stream's clock has not started, or whose plan is about to change. */
     public Optional<StartedTask> startedTask(long id) {
         return map.task(id)
-                .filter(task -> task.first() != null)
+                .filter(task -> task.first() != null && !task.definition().awaitsUpgrade())
                 .map(task -> new StartedTask(task, markOf(FeedId.globals(id)), markOf(FeedId.results(id))));
     }
 

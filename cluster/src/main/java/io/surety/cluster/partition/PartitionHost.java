@@ -135,7 +135,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         handover.update(entry);
         Set<Long> unwanted = new TreeSet<>(producers.keySet());
         for (TaskEntry task : state.map().tasksOf(stream.id())) {
-            if (task.plan().keyed() != null && !unwanted.remove(task.id())) {
+            if (task.plan().keyed() != null && !task.definition().awaitsUpgrade() && !unwanted.remove(task.id())) {
                 producers.put(task.id(), new RowProducer(services, loop, partition, stream, entry, task));
             }
         }

@@ -86,8 +86,8 @@ public final class RangeHost implements Hosted, Feed.Owner {
 
     private static long decidedThrough(ControlState state, List<TaskEntry> tasks) {
         return tasks.stream()
-                .flatMap(task -> state.startedTask(task.id()).stream())
-                .mapToLong(task -> task.globals().safe())
+                .flatMap(task -> Stream.ofNullable(state.markOfPart(FeedId.globals(task.id()))))
+                .mapToLong(Mark::safe)
                 .min()
                 .orElseThrow();
     }

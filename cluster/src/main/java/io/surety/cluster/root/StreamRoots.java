@@ -6,6 +6,7 @@ import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.control.ControlReplica;
 import io.surety.cluster.dataflow.NodeServices;
+import io.surety.cluster.net.Async;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,14 +18,23 @@ import java.util.TreeMap;
 /** The roots of one stream's tasks, and the window series that they share. */
 final class StreamRoots {
     private final List<Long> taskIds;
+    private final boolean upgrading;
     private final Map<Use, WindowSeries> series = new LinkedHashMap<>();
     private final Map<WindowSeries, List<TaskRoot>> users = new LinkedHashMap<>();
     private final Map<Long, TaskRoot> roots = new TreeMap<>();
+
+    private boolean stopped;
 
     private record Use(GlobalWindow window, boolean ranks) {}
 
     StreamRoots(NodeServices services, ControlReplica control, StreamEntry stream, List<TaskEntry> tasks) {
         this.taskIds = idsOf(tasks);
+        this.upgrading = StoredPlans.areOutdated(tasks);
+        Async.insist(
+                control.loop(),
+                () -> upgrading && !stopped,
+                () -> control.edit(draft -> StoredPlans.upgrade(draft, control.machine())),
+                _ -> {});
         for (TaskEntry task : tasks) {
             Map<GlobalWindow, WindowSeries> used = new LinkedHashMap<>();
             for (GlobalWindow window : GlobalWindow.allOf(task.plan())) {
@@ -50,7 +60,7 @@ final class StreamRoots {
     }
 
     boolean runs(List<TaskEntry> tasks) {
-        return taskIds.equals(idsOf(tasks));
+        return taskIds.equals(idsOf(tasks)) && upgrading == StoredPlans.areOutdated(tasks);
     }
 
     TaskRoot rootOf(TaskEntry task) {
@@ -58,6 +68,9 @@ final class StreamRoots {
     }
 
     void advance() {
+        if (upgrading) {
+            return;
+        }
         roots.values().forEach(TaskRoot::advance);
         users.forEach((found, using) -> {
             LongSummaryStatistics decided =
@@ -67,6 +80,7 @@ final class StreamRoots {
     }
 
     void stop() {
+        stopped = true;
         roots.values().forEach(TaskRoot::stop);
         series.values().forEach(WindowSeries::stop);
     }

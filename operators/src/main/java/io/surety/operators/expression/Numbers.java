@@ -36,12 +36,12 @@ public final class Numbers {
         return quotient(unscaled, scale, 1);
     }
 
-    /** The nearest double to an exact number over a positive divisor. Converting first would round twice. */
+    /** The nearest double to an exact number over a divisor that is not 0. Converting first would round twice. */
     public static double quotient(long unscaled, int scale, long divisor) {
         double whole = (double) divisor * (double) powerOfTen(scale);
         return unscaled > -LARGEST_EXACT_DOUBLE
                         && unscaled < LARGEST_EXACT_DOUBLE
-                        && whole < (double) LARGEST_EXACT_DOUBLE
+                        && Math.abs(whole) < (double) LARGEST_EXACT_DOUBLE
                 ? unscaled / whole
                 : quotient(BigDecimal.valueOf(unscaled, scale), divisor);
     }
@@ -49,13 +49,15 @@ public final class Numbers {
     /** The same for a dividend of any size, whose scale is not negative. */
     public static double quotient(BigDecimal dividend, long divisor) {
         BigInteger above = dividend.unscaledValue().abs();
-        BigInteger below = BigInteger.TEN.pow(dividend.scale()).multiply(BigInteger.valueOf(divisor));
+        BigInteger below = BigInteger.TEN
+                .pow(dividend.scale())
+                .multiply(BigInteger.valueOf(divisor).abs());
         // With bits to spare, of which the last says whether anything was left over, one rounding is the right one.
         int shift = Long.SIZE + below.bitLength() - above.bitLength();
         BigInteger[] division =
                 above.shiftLeft(Math.max(0, shift)).divideAndRemainder(below.shiftLeft(Math.max(0, -shift)));
         BigInteger bits = division[1].signum() == 0 ? division[0] : division[0].setBit(0);
-        return dividend.signum() * Math.scalb(bits.doubleValue(), -shift);
+        return dividend.signum() * Long.signum(divisor) * Math.scalb(bits.doubleValue(), -shift);
     }
 
     /** Whether a product fits 64 bits. */

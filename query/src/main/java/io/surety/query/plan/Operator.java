@@ -12,7 +12,7 @@ public enum Operator {
     MULTIPLY,
     /**
      * A BIGINT result is truncated; a DECIMAL one is rounded half away from zero. A DOUBLE one may also come of an exact
-     * number and a count.
+     * number and a BIGINT.
      */
     DIVIDE,
     REMAINDER,
