@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class ResultReader implements Runnable {
     // A node writes at least an empty line every second.
     private static final int SILENCE_MS = 2500;
+    // Another connection covers for this one meanwhile. A node that was only paused still has the rows at hand, and the
+    // next would take seconds to load them.
+    private static final int COVERED_SILENCE_MS = 5000;
     private static final int CONNECT_MS = 1000;
     private static final long MOST_PAUSE_MS = 250;
     private static final long MOST_DOUBLINGS = 6;
@@ -35,15 +38,23 @@ final class ResultReader implements Runnable {
     private final Duration overdue;
     private final Duration giveUpAfter;
     private final boolean spare;
+    private final int silenceMs;
     private long fruitlessWaits;
     private long pauseMs;
 
-    ResultReader(ResultQuery query, ResultSequence sequence, Duration overdue, Duration giveUpAfter, boolean spare) {
+    ResultReader(
+            ResultQuery query,
+            ResultSequence sequence,
+            Duration overdue,
+            Duration giveUpAfter,
+            int index,
+            int connections) {
         this.query = query;
         this.sequence = sequence;
         this.overdue = overdue;
         this.giveUpAfter = giveUpAfter;
-        this.spare = spare;
+        this.spare = index > 0;
+        this.silenceMs = connections > 1 ? COVERED_SILENCE_MS : SILENCE_MS;
     }
 
     @Override
@@ -102,7 +113,7 @@ final class ResultReader implements Runnable {
             });
         }
         http.setConnectTimeout(CONNECT_MS);
-        http.setReadTimeout((int) Math.min(SILENCE_MS, patience().toMillis()));
+        http.setReadTimeout((int) Math.min(silenceMs, patience().toMillis()));
         try {
             if (http.getResponseCode() != HttpURLConnection.HTTP_OK) {
                 InputStream body = Objects.requireNonNullElseGet(http.getErrorStream(), InputStream::nullInputStream);

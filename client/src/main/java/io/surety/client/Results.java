@@ -41,11 +41,12 @@ public final class Results implements AutoCloseable {
                 builder.share,
                 builder.credentials);
         sequence = new ResultSequence(query, builder.from, builder.nodes);
-        for (int index = 0; index < Math.min(builder.connections, builder.nodes.size()); index++) {
+        int connections = Math.min(builder.connections, builder.nodes.size());
+        for (int index = 0; index < connections; index++) {
             Thread.ofPlatform()
                     .daemon()
                     .name("surety-results")
-                    .start(new ResultReader(query, sequence, builder.overdue, builder.giveUpAfter, index > 0));
+                    .start(new ResultReader(query, sequence, builder.overdue, builder.giveUpAfter, index, connections));
         }
     }
 
