@@ -63,7 +63,7 @@ final class ContentTarget {
         store.write(state);
         decoders.add(
                 List.of(state.toBytes()),
-                bytes -> new BlockStore(schema, () -> log, 0, 1).restore(new ByteReader(bytes)));
+                bytes -> new BlockStore(schema, () -> log, 0, 1).restore(new ByteReader(bytes), true));
         decoders.add(
                 List.of(Objects.requireNonNull(log.get(2)), Objects.requireNonNull(log.get(3))),
                 bytes -> readBlock(schema, bytes));

@@ -30,28 +30,30 @@ final class Allowances {
     private final PartitionSpec spec;
     private final BlockStore store;
     private final Tenure tenure;
+    private final Holds holds;
     private final NavigableMap<Long, Account> accounts = new TreeMap<>();
-    private List<RateLimit> limits = List.of();
+    private List<Terms> terms = List.of();
 
-    Allowances(PartitionSpec spec, BlockStore store, Tenure tenure) {
+    Allowances(PartitionSpec spec, BlockStore store, Tenure tenure, Holds holds) {
+        this.holds = holds;
         this.tenure = tenure;
         this.spec = spec;
         this.store = store;
     }
 
-    int limitCount() {
-        return limits.size();
+    List<Terms> terms() {
+        return terms;
     }
 
-    void learnLimits(List<RateLimit> known) {
-        if (known.size() > limits.size()) {
-            limits = known;
+    void learn(List<Terms> known) {
+        if (known.size() > terms.size()) {
+            terms = known;
         }
     }
 
     /** The slide's max_rate, or 0 if it has none. */
     long limit(long slide) {
-        for (RateLimit limit : limits.reversed()) {
+        for (Terms limit : terms.reversed()) {
             if (limit.fromSlide() <= slide) {
                 return limit.readingsPerSlide();
             }
@@ -93,17 +95,19 @@ final class Allowances {
         return known.refusing;
     }
 
+    /** A slide that has closed here lends too, for as long as another partition may hold it. */
     LoanReply lend(Command.Lend command) {
         LoanRequest request = command.request();
         List<LoanReply.Statement> statements = new ArrayList<>();
         for (int i = 0; i < request.asks().size(); i++) {
             LoanRequest.Ask ask = request.asks().get(i);
             long slide = ask.slide();
-            if (slide > store.closedThrough() && tenure.owns(slide) && ask.limit() > 0 && ask.limit() == limit(slide)) {
+            if (slide > holds.countedAfter() && tenure.owns(slide) && ask.limit() > 0 && ask.limit() == limit(slide)) {
                 Account account = account(slide);
                 account.received.merge(ask.credits());
-                long saved = store.rowsIn(slide);
-                long spare = allowance(slide) - Math.max(saved, command.keep().get(i));
+                long saved = holds.readingsIn(slide);
+                long keep = slide > store.closedThrough() ? command.keep().get(i) : 0;
+                long spare = allowance(slide) - Math.max(saved, keep);
                 account.given.raise(
                         request.borrower(), Math.min(ask.total(), account.given.get(request.borrower()) + spare));
                 statements.add(new LoanReply.Statement(slide, saved, new Tally().merge(account.given)));
@@ -139,11 +143,11 @@ final class Allowances {
     }
 
     void forgetClosed() {
-        accounts.headMap(store.closedThrough(), true).clear();
+        accounts.headMap(holds.countedAfter(), true).clear();
     }
 
     void write(ByteWriter out) {
-        Formats.writeLimits(out, limits);
+        Formats.writeTerms(out, terms);
         out.putVarint(accounts.size());
         accounts.forEach((slide, account) -> {
             out.putSigned(slide).putBoolean(account.askedAll).putBoolean(account.refusing);
@@ -153,8 +157,8 @@ final class Allowances {
         });
     }
 
-    void restore(ByteReader in) {
-        limits = Formats.readLimits(in);
+    void restore(ByteReader in, int version) {
+        terms = Formats.readTerms(in, version);
         accounts.clear();
         for (int left = in.getCount(in.remaining()); left > 0; left--) {
             Account account = account(in.getSigned());

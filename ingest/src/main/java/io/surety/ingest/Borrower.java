@@ -86,7 +86,7 @@ final class Borrower {
         // A slide that takes no readings yet may still have its limit changed.
         long last = Math.min(
                 slide + SLIDES_AHEAD,
-                StreamSchema.slideOf(machine.clockMs() + spec.schema().aheadMs()));
+                StreamSchema.slideOf(machine.clockMs() + machine.timing().aheadMs()));
         Map<Long, Long> amounts = new TreeMap<>();
         for (long next = slide + 1; next <= last && machine.tenure().owns(next); next++) {
             long expected = expectedRows(next);

@@ -4,7 +4,7 @@ import io.surety.consensus.Group;
 import io.surety.platform.Loop;
 import org.jspecify.annotations.Nullable;
 
-/** While its replica leads, commits the clock at the moment that a slide is due to close, with or without traffic. */
+/** While its replica leads, commits the clock at the moment that a slide is due to close or its hold ends, with or without traffic. */
 final class Closer {
     /** Bounds the time to notice that the clock was set, or has changed from manual to wall. */
     private static final int POLL_MS = 250;
@@ -19,6 +19,7 @@ final class Closer {
     private long proposedThrough = Long.MIN_VALUE;
     private long proposedFloor = Long.MIN_VALUE;
     private Loop.@Nullable Timer timer;
+    private boolean releasing;
     private boolean stopped;
 
     Closer(Loop loop, Group<?> group, PartitionContext context, PartitionMachine machine, Proposer proposer) {
@@ -41,6 +42,7 @@ final class Closer {
     private void restart(long delayMs) {
         proposedThrough = Long.MIN_VALUE;
         proposedFloor = Long.MIN_VALUE;
+        releasing = false;
         checkIn(delayMs);
     }
 
@@ -60,10 +62,23 @@ final class Closer {
                 || floor > Math.max(proposedFloor, machine.store().floor())) {
             proposedThrough = due;
             proposedFloor = floor;
-            proposer.hurry(new Command.Sync(), _ -> {}, _ -> restart(RETRY_MS));
+            proposer.hurry(new Command.Sync(), _ -> context.holds(machine.hold()), _ -> restart(RETRY_MS));
         }
-        long next = machine.spec().schema().closedThrough(clockMs) + 1;
-        checkIn(context.wallClock() ? Math.min(POLL_MS, machine.closeTimeMs(next) - clockMs) : POLL_MS);
+        context.holds(machine.hold());
+        long nextMs = machine.timetable().dueAtMs(machine.timetable().dueThrough(clockMs) + 1);
+        long releaseAtMs = machine.releaseAtMs();
+        if (releaseAtMs > clockMs) {
+            nextMs = Math.min(nextMs, releaseAtMs);
+        } else if (!releasing) {
+            releasing = true;
+            proposer.hurry(new Command.Sync(), _ -> released(), _ -> restart(RETRY_MS));
+        }
+        checkIn(context.wallClock() ? Math.min(POLL_MS, nextMs - clockMs) : POLL_MS);
+    }
+
+    private void released() {
+        releasing = false;
+        checkIn(0);
     }
 
     private void checkIn(long delayMs) {

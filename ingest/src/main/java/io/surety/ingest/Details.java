@@ -14,6 +14,7 @@ final class Details {
     private static final long DAY_MS = 86_400_000;
     private static final List<String> UNITS = List.of("ns", "us", "ms", "s");
 
+    final Timing timing;
     final String conflict;
     final String late;
     final String forgotten;
@@ -24,13 +25,17 @@ final class Details {
     private long lastDay = Long.MIN_VALUE;
     private String lastBeforeStart = "";
 
-    Details(PartitionSpec spec) {
-        schema = spec.schema();
+    Details(PartitionSpec spec, Timing timing) {
+        this.timing = timing;
+        schema = timing.applyTo(spec.schema());
         checks = new RowChecks(schema);
         String key = nameOf(schema.keyColumns().getFirst());
         conflict = "a reading with this " + (schema.sequenceColumn() < 0 ? "key and time" : "key, time and sequence")
                 + " is already saved with other values";
-        late = "its second has closed; the stream's lateness is " + duration(schema.latenessMs());
+        late = "its second has closed; the stream's lateness is " + duration(schema.latenessMs())
+                + (timing.outage() == null
+                        ? ""
+                        : ", or up to " + duration(timing.outage().latenessMs()) + " for a second that is held");
         forgotten = "its second closed longer ago than the stream remembers (" + duration(schema.rememberMs()) + "), "
                 + Verdicts.MAY_HAVE_COUNTED;
         wrongPartition = key + ": the key does not belong to partition " + spec.partition();

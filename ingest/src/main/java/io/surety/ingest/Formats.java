@@ -10,6 +10,12 @@ import java.util.function.Function;
 
 /** The parts that this module's binary formats share. */
 final class Formats {
+    /** Of entries and snapshots. */
+    static final int VERSION = 4;
+
+    /** It has no timing in its terms, and no held slides. */
+    static final int OLDEST_VERSION = 3;
+
     private Formats() {}
 
     static <T> void writeList(ByteWriter out, List<T> items, Consumer<T> writeItem) {
@@ -25,18 +31,38 @@ final class Formats {
         return items;
     }
 
-    static void writeLimits(ByteWriter out, List<RateLimit> limits) {
-        writeList(out, limits, limit -> out.putSigned(limit.fromSlide()).putVarint(limit.readingsPerSlide()));
+    static void writeTerms(ByteWriter out, List<Terms> terms) {
+        writeList(out, terms, each -> {
+            out.putSigned(each.fromSlide()).putVarint(each.readingsPerSlide()).putBoolean(each.timing() != null);
+            if (each.timing() != null) {
+                each.timing().write(out);
+            }
+        });
     }
 
-    static List<RateLimit> readLimits(ByteReader in) {
-        return readList(in, _ -> new RateLimit(in.getSigned(), in.getVarint()));
+    static List<Terms> readTerms(ByteReader in, int version) {
+        return readList(
+                in,
+                _ -> new Terms(
+                        in.getSigned(),
+                        in.getVarint(),
+                        version > OLDEST_VERSION && in.getBoolean() ? Timing.read(in) : null));
+    }
+
+    /** Of an entry or a snapshot. */
+    static int readVersion(ByteReader in, String what) {
+        int version = in.getByte();
+        return version == OLDEST_VERSION ? version : require(version, VERSION, what);
     }
 
     static void requireVersion(ByteReader in, int expected, String what) {
-        int version = in.getByte();
+        var _ = require(in.getByte(), expected, what);
+    }
+
+    private static int require(int version, int expected, String what) {
         if (version != expected) {
             throw new MalformedBytesException(what + " has format version " + version + ", not " + expected);
         }
+        return version;
     }
 }

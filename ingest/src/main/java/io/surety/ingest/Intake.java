@@ -15,20 +15,22 @@ final class Intake {
     static final int MAX_WAITING_BATCHES = 1 << 15;
 
     private final PartitionSpec spec;
-    private final Submission.Desk desk;
+    private Submission.Desk desk;
     private int waitingRows;
     private int waitingBytes;
     private int waitingBatches;
 
     Intake(Loop loop, PartitionMachine machine, Proposer proposer, Borrower borrower) {
         spec = machine.spec();
-        desk = new Submission.Desk(loop, machine, proposer, borrower, new RowChecks(spec.schema()), new Details(spec));
+        desk = new Submission.Desk(
+                loop, machine, proposer, borrower, new RowChecks(spec.schema()), new Details(spec, machine.timing()));
     }
 
     /** The reply is completed only on the partition's loop. */
     void accept(byte[] batch, long enteredMs, long arrivalMs, CompletableFuture<Receipt> reply) {
         try {
             int rows = admit(batch);
+            desk = desk.current();
             int bytes = batch.length;
             count(1, rows, bytes);
             var _ = reply.whenComplete((_, _) -> count(-1, -rows, -bytes));

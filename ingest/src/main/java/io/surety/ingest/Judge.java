@@ -23,6 +23,7 @@ final class Judge {
         long batchNumber;
         long slide;
         long room;
+        long mostOpenReadings;
 
         @Nullable
         SlideReadings readings;
@@ -33,6 +34,8 @@ final class Judge {
     private final BlockStore store;
     private final Allowances allowances;
     private final Tenure tenure;
+    private final Cutoffs cutoffs;
+    private final Holds holds;
     private final RowChecks checks;
     private final Cursor[] cursors = new Cursor[CURSORS];
     private NumberedBatch numbered;
@@ -40,10 +43,13 @@ final class Judge {
     private long batchNumber;
     private long openReadings;
     private Room room = Room.MOST;
-    private long dueThrough;
+
+    private long clockMs;
     private long futureAfterMs;
 
-    Judge(PartitionSpec spec, BlockStore store, Allowances allowances, Tenure tenure) {
+    Judge(PartitionSpec spec, BlockStore store, Allowances allowances, Tenure tenure, Cutoffs cutoffs, Holds holds) {
+        this.cutoffs = cutoffs;
+        this.holds = holds;
         this.tenure = tenure;
         this.spec = spec;
         this.store = store;
@@ -68,10 +74,11 @@ final class Judge {
             return new Ruling.Outdated();
         }
         batchNumber++;
-        dueThrough = schema.closedThrough(clockMs);
+        this.clockMs = clockMs;
+
         boolean allValid = checks.allValid(batch);
-        futureAfterMs = clockMs + schema.aheadMs();
-        long lastTimeMs = Math.min(enteredMs, clockMs) + schema.aheadMs();
+        futureAfterMs = clockMs + cutoffs.timing().aheadMs();
+        long lastTimeMs = cutoffs.lastTimeMs(enteredMs, clockMs);
         int[] ids = numbered.ids();
         // The leader's ids cannot be reused during this batch, but those that are found here can.
         boolean findsAll = numbered.hasManyStrangers();
@@ -112,18 +119,9 @@ final class Judge {
         room = heapRoom;
     }
 
-    void slidesClosed(long readings) {
-        openReadings -= readings;
-        releaseSlides();
-    }
-
     /** The open slides have changed by other means than a verdict. */
     void recount() {
-        openReadings = store.openRows();
-        releaseSlides();
-    }
-
-    private void releaseSlides() {
+        openReadings = store.looseRows() + Room.weightOfPacked(schema, store.packedBytes());
         for (Cursor cursor : cursors) {
             cursor.readings = null;
         }
@@ -155,13 +153,16 @@ final class Judge {
                 return earlier == Verdict.DUPLICATE ? Finding.DUPLICATE : Finding.CONFLICT;
             }
         }
-        if (slide <= dueThrough) {
+        if (slide <= cutoffs.lateThrough()) {
             return Finding.LATE;
         }
         if (cursor.room <= 0) {
             return allowances.refuses(slide) ? Finding.OVER_RATE : Finding.DEFERRED;
         }
-        if (heapRoomIn(readings) <= 0) {
+        if (heapRoomIn(cursor) <= 0) {
+            if (openReadings >= cursor.mostOpenReadings) {
+                holds.turnedAway(slide, clockMs);
+            }
             return Finding.NO_ROOM;
         }
         int id = knownId != HashKeyTable.ABSENT ? knownId : keys.add(batch, row, store.floor(), room.keys());
@@ -190,7 +191,7 @@ final class Judge {
             return saved;
         }
         int from = saved + 1;
-        int most = (int) Math.min(end - from, Math.min(cursor.room, heapRoomIn(cursor.readings)));
+        int most = (int) Math.min(end - from, Math.min(cursor.room, heapRoomIn(cursor)));
         int to = store.keys().noteWhileNewest(batch, from, from + most, slide, numbered.ids());
         if (to > from) {
             cursor.readings.addAll(batch, from, to, numbered.ids());
@@ -200,9 +201,11 @@ final class Judge {
         return to - 1;
     }
 
-    private long heapRoomIn(@Nullable SlideReadings slide) {
+    private long heapRoomIn(Cursor cursor) {
+        SlideReadings slide = cursor.readings;
         return Math.min(
-                room.openReadings() - openReadings, room.readingsOfOneSecond() - (slide == null ? 0 : slide.size()));
+                cursor.mostOpenReadings - openReadings,
+                room.readingsOfOneSecond() - (slide == null ? 0 : slide.size()));
     }
 
     private long timeOf(int row) {
@@ -221,6 +224,7 @@ final class Judge {
         cursor.batchNumber = batchNumber;
         cursor.slide = slide;
         cursor.readings = store.open(slide);
+        cursor.mostOpenReadings = room.openReadings() / (holds.leavesReserve(slide) ? 2 : 1);
         cursor.room = allowances.isRefusing(slide) ? 0 : allowances.allowance(slide) - store.rowsIn(slide);
     }
 }

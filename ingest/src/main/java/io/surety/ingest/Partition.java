@@ -98,7 +98,7 @@ public final class Partition {
         return withClock((reply, clockMs) -> intake.accept(batch, enteredMs, clockMs, reply));
     }
 
-    /** Commits the context's present clock and rate limits. Completes with the newest slide that earlier ones can have affected. */
+    /** Commits the context's present clock and terms. Completes with the newest slide that earlier ones can have affected. */
     public CompletableFuture<Long> sync() {
         return commit(new Command.Sync()).thenApply(Long.class::cast);
     }
@@ -152,6 +152,16 @@ public final class Partition {
 
     public long closedThrough() {
         return machine.store().closedThrough();
+    }
+
+    /** The slides that are kept open for their backlog, if there are any. */
+    public @Nullable Hold hold() {
+        return machine.hold();
+    }
+
+    /** When a slide closes, unless it is held. */
+    public long dueAtMs(long slide) {
+        return machine.timetable().dueAtMs(slide);
     }
 
     /** The committed floor: key ids in blocks up to it may have been reused. It trails the clock by {@code remember} or more. */

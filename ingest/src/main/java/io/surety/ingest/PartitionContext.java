@@ -2,6 +2,7 @@ package io.surety.ingest;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** What a partition's leader learns from the rest of the cluster, and writes into its log. Called on the partition's loop. */
 public interface PartitionContext {
@@ -11,8 +12,8 @@ public interface PartitionContext {
     /** Whether the clock moves by itself. If not, {@link Partition#sync} is called when it has moved. */
     boolean wallClock();
 
-    /** In slide order. The list only ever grows. A new limit may come after its first slide has taken readings. */
-    List<RateLimit> rateLimits();
+    /** In slide order. The list only ever grows. New terms may come after their first slide has taken readings. */
+    List<Terms> terms();
 
     /** Nothing needs the blocks up to this slide any more. */
     long floor();
@@ -21,6 +22,9 @@ public interface PartitionContext {
     default Room room(int keys) {
         return Room.MOST;
     }
+
+    /** Told often by the leader what it holds, or null for nothing. */
+    default void holds(@Nullable Hold hold) {}
 
     /** The numbers of the partitions that answer for some slide past this one. */
     List<Integer> partitionsAfter(long slide);

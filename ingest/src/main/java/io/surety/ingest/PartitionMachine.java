@@ -10,10 +10,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A partition's replicated state: the clock, the readings and the allowances. Entries alone change it. */
 final class PartitionMachine implements ReplicatedMachine<Object> {
-    private static final int SNAPSHOT_VERSION = 3;
+    /** A long hold ends over several entries, each of which keeps the loop for some milliseconds. */
+    private static final int MOST_UNPACKED_AN_ENTRY = 1 << 19;
+
+    private static final int LOOSE_ROW_BYTES = 12;
+    private static final String SNAPSHOT = "a partition's snapshot";
 
     /** What applying an entry yields: a result for each command, which is the command itself if it has none. */
     record Results(List<Object> byCommand) {}
@@ -23,10 +28,13 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     private final Partition.Listener listener;
     private final BlockStore store;
     private final Tenure tenure;
+    private final Cutoffs cutoffs;
+    private final Holds holds;
     private final Allowances allowances;
     private final Judge judge;
     private final Footprint footprint;
     private long clockMs;
+    private long unpackedInEntry;
     private boolean stopped;
 
     PartitionMachine(PartitionSpec spec, Supplier<SlideLog> log, Partition.Listener listener, long hashSeed) {
@@ -35,10 +43,13 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         this.listener = listener;
         store = new BlockStore(spec.schema(), log, spec.origin(), hashSeed);
         tenure = new Tenure(spec);
-        allowances = new Allowances(spec, store, tenure);
-        judge = new Judge(spec, store, allowances, tenure);
+        cutoffs = new Cutoffs(spec);
+        holds = new Holds(store, cutoffs);
+        allowances = new Allowances(spec, store, tenure, holds);
+        judge = new Judge(spec, store, allowances, tenure, cutoffs, holds);
         footprint = new Footprint(store);
-        clockMs = closeTimeMs(spec.origin());
+        // By the time of a split, the lateness may be far shorter than the first one.
+        clockMs = spec.origin() * 1000 + (spec.child() ? 0 : spec.schema().latenessMs());
     }
 
     PartitionSpec spec() {
@@ -61,25 +72,41 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     long closableThrough(long atMs) {
         return store.closedThrough() < tenure.after()
                 ? store.closedThrough()
-                : Math.min(spec.schema().closedThrough(atMs), tenure.through());
+                : Math.min(cutoffs.dueThrough(atMs), tenure.through());
     }
 
-    /** The newest slide that a batch which arrives at this time is too late for. */
+    /** When a slide that is due, but still open, will close if no more readings come. Long.MAX_VALUE if there is none. */
+    long releaseAtMs() {
+        return closableThrough(clockMs) > store.closedThrough() ? holds.releaseAtMs() : Long.MAX_VALUE;
+    }
+
+    @Nullable
+    Hold hold() {
+        return releaseAtMs() == Long.MAX_VALUE ? null : holds.current();
+    }
+
+    Timing timing() {
+        return cutoffs.timing();
+    }
+
+    Timetable timetable() {
+        return cutoffs.timetable();
+    }
+
+    /** The newest slide that a batch which arrives at this time is sure to be too late for. */
     long closedOrDueThrough(long arrivalMs) {
-        return Math.max(store.closedThrough(), closableThrough(arrivalMs));
+
+        boolean mayStayOpen = timing().outage() != null || releaseAtMs() != Long.MAX_VALUE;
+        return mayStayOpen ? store.closedThrough() : Math.max(store.closedThrough(), closableThrough(arrivalMs));
     }
 
     long clockMs() {
         return clockMs;
     }
 
-    long closeTimeMs(long slide) {
-        return slide * 1000 + spec.schema().latenessMs();
-    }
-
     /** The newest slide that closed at least {@code remember} before a time. */
     long forgottenThrough(long atMs) {
-        return spec.schema().closedThrough(atMs - spec.schema().rememberMs());
+        return cutoffs.forgottenThrough(atMs);
     }
 
     /** Key ids must keep their meaning in every block that a resend can be checked against. */
@@ -109,12 +136,20 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         }
         Entry entry = Entry.decode(encoded);
         long closedBefore = store.closedThrough();
-        allowances.learnLimits(entry.limits());
+        unpackedInEntry = 0;
+        allowances.learn(entry.terms());
+        cutoffs.follow(allowances.terms(), entry.wallClock(), Math.max(clockMs, entry.clockMs()), closedBefore);
         judge.keepWithin(entry.room());
         for (Command command : entry.commands()) {
             results.add(run(command));
         }
         advanceClock(entry.clockMs());
+        if (holds.any()) {
+            holds.noteGains(clockMs);
+            if (store.packThrough(Math.min(cutoffs.dueThrough(clockMs), tenure.through()))) {
+                judge.recount();
+            }
+        }
         store.raiseFloor(safeFloor(entry.floor()));
         reportSize();
         if (store.closedThrough() > closedBefore) {
@@ -128,12 +163,18 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         if (stopped) {
             return new CompletableFuture<>();
         }
-        ByteWriter out = new ByteWriter()
-                .putByte(SNAPSHOT_VERSION)
+        // Sized at once, since doubling would take several times the heap that held slides do.
+        long packedBytes = store.packedBytes();
+        long mostBytes =
+                packedBytes == 0 ? 0 : packedBytes + store.keys().heapBytes() + LOOSE_ROW_BYTES * store.looseRows();
+        ByteWriter out = new ByteWriter(Math.toIntExact(64 + mostBytes))
+                .putByte(Formats.VERSION)
                 .putSigned(store.closedThrough())
                 .putSigned(clockMs);
         tenure.write(out);
         allowances.write(out);
+        cutoffs.write(out);
+        holds.write(out);
         store.write(out);
         byte[] snapshot = out.toBytes();
         return log.get().force().thenApply(_ -> snapshot);
@@ -141,9 +182,10 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
 
     @Override
     public CompletableFuture<Boolean> prepareFor(byte[] snapshot, String sender) {
-        return stopped
-                ? CompletableFuture.completedFuture(false)
-                : listener.maySkipTo(open(snapshot).getSigned(), sender);
+        ByteReader in = new ByteReader(snapshot);
+        var _ = Formats.readVersion(in, SNAPSHOT);
+        // A snapshot starts with its newest closed slide.
+        return stopped ? CompletableFuture.completedFuture(false) : listener.maySkipTo(in.getSigned(), sender);
     }
 
     @Override
@@ -151,12 +193,18 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         if (stopped) {
             return;
         }
-        ByteReader in = open(snapshot);
+        ByteReader in = new ByteReader(snapshot);
+        int version = Formats.readVersion(in, SNAPSHOT);
         var _ = in.getSigned();
         clockMs = in.getSigned();
         tenure.restore(in);
-        allowances.restore(in);
-        store.restore(in);
+        allowances.restore(in, version);
+        if (version > Formats.OLDEST_VERSION) {
+            cutoffs.restore(in, allowances.terms());
+            holds.restore(in);
+        }
+        cutoffs.advance(clockMs);
+        store.restore(in, version > Formats.OLDEST_VERSION);
         judge.recount();
         reportSize();
         listener.restored();
@@ -169,13 +217,6 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
 
     private void reportSize() {
         listener.resized(footprint.bytes(judge.openReadings()), store.keys().weight());
-    }
-
-    /** A snapshot starts with its newest closed slide. */
-    private static ByteReader open(byte[] snapshot) {
-        ByteReader in = new ByteReader(snapshot);
-        Formats.requireVersion(in, SNAPSHOT_VERSION, "a partition's snapshot");
-        return in;
     }
 
     private Object run(Command command) {
@@ -208,17 +249,32 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     private void takeIn(Extract extract) {
         if (extract.after() == store.closedThrough() && extract.skipped() == store.rowsIn(extract.after() + 1)) {
             extract.batches().forEach(batch -> store.addAll(ReadingBatch.decode(spec.schema(), batch)));
-            store.closeThrough(extract.through());
-            judge.recount();
+            close(extract.through());
         }
     }
 
     private void advanceClock(long stampMs) {
         clockMs = Math.max(clockMs, stampMs);
+        cutoffs.advance(clockMs);
         long due = closableThrough(clockMs);
-        if (due > store.closedThrough()) {
-            judge.slidesClosed(store.closeThrough(due));
+        while (store.closedThrough() < due && unpackedInEntry < MOST_UNPACKED_AN_ENTRY) {
+            long through = holds.releasedThrough(due, clockMs);
+            if (through == store.closedThrough()) {
+                break;
+            }
+            through = store.oldestPacked(through);
+            unpackedInEntry += store.packedRowsIn(through);
+            close(through);
             allowances.forgetClosed();
         }
+        holds.cameDue(Math.min(cutoffs.dueThrough(clockMs), tenure.through()));
+    }
+
+    private void close(long through) {
+        if (through > store.closedThrough()) {
+            holds.closing(through);
+            store.closeThrough(through);
+        }
+        judge.recount();
     }
 }

@@ -6,6 +6,7 @@ import io.surety.protocol.StreamSchema;
 /**
  * What every replica of a partition is created with.
  *
+ * @param schema as it was when the stream started, since the log holds every later timing
  * @param origin the slide that its blocks start after
  * @param child whether it was split from another, and so starts by importing that one's slides
  */

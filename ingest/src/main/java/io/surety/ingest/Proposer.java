@@ -145,9 +145,10 @@ final class Proposer {
     }
 
     private void propose(List<Pending> merged, int bytes, long clockMs) {
-        List<RateLimit> limits = context.rateLimits();
+        List<Terms> terms = context.terms();
         Entry entry = new Entry(
-                limits.size() > allowances.limitCount() ? limits : List.of(),
+                terms.size() > allowances.terms().size() ? terms : List.of(),
+                context.wallClock(),
                 context.room(keyCount.getAsInt()),
                 merged.stream().map(Pending::command).toList(),
                 clockMs,

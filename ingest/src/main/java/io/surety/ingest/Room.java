@@ -18,6 +18,14 @@ public record Room(int keys, int openReadings) {
     /** A flood of new keys is refused before it stops so many tasks. More tasks than that take no keys from ingest. */
     private static final int TASKS_IN_A_KEYS_PRICE = 2;
 
+    /** A snapshot copies them. */
+    private static final int PACKED_COPIES = 2;
+
+    /** How many open readings some packed ones count as. */
+    static long weightOfPacked(StreamSchema schema, long bytes) {
+        return Math.ceilDiv(PACKED_COPIES * bytes, bytesPerOpenReading(schema));
+    }
+
     /** Shares some heap between keys and open readings. Keys last for hours, so they leave readings a quarter at least. */
     public static Room within(StreamSchema schema, long heapBytes, int presentKeys, long mostKeys) {
         long forReadings = Math.max(heapBytes / 4, heapBytes - (long) presentKeys * BYTES_PER_KEY);

@@ -11,7 +11,7 @@ sealed interface Ruling {
         CONFLICT,
         /** Its slide has closed; the block tells whether it is a duplicate, a conflict or late. */
         CLOSED,
-        /** Its slide is due to close, and only waits for the parent's earlier ones. */
+        /** Its slide takes no more readings, and only waits for earlier ones to close. */
         LATE,
         /** No verdict here: its slide is the parent's or a child's, or it was in the future when this attempt began. */
         ELSEWHERE,

@@ -29,7 +29,15 @@ final class Submission {
             Proposer proposer,
             Borrower borrower,
             RowChecks checks,
-            Details details) {}
+            Details details) {
+        /** With the words for the timing that the partition has now. */
+        Desk current() {
+            return details.timing.equals(machine.timing())
+                    ? this
+                    : new Desk(
+                            loop, machine, proposer, borrower, checks, new Details(machine.spec(), machine.timing()));
+        }
+    }
 
     private final Desk desk;
     private final PartitionMachine machine;

@@ -63,8 +63,9 @@ final class IngestBenchmark implements Partition.Listener {
             readings += fleet.size();
             samples[0][second] = (double) applyAll(entries(fleet, second)) / fleet.size();
             samples[4][second] = (double) numberingNs / fleet.size();
-            byte[] close =
-                    new Entry(List.of(), Room.MOST, List.of(), (START + second + 1) * 1000, Long.MIN_VALUE).encode(0);
+            byte[] close = new Entry(
+                            List.of(), false, Room.MOST, List.of(), (START + second + 1) * 1000, Long.MIN_VALUE)
+                    .encode(0);
             samples[1][second] =
                     (double) applyAll(List.of(machines.stream().map(_ -> close).toList())) / fleet.size();
             if (second > 20) {
@@ -111,8 +112,9 @@ final class IngestBenchmark implements Partition.Listener {
                 numberingNs += THREADS.getCurrentThreadCpuTime() - startNs;
                 logBytes += ingest.batch().length;
                 boolean twice = order.equals("resent") && round == ENTRIES_A_SECOND - 1;
-                entries.add(new Entry(List.of(), Room.MOST, twice ? List.of(ingest, ingest) : List.of(ingest), 0, 0)
-                        .encode(0));
+                entries.add(
+                        new Entry(List.of(), false, Room.MOST, twice ? List.of(ingest, ingest) : List.of(ingest), 0, 0)
+                                .encode(0));
             }
             rounds.add(entries);
         }

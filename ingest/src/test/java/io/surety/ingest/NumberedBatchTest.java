@@ -86,7 +86,7 @@ class NumberedBatchTest implements Partition.Listener {
     }
 
     private List<Object> apply(List<Command> commands, long second, long floor) {
-        byte[] entry = new Entry(List.of(), Room.MOST, commands, second * 1000, floor).encode(0);
+        byte[] entry = new Entry(List.of(), false, Room.MOST, commands, second * 1000, floor).encode(0);
         return ((PartitionMachine.Results) machine.apply(0, entry)).byCommand();
     }
 

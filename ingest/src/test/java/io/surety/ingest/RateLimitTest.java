@@ -110,8 +110,8 @@ class RateLimitTest {
     void aChangedLimitHoldsFromItsSlide() {
         TestStream stream = limited(1, 2, 10);
         long slide = StreamSchema.slideOf(stream.clockMs());
-        stream.limits.add(new RateLimit(slide + 1, 0));
-        stream.limits.add(new RateLimit(slide + 2, 3));
+        stream.limits.add(new Terms(slide + 1, 0));
+        stream.limits.add(new Terms(slide + 2, 3));
         int[] saved = new int[3];
         for (int second = 0; second < 3; second++) {
             saved[second] = stream.send(readings(stream.clockMs() + second * 1000L, 50, 1))
@@ -139,7 +139,7 @@ class RateLimitTest {
 
     private static TestStream limited(long seed, int partitions, int limit) {
         TestStream stream = new TestStream(seed, PLUGS, partitions);
-        stream.limits.add(new RateLimit(Long.MIN_VALUE, limit));
+        stream.limits.add(new Terms(Long.MIN_VALUE, limit));
         return stream;
     }
 

@@ -146,7 +146,7 @@ class ReplicatedPartitionTest {
         }
 
         @Override
-        public List<RateLimit> rateLimits() {
+        public List<Terms> terms() {
             return List.of();
         }
 

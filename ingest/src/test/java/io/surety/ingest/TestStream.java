@@ -38,7 +38,7 @@ final class TestStream implements PartitionContext, Partition.Listener {
     final List<Partition> partitions = new ArrayList<>();
     final List<FakeGroup> groups = new ArrayList<>();
     final List<SlideLog> logs = new ArrayList<>();
-    final List<RateLimit> limits = new ArrayList<>();
+    final List<Terms> limits = new ArrayList<>();
     final List<Long> closeTimesMs = new ArrayList<>();
     long manualClockMs;
     boolean wall;
@@ -116,7 +116,7 @@ final class TestStream implements PartitionContext, Partition.Listener {
     }
 
     @Override
-    public List<RateLimit> rateLimits() {
+    public List<Terms> terms() {
         return limits;
     }
 

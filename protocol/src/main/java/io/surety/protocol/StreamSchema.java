@@ -5,7 +5,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The parts of a stream that never change. Columns are named by their index. Slide E is the second [E-1, E).
+ * What senders know of a stream. Only its last three fields ever change. Columns are named by their index. Slide E is the second [E-1, E).
  *
  * @param keyColumns coarse to fine; the first one picks the partition
  * @param sequenceColumn -1 if there is none
@@ -29,6 +29,24 @@ public record StreamSchema(
                 .filter(column -> column != timeColumn && column != sequenceColumn && !keyColumns.contains(column))
                 .boxed()
                 .toList();
+    }
+
+    public StreamSchema withTimes(long newLatenessMs, long newAheadMs, long newRememberMs) {
+        return new StreamSchema(
+                columns,
+                timeColumn,
+                keyColumns,
+                sequenceColumn,
+                timeUnitNanos,
+                timeZone,
+                newLatenessMs,
+                newAheadMs,
+                newRememberMs);
+    }
+
+    /** Whether the two differ at most in lateness, ahead and remember. */
+    public boolean hasShapeOf(StreamSchema other) {
+        return withTimes(other.latenessMs, other.aheadMs, other.rememberMs).equals(other);
     }
 
     public static long slideOf(long timeMs) {

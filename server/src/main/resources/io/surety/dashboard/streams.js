@@ -1,4 +1,4 @@
-// Each stream's clock, and what it has refused.
+// Each stream's clock, what it holds open, and what it has refused.
 
 import { show, tableOf, toned } from "./dom.js";
 import { listed, time } from "./format.js";
@@ -8,10 +8,17 @@ function refused(counts) {
   return Object.keys(counts).length > 0 ? toned("warn", listed(counts)) : "none";
 }
 
+function held(stream) {
+  if (!stream.held) return stream.refused ? "none" : toned("faint", "unknown");
+  const { first, last, until, cause } = stream.held;
+  return toned("warn", `${last - first + 1} s, the first until ${time(until * 1000)} at most: ${cause}`);
+}
+
 const COLUMNS = {
   stream: (stream) => stream.name,
   clock: (stream) => (stream.now === null ? `${stream.clock}, not started` : `${stream.clock}, at ${time(stream.now * 1000)}`),
   partitions: (stream) => stream.partitions.filter((partition) => partition.state === "current").length,
+  "held seconds": held,
   "refused readings": (stream) => refused(stream.refused?.readings),
   "failed requests": (stream) => refused(stream.refused?.requests),
 };

@@ -16,7 +16,9 @@ import io.surety.reference.StreamModel;
 import io.surety.reference.Window;
 import io.surety.sql.ManifestCompiler;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -59,6 +61,12 @@ final class LiveCluster {
     /** One more line of the stream's definition. */
     String streamField = "";
 
+    /** While this is set, readings gather. They are then sent newest first. */
+    boolean silent;
+
+    int plugsPerHome = 2;
+
+    private final Deque<Runnable> backlog = new ArrayDeque<>();
     private final StreamModel model = new StreamModel(3_000);
     private final Set<ClusterStatus.Decision> decisions = new LinkedHashSet<>();
     private List<ClusterStatus.StreamStatus> streams = List.of();
@@ -242,14 +250,15 @@ final class LiveCluster {
         return quality.get("level").asString()
                 + (quality.get("degraded").asBoolean() ? " degraded" : "")
                 + (quality.get("delayed").asBoolean() ? " delayed" : "")
-                + (quality.path("cause").asString("").startsWith("overload") ? " by overload" : "");
+                + (quality.path("cause").asString("").startsWith("overload") ? " by overload" : "")
+                + (quality.path("cause").asString("").startsWith("outage") ? " by outage" : "");
     }
 
     private void sendEverySecond(StreamRoute route) {
         leastLoad += risePerSecond;
         Map<Integer, List<Reading>> byPartition = new TreeMap<>();
         for (long home = 0; home < HOMES; home++) {
-            for (long plug = 0; plug < 2; plug++) {
+            for (long plug = 0; plug < plugsPerHome; plug++) {
                 Reading reading = Reading.of(
                         home,
                         plug,
@@ -264,7 +273,10 @@ final class LiveCluster {
                         .add(reading);
             }
         }
-        byPartition.forEach((partition, readings) -> send(route, partition, readings));
+        backlog.add(() -> byPartition.forEach((partition, readings) -> send(route, partition, readings)));
+        while (!silent && !backlog.isEmpty()) {
+            backlog.removeLast().run();
+        }
         simulation.schedule(1_000, () -> sendEverySecond(route));
     }
 

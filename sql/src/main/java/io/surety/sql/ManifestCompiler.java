@@ -75,7 +75,7 @@ public final class ManifestCompiler {
         List<TaskDefinition> tasks =
                 root.get("tasks").entries().stream().map(this::task).toList();
         tasks.forEach(task -> checkContract(task, root));
-        // A stream's new max_rate must also suit the running tasks that this manifest does not mention.
+        // A stream's new max_rate and lateness must also suit the running tasks that this manifest does not mention.
         current.tasks().stream()
                 .filter(task -> !root.get("tasks").get(task.name()).isPresent() && keepsItsSchema(task.stream()))
                 .forEach(task -> checkContract(task, root));
@@ -116,7 +116,7 @@ public final class ManifestCompiler {
     private boolean keepsItsSchema(String name) {
         return current.streams().stream()
                 .anyMatch(before -> before.name().equals(name)
-                        && before.schema().equals(stream(name).schema()));
+                        && before.schema().hasShapeOf(stream(name).schema()));
     }
 
     private StreamDefinition stream(String name) {

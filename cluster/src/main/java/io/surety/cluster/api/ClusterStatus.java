@@ -44,6 +44,7 @@ public record ClusterStatus(
      * A stream's clock, refusals and placement.
      *
      * @param now in epoch seconds; null until a manual clock starts
+     * @param held null if no second is, or while the controller does not answer
      * @param refused null while the controller does not answer
      */
     public record StreamStatus(
@@ -51,8 +52,16 @@ public record ClusterStatus(
             String clock,
             @Nullable BigDecimal now,
             @Nullable Refused refused,
+            @Nullable Held held,
             List<PartitionStatus> partitions,
             List<RangeStatus> valueRanges) {}
+
+    /**
+     * The slides that some partitions keep open for their backlog, and why the first is.
+     *
+     * @param until in epoch seconds, when the first closes at the latest
+     */
+    public record Held(long first, long last, BigDecimal until, List<Integer> partitions, String cause) {}
 
     /** What all nodes have refused since a stream was created, by reason: single readings, and whole requests. */
     public record Refused(SortedMap<String, Long> readings, SortedMap<String, Long> requests) {}

@@ -2,7 +2,8 @@ package io.surety.cluster.catalog;
 
 import io.surety.cluster.api.Applied;
 import io.surety.cluster.feed.FeedId;
-import io.surety.ingest.RateLimit;
+import io.surety.ingest.Terms;
+import io.surety.ingest.Timing;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
@@ -148,7 +149,7 @@ public final class CatalogEdits {
                     draft.newId(),
                     wanted,
                     null,
-                    limitFromTheStart(wanted),
+                    termsFromTheStart(wanted),
                     List.of(),
                     Partitioning.initial(
                             draft,
@@ -162,10 +163,10 @@ public final class CatalogEdits {
         } else {
             checkChange(draft, stream, wanted);
             if (stream.start() == null) {
-                stream = stream.withDefinition(wanted, limitFromTheStart(wanted));
+                stream = stream.withDefinition(wanted, termsFromTheStart(wanted));
             } else {
                 fromSlide = firstChangedSlide(draft, stream, wanted);
-                stream = stream.withDefinition(wanted, limitsWith(stream, wanted.maxRate(), fromSlide));
+                stream = stream.withDefinition(wanted, termsWith(stream, wanted, fromSlide));
             }
         }
         draft.put(stream);
@@ -176,9 +177,9 @@ public final class CatalogEdits {
     }
 
     private static void checkChange(Draft draft, StreamEntry stream, StreamDefinition wanted) {
-        if (!stream.schema().equals(wanted.schema())) {
-            throw conflict("only the clock, max_rate, mqtt, partitions and value_ranges of stream " + stream.name()
-                    + " can change; create a stream under a new name");
+        if (!stream.schema().hasShapeOf(wanted.schema())) {
+            throw conflict("the columns, time, key, sequence, time_unit and time_zone of stream " + stream.name()
+                    + " cannot change; create a stream under a new name");
         }
         if (stream.definition().wallClock() && !wanted.wallClock()) {
             throw conflict("stream " + stream.name() + " follows the wall clock, and there is no way back to manual");
@@ -189,10 +190,10 @@ public final class CatalogEdits {
         }
     }
 
-    /** A new rate cannot apply to a slide that may hold readings already, and those run up to {@code ahead}. */
+    /** New terms cannot apply to a slide that may hold readings already, and those run up to {@code ahead}. */
     private static long firstChangedSlide(Draft draft, StreamEntry stream, StreamDefinition wanted) {
-        if (wanted.maxRate() == stream.definition().maxRate()) {
-            return stream.schema().closedThrough(draft.clockMs(stream)) + 1;
+        if (keepsTerms(stream, wanted)) {
+            return stream.timetable().dueThrough(draft.clockMs(stream)) + 1;
         }
         long clockMs = wanted.wallClock() ? draft.clusterTimeMs() : draft.clockMs(stream);
         long untouched = StreamSchema.slideOf(clockMs + stream.schema().aheadMs())
@@ -201,14 +202,22 @@ public final class CatalogEdits {
         return Math.max(untouched, stream.rateLimits().getLast().fromSlide() + 1);
     }
 
-    private static List<RateLimit> limitFromTheStart(StreamDefinition stream) {
-        return List.of(new RateLimit(Long.MIN_VALUE, stream.maxRate()));
+    private static List<Terms> termsFromTheStart(StreamDefinition stream) {
+        return List.of(termsOf(stream, Long.MIN_VALUE));
     }
 
-    private static List<RateLimit> limitsWith(StreamEntry stream, long maxRate, long fromSlide) {
-        return maxRate == stream.definition().maxRate()
+    private static Terms termsOf(StreamDefinition stream, long fromSlide) {
+        return new Terms(fromSlide, stream.maxRate(), Timing.of(stream.schema(), stream.outage()));
+    }
+
+    private static boolean keepsTerms(StreamEntry stream, StreamDefinition wanted) {
+        return termsOf(stream.definition(), 0).equals(termsOf(wanted, 0));
+    }
+
+    private static List<Terms> termsWith(StreamEntry stream, StreamDefinition wanted, long fromSlide) {
+        return keepsTerms(stream, wanted)
                 ? stream.rateLimits()
-                : Stream.concat(stream.rateLimits().stream(), Stream.of(new RateLimit(fromSlide, maxRate)))
+                : Stream.concat(stream.rateLimits().stream(), Stream.of(termsOf(wanted, fromSlide)))
                         .toList();
     }
 
@@ -239,7 +248,7 @@ public final class CatalogEdits {
             // Under the wall clock a slide may be answered as soon as it ends, before it closes.
             long through = stream.definition().wallClock()
                     ? StreamSchema.slideOf(clockMs)
-                    : stream.schema().closedThrough(clockMs);
+                    : stream.timetable().dueThrough(clockMs);
             earlier.add(new TaskEntry.EarlierContract(through, task.definition().contract()));
             fromSlide = Math.max(task.first(), task.resultAfter(through));
         }

@@ -73,7 +73,7 @@ public final class Draft {
         ClusterMap map = map().equals(base.map()) ? base.map() : mapAt(version());
         SortedMap<Long, Long> settled = new TreeMap<>();
         for (StreamEntry stream : map.startedStreams()) {
-            long ahead = stream.schema().closedThrough(clockMs(stream)) + BoundaryMoves.leadSlides(map, stream);
+            long ahead = stream.timetable().dueThrough(clockMs(stream)) + BoundaryMoves.leadSlides(map, stream);
             settled.put(stream.id(), Math.max(ahead, settledBefore(stream)));
         }
         return new ControlState(version(), map, new TreeMap<>(clocks), new TreeMap<>(marks), settled);

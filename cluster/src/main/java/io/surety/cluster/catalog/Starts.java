@@ -12,7 +12,7 @@ final class Starts {
 
     /** Starts a stream at its present clock, with the tasks that were waiting for that. Returns its first slide. */
     static long startStream(Draft draft, StreamEntry stream) {
-        long origin = stream.schema().closedThrough(draft.clockMs(stream));
+        long origin = stream.timetable().dueThrough(draft.clockMs(stream));
         draft.put(stream.withStart(new StreamEntry.Start(origin, draft.version())));
         draft.advanceMark(FeedId.blocks(stream.id(), 0), origin, origin);
         draft.map().tasksOf(stream.id()).forEach(task -> startTask(draft, task));
@@ -24,7 +24,7 @@ final class Starts {
         StreamEntry stream = draft.map().stream(task.streamId()).orElseThrow();
         long blocksFloor = draft.markOf(FeedId.blocks(stream.id(), 0)).floor();
         long after = stream.definition().wallClock()
-                ? Math.max(stream.origin(), stream.schema().closedThrough(draft.clusterTimeMs()))
+                ? Math.max(stream.origin(), stream.timetable().dueThrough(draft.clusterTimeMs()))
                 : stream.origin();
         KeyedPlan keyed = task.plan().keyed();
         if (keyed != null) {

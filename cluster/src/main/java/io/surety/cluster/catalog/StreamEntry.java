@@ -1,6 +1,8 @@
 package io.surety.cluster.catalog;
 
-import io.surety.ingest.RateLimit;
+import io.surety.ingest.Terms;
+import io.surety.ingest.Timetable;
+import io.surety.ingest.Timing;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.StreamSchema;
 import io.surety.query.manifest.StreamDefinition;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * A stream in the catalog.
  *
  * @param start null until its clock has started; only then do its partitions exist
- * @param rateLimits the first, and then one for each change
+ * @param rateLimits its terms: the first, and then one for each change
  * @param adoptedFrom for each change that every partition has committed, the slide from which all of them hold to it
  * @param partitions in the order of their numbers, which may have gaps
  */
@@ -26,7 +28,7 @@ public record StreamEntry(
         long id,
         StreamDefinition definition,
         @Nullable Start start,
-        List<RateLimit> rateLimits,
+        List<Terms> rateLimits,
         List<Long> adoptedFrom,
         List<PartitionEntry> partitions,
         List<CountsEntry> counts) {
@@ -38,9 +40,14 @@ public record StreamEntry(
      */
     public record Start(long origin, long version) {}
 
-    /** A stream that was stored in format 2 has no adoptions, so its partitions are asked. */
+    /** A stream that was stored in format 2 has no adoptions, so its partitions are asked. Its timing had never changed. */
     public StreamEntry {
         adoptedFrom = Objects.requireNonNullElse(adoptedFrom, List.of());
+        Timing only = Timing.of(definition.schema(), null);
+        rateLimits = rateLimits.stream()
+                .map(terms ->
+                        terms.timing() != null ? terms : new Terms(terms.fromSlide(), terms.readingsPerSlide(), only))
+                .toList();
     }
 
     public String name() {
@@ -49,6 +56,19 @@ public record StreamEntry(
 
     public StreamSchema schema() {
         return definition.schema();
+    }
+
+    /** The schema that it started with, by which a partition's log begins. */
+    public StreamSchema firstSchema() {
+        return firstTiming().applyTo(schema());
+    }
+
+    public Timetable timetable() {
+        return new Timetable(firstTiming(), rateLimits, definition.wallClock());
+    }
+
+    private Timing firstTiming() {
+        return Objects.requireNonNull(rateLimits.getFirst().timing());
     }
 
     public long origin() {
@@ -136,7 +156,7 @@ public record StreamEntry(
             long end = through;
             // A limit may be in use from its own first slide until the next one is adopted.
             for (int index = 0; index < rateLimits.size(); index++) {
-                RateLimit limit = rateLimits.get(index);
+                Terms limit = rateLimits.get(index);
                 long last = index < adopted() ? adoptedFrom.get(index) - 1 : Long.MAX_VALUE;
                 if (slide < limit.fromSlide()) {
                     end = Math.min(end, limit.fromSlide() - 1);
@@ -160,7 +180,7 @@ public record StreamEntry(
         return "partition-" + id + "-" + partition;
     }
 
-    public StreamEntry withDefinition(StreamDefinition newDefinition, List<RateLimit> newLimits) {
+    public StreamEntry withDefinition(StreamDefinition newDefinition, List<Terms> newLimits) {
         return new StreamEntry(id, newDefinition, start, newLimits, adoptedFrom, partitions, counts);
     }
 

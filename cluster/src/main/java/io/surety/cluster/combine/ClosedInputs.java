@@ -145,10 +145,7 @@ public final class ClosedInputs {
         long nowMs = services.links().clock().nowMs();
         return services.control().map().stream(scope.streamId())
                 .filter(stream -> stream.definition().wallClock() && nowMs != ClusterClock.UNKNOWN)
-                .map(stream -> (after + 1) * 1000
-                        + stream.schema().latenessMs()
-                        + (branch.height() + 1) * DUE_MS_PER_LEVEL
-                        - nowMs)
+                .map(stream -> stream.timetable().dueAtMs(after + 1) + (branch.height() + 1) * DUE_MS_PER_LEVEL - nowMs)
                 .filter(untilDueMs -> untilDueMs > 0 && untilDueMs < FeedReader.PATIENCE_FOR_NEW_MS)
                 .orElse(FeedReader.PATIENCE_FOR_NEW_MS);
     }

@@ -42,6 +42,7 @@ public final class ControlCalls {
             String controller,
             List<ClusterStatus.TaskStatus> tasks,
             SortedMap<Long, ClusterStatus.Refused> refused,
+            SortedMap<String, ClusterStatus.Held> held,
             List<String> missingReplicas,
             List<RangeLoad> rangeLoads,
             SortedMap<String, Double> busy) {}

@@ -33,6 +33,7 @@ public final class ControlReplica {
     private final Links links;
     private final Loop loop;
     private final Waiters watchers;
+    private final HeldSlides held;
     private final ControlMachine machine;
     private final Group<Boolean> group;
     private final Function<ControlReplica, TaskRoots> rootsFactory;
@@ -60,6 +61,7 @@ public final class ControlReplica {
         this.loop = links.platform().logLoop();
         this.rootsFactory = rootsFactory;
         this.watchers = new Waiters(loop);
+        this.held = new HeldSlides(links.platform().clock());
         this.machine = new ControlMachine(ControlState.founding(identity), loop, store, this::stateChanged);
         this.group = links.consensus()
                 .open(
@@ -86,6 +88,10 @@ public final class ControlReplica {
 
     public ControlMachine machine() {
         return machine;
+    }
+
+    public HeldSlides held() {
+        return held;
     }
 
     public ControlState state() {
@@ -161,6 +167,10 @@ public final class ControlReplica {
             return Async.call(
                     links.platform().subscriberLoop(0),
                     () -> CompletableFuture.completedFuture(History.CODEC.encode(history)));
+        });
+        office.serve(HeldSlides.NOTICE, notice -> {
+            held.hear(notice);
+            return CompletableFuture.completedFuture(true);
         });
         office.serve(ControlCalls.APPLY, request -> controller().apply(request));
         office.serve(

@@ -182,6 +182,7 @@ final class Controller {
                 links.self(),
                 recorder.withTotals(roots.status()),
                 recorder.refused(),
+                replica.held().status(replica.state().map()),
                 missingReplicas(),
                 roots.rangeLoads(),
                 new TreeMap<>(survey == null ? Map.of() : survey.busy()));
@@ -257,7 +258,8 @@ final class Controller {
         long nowMs = links.platform().clock().monotonicMs();
         draft.noteAcquainted(taken.loadsSince(0).keySet());
         Retention.advance(draft, taken, replica.machine(), recorder);
-        Shortfall shortfall = Strain.of(draft, replica.machine());
+        replica.held().forgetOld();
+        Shortfall shortfall = Strain.of(draft, replica.machine(), replica.held());
         splitter.advance(draft, taken, shortfall);
         // A replica's word that it is whole counts only if it knew the marks that it must be whole up to.
         Loads loads = new Loads(taken.loadsSince(marksVersion), taken.busy(), absent(draft, nowMs));

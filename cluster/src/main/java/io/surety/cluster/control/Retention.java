@@ -29,8 +29,7 @@ final class Retention {
     static void advance(Draft draft, Survey survey, ControlMachine machine, Recorder recorder) {
         ClusterMap map = draft.map();
         for (StreamEntry stream : map.startedStreams()) {
-            long closed = stream.schema().closedThrough(draft.clockMs(stream));
-            long blocksFloor = closed - Math.ceilDiv(stream.schema().rememberMs(), 1000);
+            long blocksFloor = stream.timetable().forgottenThrough(draft.clockMs(stream));
             List<TaskEntry> tasks = map.tasksOf(stream.id());
             for (TaskEntry task : tasks) {
                 blocksFloor = Math.min(

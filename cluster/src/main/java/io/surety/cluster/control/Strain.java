@@ -48,13 +48,13 @@ public final class Strain {
                 });
     }
 
-    static Shortfall of(Draft draft, ControlMachine machine) {
+    static Shortfall of(Draft draft, ControlMachine machine, HeldSlides held) {
         ClusterMap map = draft.map();
         long nowMs = draft.clusterTimeMs();
         int lowest = lowestPriorityServed(map, machine, nowMs);
         return new Shortfall(
-                tasksWithin(STRAINED_MARGIN, map, machine, nowMs),
-                tasksWithin(LATE_MARGIN, map, machine, nowMs),
+                tasksWithin(STRAINED_MARGIN, map, machine, held, nowMs),
+                tasksWithin(LATE_MARGIN, map, machine, held, nowMs),
                 liveTasks(map).filter(task -> task.priority() <= lowest).toList());
     }
 
@@ -83,8 +83,10 @@ public final class Strain {
                 .flatMap(stream -> map.tasksOf(stream.id()).stream());
     }
 
-    private static List<TaskEntry> tasksWithin(double margin, ClusterMap map, ControlMachine machine, long nowMs) {
+    private static List<TaskEntry> tasksWithin(
+            double margin, ClusterMap map, ControlMachine machine, HeldSlides held, long nowMs) {
         return liveTasks(map)
+                .filter(task -> !held.explainsDelay(task.streamId(), machine.decidedThrough(FeedId.results(task.id()))))
                 .filter(task -> isWithin(margin, map, task, machine, nowMs))
                 .toList();
     }

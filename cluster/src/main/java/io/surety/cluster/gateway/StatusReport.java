@@ -96,6 +96,9 @@ public final class StatusReport {
                                                     .orElse(List.of()),
                                             report.map(answered ->
                                                             answered.refused().get(stream.id()))
+                                                    .orElse(null),
+                                            report.map(answered ->
+                                                            answered.held().get(stream.name()))
                                                     .orElse(null)))
                                     .toList(),
                             report.map(ControlCalls.Report::tasks).orElse(List.of()),
@@ -148,7 +151,8 @@ public final class StatusReport {
             ControlState state,
             StreamEntry stream,
             List<ControlCalls.RangeLoad> loads,
-            ClusterStatus.@Nullable Refused refused) {
+            ClusterStatus.@Nullable Refused refused,
+            ClusterStatus.@Nullable Held held) {
         List<ClusterStatus.PartitionStatus> partitions = new ArrayList<>();
         for (PartitionEntry partition : stream.partitions()) {
             partitions.add(new ClusterStatus.PartitionStatus(
@@ -182,6 +186,7 @@ public final class StatusReport {
                 stream.definition().wallClock() ? "wall" : "manual",
                 clockMs == ClusterClock.UNKNOWN ? null : Seconds.of(clockMs),
                 refused,
+                held,
                 partitions,
                 ranges);
     }

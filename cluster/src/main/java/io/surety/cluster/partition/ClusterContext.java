@@ -4,6 +4,8 @@ import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.StreamEntry;
+import io.surety.cluster.control.ControlCalls;
+import io.surety.cluster.control.HeldSlides;
 import io.surety.cluster.dataflow.PartitionCalls;
 import io.surety.cluster.dataflow.PartitionHeap;
 import io.surety.cluster.feed.Feed;
@@ -11,16 +13,18 @@ import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Leaders;
 import io.surety.cluster.net.Links;
+import io.surety.ingest.Hold;
 import io.surety.ingest.PartitionContext;
-import io.surety.ingest.RateLimit;
 import io.surety.ingest.Room;
+import io.surety.ingest.Terms;
 import io.surety.query.plan.KeyedPlan;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** What a partition needs of the control state. The clock and the rate limits always come from the same version. */
+/** What a partition needs of the control state. The clock and the terms always come from the same version. */
 final class ClusterContext implements PartitionContext {
     private static final long BORROW_PATIENCE_MS = 600;
 
@@ -34,6 +38,8 @@ final class ClusterContext implements PartitionContext {
     private List<String> hosts = List.of();
     private long holdSlides;
     private int bytesPerKey;
+    private boolean toldOfHold;
+    private long nextNoticeMs = Long.MIN_VALUE;
 
     ClusterContext(Links links, PartitionHeap.Account heap, ControlState state, StreamEntry stream, int number) {
         this.heap = heap;
@@ -71,7 +77,7 @@ final class ClusterContext implements PartitionContext {
     }
 
     @Override
-    public List<RateLimit> rateLimits() {
+    public List<Terms> terms() {
         return stream.rateLimits();
     }
 
@@ -86,6 +92,28 @@ final class ClusterContext implements PartitionContext {
         followMap();
         PartitionHeap.Amount most = heap.allowance(hosts);
         return Room.within(stream.schema(), most.bytes(), keys, most.keyBytes() / bytesPerKey);
+    }
+
+    @Override
+    public void holds(@Nullable Hold hold) {
+        long nowMs = links.platform().clock().monotonicMs();
+        if (toldOfHold != (hold != null) || (toldOfHold && nowMs >= nextNoticeMs)) {
+            toldOfHold = hold != null;
+            nextNoticeMs = nowMs + HeldSlides.NOTICE_GAP_MS;
+            // One that is lost is followed by the next, or lapses.
+            links.platform()
+                    .mainLoop()
+                    .when(
+                            links.leaders()
+                                    .call(
+                                            ControlCalls.GROUP,
+                                            state.map().control().replicas(),
+                                            HeldSlides.NOTICE_GAP_MS,
+                                            HeldSlides.NOTICE,
+                                            new HeldSlides.Notice(stream.id(), number, hold)),
+                            _ -> {},
+                            Async::expected);
+        }
     }
 
     /** Charges the replica's present size. */

@@ -76,8 +76,8 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
                 entry.placement().founders(),
                 brandNew,
                 entry.placement().replicas());
-        PartitionSpec spec =
-                new PartitionSpec(stream.schema(), index, entry.keys(), stream.originOf(entry), entry.parent() != null);
+        PartitionSpec spec = new PartitionSpec(
+                stream.firstSchema(), index, entry.keys(), stream.originOf(entry), entry.parent() != null);
         this.partition = new Partition(
                 links.platform(),
                 loop,

@@ -40,6 +40,9 @@ final class Causes {
 
     private long overloadThrough = Long.MIN_VALUE;
 
+    /** The slide up to which results have waited for held seconds, or for earlier results that did. */
+    private long outageThrough = Long.MIN_VALUE;
+
     Causes(Links links, ControlReplica control) {
         this.links = links;
         this.clock = links.clock();
@@ -61,8 +64,9 @@ final class Causes {
     /** A result that waits holds up every later one that is due by then. */
     void noteWait(StreamEntry stream, long windowEnd, String waitingFor, String detail) {
         noteOverload(windowEnd);
+        var _ = isOutage(stream, windowEnd);
         long nowMs = clock.nowMs();
-        long through = Math.max(windowEnd, stream.schema().closedThrough(nowMs));
+        long through = Math.max(windowEnd, stream.timetable().dueThrough(nowMs));
         String silent = NodeAddress.named(control.state().map().nodes().stream()
                 .map(NodeAddress::id)
                 .filter(node -> !links.peers().reachable(node)));
@@ -75,9 +79,23 @@ final class Causes {
         latest = new Wait(waitingFor, silent, detail, sameWait ? latest.sinceMs : nowMs, through);
     }
 
+    private boolean isOutage(StreamEntry stream, long windowEnd) {
+        boolean catchingUp = windowEnd <= outageThrough;
+        if (!control.held().heldLately(stream.id())
+                && (!catchingUp || control.state().map().overload().declared())) {
+            return catchingUp;
+        }
+        outageThrough = Math.max(windowEnd, stream.timetable().dueThrough(clock.nowMs()));
+        return true;
+    }
+
     /** Why a result that is decided now is delayed or degraded, if it is. */
     String of(StreamEntry stream, long windowEnd, long ceilingMs) {
         noteOverload(windowEnd);
+        if (isOutage(stream, windowEnd)) {
+            return "outage: seconds of stream " + stream.name()
+                    + " were short of readings, and were held for their backlog";
+        }
         if (windowEnd <= overloadThrough) {
             return "overload: " + overloadCause;
         }

@@ -75,7 +75,7 @@ public final class Roots implements ControlReplica.TaskRoots {
         }
         TaskRoot root = roots.rootOf(task);
         long decided = root.resultsThrough();
-        long lagSeconds = Math.max(0, stream.schema().closedThrough(clockMs) - decided);
+        long lagSeconds = Math.max(0, stream.timetable().dueThrough(clockMs) - decided);
         Long newest = decided > task.start() ? Long.valueOf(task.resultThrough(decided)) : null;
         if (newest == null && lagSeconds == 0 && task.start() >= task.resultAfter(stream.origin())) {
             return new ClusterStatus.TaskStatus(
@@ -85,9 +85,11 @@ public final class Roots implements ControlReplica.TaskRoots {
                 && clockMs
                         > task.resultAfter(decided) * 1000
                                 + task.definition().contract().ceilingMs();
-        String waitingFor = lagSeconds > 0
-                ? root.waitingFor()
-                : "the window that ends at " + Instant.ofEpochSecond(task.resultAfter(decided)) + " to close";
+        String waitingFor = control.held().holds(stream.id(), task.resultAfter(decided))
+                ? "the backlog of held seconds"
+                : lagSeconds > 0
+                        ? root.waitingFor()
+                        : "the window that ends at " + Instant.ofEpochSecond(task.resultAfter(decided)) + " to close";
         RecentLabels.Sum recent = newest == null ? null : recent(task, newest);
         String failure = recent == null ? null : recent.failure();
         return new ClusterStatus.TaskStatus(

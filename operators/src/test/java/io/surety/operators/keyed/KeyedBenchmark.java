@@ -137,7 +137,8 @@ public final class KeyedBenchmark {
             batch.truncate(0);
             trace.addReadings(slide - 1, 0, trace.plugCount(), batch);
             blocks.addAll(batch);
-            readingsThrough[slide] = readingsThrough[slide - 1] + blocks.closeThrough(slide);
+            readingsThrough[slide] = readingsThrough[slide - 1] + blocks.rowsIn(slide);
+            blocks.closeThrough(slide);
             below += count(slide, 1, median) + (slide > WINDOW ? count(slide - WINDOW, -1, median) : 0);
             long rank = Math.ceilDiv(readingsThrough[slide] - readingsThrough[Math.max(0, slide - WINDOW)], 2);
             while (below >= rank) {

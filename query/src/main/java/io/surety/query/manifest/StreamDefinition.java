@@ -1,8 +1,10 @@
 package io.surety.query.manifest;
 
+import io.surety.protocol.Outage;
 import io.surety.protocol.StreamSchema;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stream as a manifest declares it.
@@ -10,6 +12,7 @@ import java.util.Objects;
  * @param maxRate the most readings in one second; 0 for no limit
  * @param fixedRanges whether value-range boundaries stay where they are, whatever the load
  * @param partitions the fewest partitions that it should have; 0 leaves that to the controller
+ * @param outage null if no second is ever held
  */
 public record StreamDefinition(
         String name,
@@ -18,7 +21,8 @@ public record StreamDefinition(
         long maxRate,
         boolean fixedRanges,
         int partitions,
-        List<TopicMapping> mqtt) {
+        List<TopicMapping> mqtt,
+        @Nullable Outage outage) {
     public static final int MAX_PARTITIONS = 500;
 
     public StreamDefinition {
@@ -27,10 +31,14 @@ public record StreamDefinition(
     }
 
     public StreamDefinition(String name, StreamSchema schema, boolean wallClock, long maxRate) {
-        this(name, schema, wallClock, maxRate, false, 0, List.of());
+        this(name, schema, wallClock, maxRate, false, 0, List.of(), null);
     }
 
     public StreamDefinition withPartitions(int fewest) {
-        return new StreamDefinition(name, schema, wallClock, maxRate, fixedRanges, fewest, mqtt);
+        return new StreamDefinition(name, schema, wallClock, maxRate, fixedRanges, fewest, mqtt, outage);
+    }
+
+    public StreamDefinition withOutage(@Nullable Outage newOutage) {
+        return new StreamDefinition(name, schema, wallClock, maxRate, fixedRanges, partitions, mqtt, newOutage);
     }
 }

@@ -56,9 +56,7 @@ final class AcknowledgedReadingsCountOnce {
             counted.addAll(explanations.stream()
                     .min(Comparator.comparingLong(readings -> readings.stream()
                             .filter(reading -> !LateReadingsAreRefused.sentInTime(
-                                    evidence.history.setup.schema(),
-                                    reading,
-                                    Objects.requireNonNull(byTime.get(reading.timeMs()))))
+                                    evidence.history, reading, Objects.requireNonNull(byTime.get(reading.timeMs()))))
                             .count()))
                     .orElseThrow());
         });

@@ -182,6 +182,8 @@ final class LabelsKeepTheContract {
                         !label.complete(),
                         Sighting.OVERLOAD,
                         label.cause().startsWith("overload"),
+                        Sighting.OUTAGE,
+                        label.cause().startsWith("outage"),
                         Sighting.DELAYED,
                         label.delayed())
                 .forEach((sighting, seen) -> {

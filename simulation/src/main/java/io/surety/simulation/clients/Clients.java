@@ -20,6 +20,9 @@ import java.util.List;
 
 /** All of a scenario's users. */
 public final class Clients {
+    /** How long meters report before anything goes wrong, so that their count is the usual one. */
+    static final int WARM_UP_SECONDS = 10;
+
     private final Calls calls;
     private final Dice dice;
     private final History history;
@@ -28,6 +31,7 @@ public final class Clients {
     private final Moments moments;
     private final Operator operator;
     private final Fleet fleet;
+    private final Meters meters;
     private final List<Sender> senders = new ArrayList<>();
     private final List<Subscriber> subscribers = new ArrayList<>();
     /** The senders of the route in use. Those of earlier routes go on until they have their verdicts. */
@@ -45,6 +49,7 @@ public final class Clients {
         this.moments = new Moments(calls);
         this.operator = new Operator(calls, history, clock, moments);
         this.fleet = new Fleet(dice, setup);
+        this.meters = new Meters(dice, setup.meters());
     }
 
     /** Applies the manifest to a healthy cluster, and sets everyone to work. */
@@ -75,8 +80,10 @@ public final class Clients {
             history.firstResults.put(task.name(), task.resultFrom(firstOpen));
             subscribe(task);
         }
-
         send();
+        if (setup.meters() > 0) {
+            simulation.runFor(WARM_UP_SECONDS * 1000L);
+        }
     }
 
     public void changeManifestWithin(int ms) {
@@ -108,7 +115,7 @@ public final class Clients {
         long last = history.attempts.stream().mapToLong(Attempt::slide).max().orElseThrow() + 1;
         subscribers.forEach(subscriber -> subscriber.finishAt(last));
         if (!clock.live()) {
-            clock.stop(() -> clock.advanceTo(last * 1000 + setup.schema().latenessMs(), () -> {}));
+            clock.stop(() -> clock.advanceTo(last * 1000 + history.longestLatenessMs(), () -> {}));
         }
     }
 
@@ -172,7 +179,9 @@ public final class Clients {
     private void send() {
         if (sending) {
             int pauseMs = dice.between(100, 500);
-            for (Reading reading : fleet.next(clock.nowMs(), pauseMs / (clock.live() ? 1000.0 : 500.0))) {
+            List<Reading> readings = fleet.next(clock.nowMs(), pauseMs / (clock.live() ? 1000.0 : 500.0));
+            readings.addAll(meters.next(clock.nowMs()));
+            for (Reading reading : readings) {
                 routed.get(routing.rangeOf(Routing.hashOf((Long) reading.key().getFirst())))
                         .add(reading);
             }

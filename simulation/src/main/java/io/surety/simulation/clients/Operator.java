@@ -65,6 +65,8 @@ final class Operator {
             // These may undo each other, which only means fewer splits.
             steps.add(this::askForMorePartitions);
             steps.add(this::askForMorePartitions);
+        } else if (dice.chance(0.6)) {
+            atCuts.add(this::changeTiming);
         }
         unfinished = steps.size() + atCuts.size();
         if (dice.chance(0.35)) {
@@ -112,18 +114,40 @@ final class Operator {
 
     private void changeRate() {
         StreamDefinition stream = setup.stream();
-        long rate = calls.dice().roughlyBetween(2, setup.plugs() * 2);
+        long rate = calls.dice().roughlyBetween(2, setup.plugs() * 2) + (long) setup.meters();
         StreamDefinition changed = new StreamDefinition(stream.name(), stream.schema(), stream.wallClock(), rate)
-                .withPartitions(partitions);
+                .withPartitions(partitions)
+                .withOutage(stream.outage());
+        changeTerms(changed, stream.maxRate(), rate, change -> history.maxRate = change);
+    }
+
+    /** The lateness moves by under a second, so that every contract stays possible and slides close in the same order. */
+    private void changeTiming() {
+        Dice dice = calls.dice();
+        StreamDefinition stream = setup.stream();
+        StreamSchema schema = stream.schema()
+                .withTimes(
+                        stream.schema().latenessMs() + dice.pick(List.of(-900, 0, 400)),
+                        1000L * dice.between(2, 4),
+                        1000L * dice.pick(List.of(3, 10, 600)));
+        changeTerms(
+                new StreamDefinition(stream.name(), schema, stream.wallClock(), stream.maxRate())
+                        .withOutage(stream.outage()),
+                stream.schema(),
+                schema,
+                change -> history.schema = change);
+    }
+
+    private <T> void changeTerms(StreamDefinition changed, T before, T after, Consumer<Changing<T>> onChanged) {
         // A partition that hears late puts off the named slide, while the others begin at the one that was intended.
         long intended =
-                StreamSchema.slideOf(clock.earliestMs() + setup.schema().aheadMs()) + (stream.wallClock() ? 4 : 1);
+                StreamSchema.slideOf(clock.earliestMs() + setup.schema().aheadMs()) + (changed.wallClock() ? 4 : 1);
         change(
                 new Manifest(List.of(changed), List.of()),
-                stream.maxRate(),
-                rate,
-                change -> history.maxRate = new Changing<>(
-                        change.before(), change.after(), Math.min(intended, change.earliest()), change.latest()));
+                before,
+                after,
+                change -> onChanged.accept(
+                        new Changing<>(before, after, Math.min(intended, change.earliest()), change.latest())));
     }
 
     private void askForMorePartitions() {

@@ -2,6 +2,7 @@ package io.surety.simulation.history;
 
 import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.Gateway;
+import io.surety.protocol.StreamSchema;
 import io.surety.query.manifest.Contract;
 import io.surety.simulation.setup.Setup;
 import io.surety.simulation.setup.Task;
@@ -42,6 +43,10 @@ public final class History {
 
     public final Map<String, Changing<Contract>> contracts = new HashMap<>();
     public Changing<Long> maxRate;
+
+    /** Only its lateness waits for the slide. The rest may change for any reading. */
+    public Changing<StreamSchema> schema;
+
     public final Layout layout = new Layout();
     /** When the stream was first asked to follow the wall clock, and when that was confirmed. */
     public long liveAskedMs = Long.MAX_VALUE;
@@ -54,6 +59,11 @@ public final class History {
     public History(Setup setup) {
         this.setup = setup;
         this.maxRate = Changing.never(setup.stream().maxRate());
+        this.schema = Changing.never(setup.schema());
+    }
+
+    public long longestLatenessMs() {
+        return Math.max(schema.before().latenessMs(), schema.after().latenessMs());
     }
 
     public Changing<Contract> contractOf(Task task) {

@@ -2,6 +2,7 @@ package io.surety.simulation.setup;
 
 import io.surety.cluster.api.FileSizes;
 import io.surety.cluster.api.NodeSettings;
+import io.surety.protocol.Outage;
 import io.surety.protocol.StreamSchema;
 import io.surety.query.manifest.Contract;
 import io.surety.query.manifest.Manifest;
@@ -18,6 +19,7 @@ import java.util.Locale;
  * @param fanOut with 2, a few nodes rely on hearsay and trees as a large cluster does
  * @param fanIn when small, a few partitions are reached through combiners as many would be
  * @param plugs about this many readings are sent for each second
+ * @param meters so many more come from meters that are steady but for outages; none unless the stream declares {@code outage}
  * @param tasks those that exist before the first fault; the first is the ledger
  * @param added a task that is applied later
  */
@@ -29,6 +31,7 @@ public record Setup(
         ClockMode clock,
         StreamDefinition stream,
         int plugs,
+        int meters,
         List<Task> tasks,
         Task added) {
     private static final int DAY_SECONDS = 86_400;
@@ -65,7 +68,13 @@ public record Setup(
         FileSizes fileSizes = fileSizes(dice);
         int fanOut = dice.chance(0.5) ? 2 : NodeSettings.FAN_OUT;
         int fanIn = dice.chance(0.5) ? dice.between(2, 4) : NodeSettings.FAN_IN;
-        return new Setup(nodes, fanOut, fanIn, fileSizes, clock, stream, plugs, tasks, added);
+        int meters = clock == ClockMode.WALL && nodes <= 5 && dice.chance(0.25) ? 80 * nodes : 0;
+        if (meters > 0) {
+            long maxRate = stream.maxRate() == 0 ? 0 : stream.maxRate() + meters;
+            stream = new StreamDefinition(stream.name(), stream.schema(), true, maxRate)
+                    .withOutage(new Outage(0.95, 1000L * dice.between(5, 15)));
+        }
+        return new Setup(nodes, fanOut, fanIn, fileSizes, clock, stream, plugs, meters, tasks, added);
     }
 
     public StreamSchema schema() {

@@ -2,6 +2,7 @@ package io.surety.sql.manifest;
 
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
+import io.surety.protocol.Outage;
 import io.surety.protocol.StreamSchema;
 import io.surety.query.manifest.StreamDefinition;
 import java.time.DateTimeException;
@@ -42,6 +43,7 @@ public final class StreamFields {
                 "key",
                 "sequence",
                 "lateness",
+                "outage",
                 "ahead",
                 "remember",
                 "max_rate",
@@ -63,7 +65,8 @@ public final class StreamFields {
                 stream.get("partitions").isPresent()
                         ? (int) stream.get("partitions").wholeNumber(1, StreamDefinition.MAX_PARTITIONS)
                         : 0,
-                MappingFields.read(stream.get("mqtt"), schema));
+                MappingFields.read(stream.get("mqtt"), schema),
+                outage(stream.get("outage"), schema));
     }
 
     public static void write(StreamDefinition stream, ObjectNode out) {
@@ -79,6 +82,11 @@ public final class StreamFields {
             out.put("sequence", schema.columns().get(schema.sequenceColumn()).name());
         }
         out.put("lateness", Durations.format(schema.latenessMs()));
+        if (stream.outage() != null) {
+            out.putObject("outage")
+                    .put("below", stream.outage().below())
+                    .put("lateness", Durations.format(stream.outage().latenessMs()));
+        }
         out.put("ahead", Durations.format(schema.aheadMs()));
         out.put("remember", Durations.format(schema.rememberMs()));
         if (stream.maxRate() > 0) {
@@ -129,6 +137,22 @@ public final class StreamFields {
             }
         }
         return schema;
+    }
+
+    private static @Nullable Outage outage(Entry outage, StreamSchema schema) {
+        if (!outage.isPresent()) {
+            return null;
+        }
+        double below = outage.withFields("below", "lateness").get("below").fraction();
+        if (below == 0) {
+            throw outage.get("below").error("must be more than 0, or no second would ever be held");
+        }
+        long latenessMs = outage.get("lateness").durationMs(0, Outage.LONGEST);
+        if (latenessMs <= schema.latenessMs()) {
+            throw outage.get("lateness")
+                    .error("must be longer than the stream's lateness of " + Durations.format(schema.latenessMs()));
+        }
+        return new Outage(below, latenessMs);
     }
 
     private void readColumns(Entry declared) {

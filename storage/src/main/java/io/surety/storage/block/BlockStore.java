@@ -11,12 +11,14 @@ import io.surety.storage.Span;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -129,9 +131,49 @@ public final class BlockStore implements BlockSource {
         return open.isEmpty() ? closedThrough : open.lastLongKey();
     }
 
-    /** The readings in all open slides. Visits each of those slides. */
-    public long openRows() {
-        return open.values().stream().mapToLong(SlideReadings::size).sum();
+    /** The oldest open slide that has readings, or Long.MAX_VALUE. */
+    public long oldestOpen() {
+        return open.isEmpty() ? Long.MAX_VALUE : open.firstLongKey();
+    }
+
+    /** Visits the open slides in (after, through] that have readings. */
+    public void forEachOpen(long after, long through, ObjLongConsumer<SlideReadings> visitor) {
+        if (after < through && oldestOpen() <= through) {
+            open.subMap(after + 1, through + 1).forEach((slide, readings) -> visitor.accept(readings, slide));
+        }
+    }
+
+    /** Makes the open slides up to this one smaller, and slower to search and close. Says whether any has changed. */
+    public boolean packThrough(long slide) {
+        boolean changed = false;
+        for (SlideReadings readings : open.headMap(slide + 1).values()) {
+            changed |= readings.pack();
+        }
+        return changed;
+    }
+
+    /** The oldest slide that has packed readings, or {@code limit} if that comes first. */
+    public long oldestPacked(long limit) {
+        return open.headMap(limit).long2ObjectEntrySet().stream()
+                .filter(entry -> entry.getValue().packedRows() > 0)
+                .mapToLong(Long2ObjectMap.Entry::getLongKey)
+                .findFirst()
+                .orElse(limit);
+    }
+
+    public int packedRowsIn(long openSlide) {
+        SlideReadings readings = open.get(openSlide);
+        return readings == null ? 0 : readings.packedRows();
+    }
+
+    /** The open slides' readings that are not packed. Visits each of those slides. */
+    public long looseRows() {
+        return open.values().stream().mapToLong(SlideReadings::looseRows).sum();
+    }
+
+    /** The heap that the packed ones take, which is the same at every replica. Visits each open slide. */
+    public long packedBytes() {
+        return open.values().stream().mapToLong(SlideReadings::packedBytes).sum();
     }
 
     /** The heap that the open slides take. Visits each of them. */
@@ -166,18 +208,16 @@ public final class BlockStore implements BlockSource {
         return readings == null ? null : readings.seal(buffers());
     }
 
-    /** Seals the open slides up to this one and logs them, with the empty ones between. Returns their row count. */
-    public long closeThrough(long slide) {
+    /** Seals the open slides up to this one and logs them, with the empty ones between. */
+    public void closeThrough(long slide) {
         if (slide <= closedThrough) {
-            return 0;
+            return;
         }
-        long rows = 0;
         long held = log.get().heldThrough(closedThrough);
         List<Span.Item> items = new ArrayList<>();
         while (!open.isEmpty() && open.firstLongKey() <= slide) {
             long closing = open.firstLongKey();
-            SlideReadings readings = open.remove(closing);
-            rows += readings.size();
+            SlideReadings readings = open.remove(closing).unpacked();
             lastClosedRows = readings.size();
             // A replay after a restart finds most of its blocks already there.
             if (closing > held) {
@@ -191,7 +231,6 @@ public final class BlockStore implements BlockSource {
             log.get().append(new Span(held, slide, items));
         }
         closedThrough = slide;
-        return rows;
     }
 
     @Override
@@ -275,15 +314,15 @@ public final class BlockStore implements BlockSource {
         open.forEach((slide, readings) -> readings.write(out.putSigned(slide)));
     }
 
-    /** Replaces everything but the blocks with what {@link #write} wrote. */
-    public void restore(ByteReader in) {
+    /** Replaces everything but the blocks with what {@link #write} wrote, or wrote before slides could be packed. */
+    public void restore(ByteReader in, boolean hasPacked) {
         closedThrough = in.getSigned();
         floor = in.getSigned();
         keys = HashKeyTable.read(schema, hashSeed, in);
         open.clear();
         for (int left = in.getCount(in.remaining()); left > 0; left--) {
             long slide = in.getSigned();
-            open.put(slide, SlideReadings.read(layout, slide, spares, in));
+            open.put(slide, SlideReadings.read(layout, slide, spares, in, hasPacked));
         }
     }
 

@@ -21,7 +21,8 @@ public final class SlideReadings {
     /** Most slides are searched seldom or never, and this many scans cost less than building an index. */
     private static final int SCANS_BEFORE_INDEXING = 16;
 
-    private static final int OBJECT_BYTES = 96;
+    private static final int FEWEST_TO_PACK = 32;
+    private static final int OBJECT_BYTES = 176;
 
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
@@ -45,6 +46,9 @@ public final class SlideReadings {
 
     private byte @Nullable [] encoded;
     private int encodedRows;
+
+    /** The readings that came before those in the arrays. */
+    private final PackedRows packed = new PackedRows();
 
     SlideReadings(BlockColumns layout, long slide, SpareColumns spares) {
         this.layout = layout;
@@ -90,11 +94,24 @@ public final class SlideReadings {
     }
 
     public int size() {
+        return packed.rows() + size;
+    }
+
+    int looseRows() {
         return size;
+    }
+
+    int packedRows() {
+        return packed.rows();
+    }
+
+    long packedBytes() {
+        return packed.heapBytes();
     }
 
     long heapBytes() {
         return OBJECT_BYTES
+                + packed.heapBytes()
                 + HeapSize.of(stamps)
                 + HeapSize.of(columns)
                 + HeapSize.of(keyMarks)
@@ -132,6 +149,58 @@ public final class SlideReadings {
 
     /** DUPLICATE or CONFLICT if the slide holds the identity of a row, otherwise null. */
     public @Nullable Verdict compare(int keyId, ReadingBatch batch, int row) {
+        Verdict verdict = compareLoose(keyId, batch, row);
+        return verdict != null || packed.rows() == 0
+                ? verdict
+                : packed.search(
+                        keyId, page -> spares.decoded(page, this::decode).compareLoose(keyId, batch, row));
+    }
+
+    /** Packs the rows that are loose, once there are enough for that to pay. Says whether it did. */
+    boolean pack() {
+        if (size < Math.clamp(packed.rows(), FEWEST_TO_PACK, PackedRows.PAGE_ROWS)) {
+            return false;
+        }
+        packed.addAll(stamps, columns, size);
+        size = 0;
+        resize(0);
+        keyMarks = new long[0];
+        markedRows = 0;
+        scans = 0;
+        index = new int[0];
+        indexedRows = 0;
+        encoded = null;
+        return true;
+    }
+
+    /** The same readings with none packed: this, or else a copy. */
+    SlideReadings unpacked() {
+        if (packed.rows() == 0) {
+            return this;
+        }
+        SlideReadings all = ofSize(size());
+        packed.decode(all.stamps, all.columns);
+        System.arraycopy(stamps, 0, all.stamps, packed.rows(), size);
+        for (int position = 0; position < columns.length; position++) {
+            System.arraycopy(columns[position], 0, all.columns[position], packed.rows(), size);
+        }
+        return all;
+    }
+
+    private SlideReadings decode(PackedRows.Page page) {
+        SlideReadings readings = ofSize(page.rows());
+        page.decode(readings.stamps, readings.columns, 0);
+        return readings;
+    }
+
+    private SlideReadings ofSize(int rows) {
+        SlideReadings readings = new SlideReadings(layout, slide, spares);
+        readings.resize(rows);
+        readings.size = rows;
+        return readings;
+    }
+
+    private @Nullable Verdict compareLoose(int keyId, ReadingBatch batch, int row) {
         if (!mayHoldKey(keyId)) {
             return null;
         }
@@ -151,6 +220,9 @@ public final class SlideReadings {
 
     /** The readings so far as a block. Sealing again with nothing added reuses the bytes. */
     PagedBlock seal(Buffers buffers) {
+        if (packed.rows() > 0) {
+            return unpacked().seal(buffers);
+        }
         if (encoded == null || encodedRows != size) {
             SortedRows sorted = RowSorter.of(buffers).sort(stamps, columns, layout.valueCount() > 0, size);
             encoded = BlockFormat.encode(sorted, size, buffers);
@@ -174,9 +246,10 @@ public final class SlideReadings {
         for (long[] column : columns) {
             PackedLongs.write(out, column, 0, size);
         }
+        packed.write(out);
     }
 
-    static SlideReadings read(BlockColumns layout, long slide, SpareColumns spares, ByteReader in) {
+    static SlideReadings read(BlockColumns layout, long slide, SpareColumns spares, ByteReader in, boolean hasPacked) {
         SlideReadings readings = new SlideReadings(layout, slide, spares);
         int size = PackedLongs.readCount(in);
         readings.resize(size);
@@ -186,6 +259,9 @@ public final class SlideReadings {
         Arrays.setAll(readings.stamps, row -> (int) field[row]);
         for (long[] column : readings.columns) {
             PackedLongs.read(in, column, 0, size);
+        }
+        if (hasPacked) {
+            readings.packed.restore(in);
         }
         return readings;
     }
@@ -256,7 +332,7 @@ public final class SlideReadings {
     private void grow() {
         int capacity = stamps.length;
         int expectedRows = spares.expectedRows();
-        if (capacity >= expectedRows) {
+        if (capacity >= expectedRows || packed.rows() > 0) {
             resize(capacity + capacity / 2 + 4);
         } else if (capacity < expectedRows / 16) {
             resize(capacity * 4 + 16);

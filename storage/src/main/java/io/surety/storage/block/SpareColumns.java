@@ -3,6 +3,9 @@ package io.surety.storage.block;
 import io.surety.storage.HeapSize;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.function.Function;
 
 /**
  * The arrays of closed slides, kept for the next open ones. An open slide lives for seconds, so fresh arrays would each
@@ -15,11 +18,14 @@ final class SpareColumns {
     /** Arrays that have lain unused for so many closes are given up, one at each close. */
     private static final int MAX_IDLE_CLOSES = 32;
 
+    private static final int MAX_PAGES = 8;
+
     record Columns(int[] stamps, long[][] values) {}
 
     private final Deque<Columns> kept = new ArrayDeque<>();
     private int expectedRows;
     private int closesSinceEmpty;
+    private final Map<PackedRows.Page, SlideReadings> pages = new IdentityHashMap<>();
 
     /** A little more than the last closed slide held. */
     int expectedRows() {
@@ -42,6 +48,14 @@ final class SpareColumns {
         return kept.isEmpty() ? new Columns(new int[rows], new long[valueColumns][rows]) : kept.removeLast();
     }
 
+    /** A packed page's readings. The last few are kept, since a batch that is sent again searches each many times. */
+    SlideReadings decoded(PackedRows.Page page, Function<PackedRows.Page, SlideReadings> decode) {
+        if (pages.size() == MAX_PAGES && !pages.containsKey(page)) {
+            pages.clear();
+        }
+        return pages.computeIfAbsent(page, decode);
+    }
+
     long heapBytes() {
         return kept.stream()
                 .mapToLong(spare -> HeapSize.of(spare.stamps) + HeapSize.of(spare.values))
@@ -49,6 +63,7 @@ final class SpareColumns {
     }
 
     void clear() {
+        pages.clear();
         kept.clear();
     }
 }

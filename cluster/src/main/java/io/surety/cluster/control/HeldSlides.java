@@ -1,0 +1,129 @@
+package io.surety.cluster.control;
+
+import io.surety.cluster.api.ClusterStatus;
+import io.surety.cluster.catalog.ClusterMap;
+import io.surety.cluster.catalog.Seconds;
+import io.surety.cluster.catalog.StreamEntry;
+import io.surety.cluster.net.Codec;
+import io.surety.cluster.net.Method;
+import io.surety.ingest.Hold;
+import io.surety.platform.Clock;
+import io.surety.platform.Network;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the partitions' leaders have lately told the controller of their holds. It only words causes and the status, and
+ * tells a hold from an overload, so it is not replicated. Used on the control replica's loop.
+ */
+public final class HeldSlides {
+    public static final long NOTICE_GAP_MS = 500;
+    public static final Method<Notice, Boolean> NOTICE =
+            new Method<>("held", Network.Lane.URGENT, Codec.json(Notice.class), Codec.BOOLEAN);
+
+    /** Outlasts a partition's change of leader. */
+    private static final long NOTICE_LASTS_MS = 3_000;
+
+    /** How long tasks have to work off the slides that a hold has let go, before that counts as an overload. */
+    private static final long CATCH_UP_MS = 10_000;
+
+    /** A task that is this far behind even the closed slides is short of CPU, hold or no hold. */
+    private static final long MOST_SLIDES_BEHIND = 60;
+
+    /** A partition's hold, or null once it has ended. */
+    public record Notice(
+            long streamId, int partition, @Nullable Hold hold) {}
+
+    private record Heard(Hold hold, long atMs, boolean ended) {}
+
+    private final Clock clock;
+    private final Map<Long, SortedMap<Integer, Heard>> byStream = new HashMap<>();
+
+    HeldSlides(Clock clock) {
+        this.clock = clock;
+    }
+
+    void hear(Notice notice) {
+        long nowMs = clock.monotonicMs();
+        SortedMap<Integer, Heard> heard = byStream.computeIfAbsent(notice.streamId, _ -> new TreeMap<>());
+        if (notice.hold != null) {
+            heard.put(notice.partition, new Heard(notice.hold, nowMs, false));
+        } else {
+            heard.computeIfPresent(notice.partition, (_, last) -> new Heard(last.hold, nowMs, true));
+        }
+    }
+
+    /** Whether some partition holds this slide or an earlier one. */
+    public boolean holds(long streamId, long slide) {
+        return heardWithin(NOTICE_LASTS_MS, streamId).stream()
+                .anyMatch(heard -> !heard.ended && heard.hold.first() <= slide);
+    }
+
+    /** Whether some partition holds slides, or did until a moment ago. */
+    public boolean heldLately(long streamId) {
+        return !heardWithin(NOTICE_LASTS_MS, streamId).isEmpty();
+    }
+
+    /** Whether a hold is reason enough for a task to be late, given how far its results are decided. */
+    boolean explainsDelay(long streamId, long decided) {
+        List<Heard> recent = heardWithin(CATCH_UP_MS, streamId);
+        return !recent.isEmpty()
+                && recent.stream().anyMatch(heard -> heard.ended || heard.hold.first() <= decided + MOST_SLIDES_BEHIND);
+    }
+
+    /** By the name of each stream that holds slides. */
+    SortedMap<String, ClusterStatus.Held> status(ClusterMap map) {
+        SortedMap<String, ClusterStatus.Held> held = new TreeMap<>();
+        for (StreamEntry stream : map.streams()) {
+            SortedMap<Integer, Hold> holds = new TreeMap<>();
+            byStream.getOrDefault(stream.id(), new TreeMap<>()).forEach((partition, heard) -> {
+                if (!heard.ended && isWithin(NOTICE_LASTS_MS, heard)) {
+                    holds.put(partition, heard.hold);
+                }
+            });
+            holds.entrySet().stream()
+                    .min(Comparator.comparingLong(entry -> entry.getValue().first()))
+                    .ifPresent(oldest -> held.put(
+                            stream.name(),
+                            new ClusterStatus.Held(
+                                    oldest.getValue().first(),
+                                    holds.values().stream()
+                                            .mapToLong(Hold::last)
+                                            .max()
+                                            .orElseThrow(),
+                                    Seconds.of(oldest.getValue().untilMs()),
+                                    List.copyOf(holds.keySet()),
+                                    cause(oldest.getKey(), oldest.getValue()))));
+        }
+        return held;
+    }
+
+    /** Called after every survey. */
+    void forgetOld() {
+        byStream.values().forEach(heard -> heard.values().removeIf(each -> !isWithin(CATCH_UP_MS, each)));
+        byStream.values().removeIf(Map::isEmpty);
+    }
+
+    private static String cause(int partition, Hold hold) {
+        return "partition " + partition + " has " + hold.readings() + " readings for the second that ended at "
+                + Instant.ofEpochSecond(hold.first()) + ", where " + hold.usual() + " are usual; it waits for "
+                + (hold.readings() < hold.needed() ? "at least " + hold.needed() : "the rest of its backlog");
+    }
+
+    private List<Heard> heardWithin(long ageMs, long streamId) {
+        SortedMap<Integer, Heard> heard = byStream.get(streamId);
+        return heard == null
+                ? List.of()
+                : heard.values().stream().filter(each -> isWithin(ageMs, each)).toList();
+    }
+
+    private boolean isWithin(long ageMs, Heard heard) {
+        return clock.monotonicMs() - heard.atMs < ageMs;
+    }
+}

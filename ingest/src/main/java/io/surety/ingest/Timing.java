@@ -1,0 +1,42 @@
+package io.surety.ingest;
+
+import io.surety.protocol.Outage;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** A stream's {@code lateness}, {@code ahead}, {@code remember} and {@code outage}. */
+public record Timing(
+        long latenessMs,
+        long aheadMs,
+        long rememberMs,
+        @Nullable Outage outage) {
+    public static Timing of(StreamSchema schema, @Nullable Outage outage) {
+        return new Timing(schema.latenessMs(), schema.aheadMs(), schema.rememberMs(), outage);
+    }
+
+    public StreamSchema applyTo(StreamSchema schema) {
+        return schema.withTimes(latenessMs, aheadMs, rememberMs);
+    }
+
+    /** As it applies under a clock. A manual one never holds. */
+    public Timing under(boolean wallClock) {
+        return wallClock ? this : new Timing(latenessMs, aheadMs, rememberMs, null);
+    }
+
+    void write(ByteWriter out) {
+        out.putVarint(latenessMs).putVarint(aheadMs).putVarint(rememberMs).putBoolean(outage != null);
+        if (outage != null) {
+            out.putLong(Double.doubleToLongBits(outage.below())).putVarint(outage.latenessMs());
+        }
+    }
+
+    static Timing read(ByteReader in) {
+        return new Timing(
+                in.getVarint(),
+                in.getVarint(),
+                in.getVarint(),
+                in.getBoolean() ? new Outage(Double.longBitsToDouble(in.getLong()), in.getVarint()) : null);
+    }
+}

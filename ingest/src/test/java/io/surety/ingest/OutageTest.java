@@ -1,0 +1,271 @@
+package io.surety.ingest;
+
+import static io.surety.ingest.TestStream.PLUGS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.surety.protocol.Outage;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.Verdict;
+import io.surety.protocol.Verdicts;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The lateness is 5 s, and a second is held for 2 minutes at most. */
+class OutageTest {
+    private static final int PLUGS_A_SECOND = 1_000;
+    private static final Timing HOLDING = Timing.of(PLUGS, new Outage(0.95, 120_000));
+
+    private TestStream stream = live(1, 0);
+
+    @Test
+    void aBacklogInAnyOrderIsSavedOnceAndItsSecondsCloseAfterTheLateness() {
+        run(30, _ -> PLUGS_A_SECOND);
+        long first = slide();
+        run(40, _ -> 700);
+        long end = slide();
+        assertThat(partition().hold()).isEqualTo(new Hold(first, end - 6, 700, 1_000, 856, first * 1000 + 120_000));
+
+        List<ReadingBatch> backlog = new ArrayList<>();
+        for (long slide = first; slide < end; slide++) {
+            backlog.add(readings(slide, 700, 900));
+            backlog.add(readings(slide, 900, PLUGS_A_SECOND));
+        }
+        Collections.shuffle(backlog, new Random(1));
+        backlog.forEach(batch -> assertThat(stream.send(batch)).isEqualTo(Verdicts.allSaved(batch.size())));
+        ReadingBatch again = readings(first + 1, 0, PLUGS_A_SECOND);
+        again.longs(3)[0]++;
+        Verdicts verdicts = stream.send(again);
+        assertThat(verdicts.of(0)).isEqualTo(Verdict.CONFLICT);
+        assertThat(verdicts.count(Verdict.DUPLICATE)).isEqualTo(PLUGS_A_SECOND - 1);
+
+        run(4, _ -> PLUGS_A_SECOND);
+        assertThat(partition().closedThrough()).isEqualTo(first - 1);
+        run(3, _ -> PLUGS_A_SECOND);
+        assertClosesOnTime();
+        assertThat(LongStream.range(first, end).map(stream::readingsIn)).containsOnly((long) PLUGS_A_SECOND);
+        assertThat(stream.send(readings(first, 0, 5)).count(Verdict.DUPLICATE)).isEqualTo(5);
+        Replay.check(stream, 0);
+    }
+
+    @Test
+    void aFleetThatHasShrunkIsHeldNoLongerThanDeclaredAndThenBecomesUsual() {
+        run(70, _ -> PLUGS_A_SECOND);
+        long first = slide();
+        run(125, _ -> 0);
+        assertThat(partition().closedThrough()).isEqualTo(first + 4);
+        assertThat(stream.send(readings(first + 4, 0, 1)).of(0)).isEqualTo(Verdict.LATE);
+        assertThat(stream.send(readings(first + 5, 0, 1)).of(0)).isEqualTo(Verdict.SAVED);
+        run(30, _ -> 0);
+        assertClosesOnTime();
+        Replay.check(stream, 0);
+    }
+
+    @Test
+    void stragglersDoNotKeepAHoldGoing() {
+        run(30, _ -> PLUGS_A_SECOND);
+        long silent = slide();
+        run(1, _ -> 0);
+        run(6, _ -> PLUGS_A_SECOND);
+        stream.send(readings(silent, 0, PLUGS_A_SECOND));
+        for (int second = 0; second < 12; second++) {
+            stream.send(readings(slide() - 4, PLUGS_A_SECOND, PLUGS_A_SECOND + 1));
+            stream.send(readings(slide() - 7, PLUGS_A_SECOND + 1, PLUGS_A_SECOND + 2));
+            run(1, _ -> PLUGS_A_SECOND);
+        }
+        assertClosesOnTime();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"steady", "noisy", "homes", "tiny", "once", "rare", "fading"})
+    void aHealthyFleetIsNeverHeld(String fleet) {
+        Random random = new Random(7);
+        IntUnaryOperator count = switch (fleet) {
+            case "steady" -> _ -> 300;
+            case "noisy" -> _ -> 200 + random.nextInt(200);
+            case "homes" -> _ -> 7 * random.ints(40, 0, 2).sum();
+            case "tiny" -> second -> second % 50 == 49 ? 0 : 5;
+            case "once" -> second -> second == 0 ? 300 : 0;
+            case "rare" -> second -> second % 15 == 0 ? 300 : 0;
+            default -> second -> 600 - second / 2;
+        };
+        for (int second = 0; second < 400; second++) {
+            int readings = count.applyAsInt(second);
+            run(1, _ -> readings);
+            assertClosesOnTime();
+        }
+    }
+
+    @Test
+    void chanceAloneMakesNoSecondShortButSilenceDoes() {
+        Random random = new Random(3);
+        for (int mean : List.of(10, 30, 100, 1_000)) {
+            int[] counts = IntStream.range(0, 50_000)
+                    .map(_ -> (int) Math.max(0, Math.round(random.nextGaussian(mean, Math.sqrt(mean)))))
+                    .toArray();
+            for (int next = UsualCount.SECONDS; next < counts.length; next++) {
+                long least = UsualCount.of(Arrays.copyOfRange(counts, next - UsualCount.SECONDS, next))
+                        .leastReadings(0.95);
+                assertThat(least).isBetween(mean < 1_000 ? 0L : 500L, (long) counts[next]);
+            }
+        }
+    }
+
+    @Test
+    void aFewLostSecondsDoNotPassForNoise() {
+        int[] counts = IntStream.range(0, 60)
+                .map(second -> second < 14 || second % 10 == 0 ? 0 : 10_000)
+                .toArray();
+        assertThat(UsualCount.of(counts).leastReadings(0.95)).isEqualTo(9_200);
+    }
+
+    @Test
+    void aManualClockNeverHolds() {
+        stream = new TestStream(1, PLUGS, 1);
+        stream.limits.add(new Terms(Long.MIN_VALUE, 0, HOLDING));
+        for (int second = 0; second < 60; second++) {
+            stream.send(readings(slide(), 0, second < 40 ? 300 : 1));
+            stream.advance(1_000);
+            assertClosesOnTime();
+        }
+    }
+
+    @Test
+    void aHeldSecondBorrowsFromPartitionsThatHaveClosedIt() {
+        stream = live(3, 1_200);
+        run(30, _ -> PLUGS_A_SECOND, 1);
+        long silent = slide();
+        run(20, _ -> 0);
+        assertThat(stream.partitions)
+                .filteredOn(partition -> partition.hold() != null)
+                .hasSize(1);
+
+        Verdicts verdicts = stream.send(readings(silent, 0, 1_500, 1));
+        assertThat(verdicts.count(Verdict.SAVED)).isBetween(1_000, 1_200);
+        assertThat(verdicts.count(Verdict.OVER_RATE)).isEqualTo(1_500 - verdicts.count(Verdict.SAVED));
+        IntStream.range(0, 3).forEach(partition -> Replay.check(stream, partition));
+    }
+
+    @Test
+    void aFullHeapPushesBackAndStillLetsTheOldestSecondsFill() {
+        stream.room = new Room(Integer.MAX_VALUE, 20_000);
+        run(30, _ -> PLUGS_A_SECOND);
+        long first = slide();
+        run(1, _ -> 0);
+        assertThatThrownBy(() -> run(100, _ -> PLUGS_A_SECOND)).hasMessageContaining("as the heap allows");
+        long refused = slide();
+        assertThat(refused - first).as("packed, they take far less").isGreaterThan(30);
+
+        assertThat(stream.send(readings(first, 0, PLUGS_A_SECOND))).isEqualTo(Verdicts.allSaved(PLUGS_A_SECOND));
+        stream.host.simulation().runFor(6_000);
+        stream.send(readings(refused, 0, PLUGS_A_SECOND));
+        assertThat(LongStream.rangeClosed(first, refused).map(stream::readingsIn))
+                .containsOnly((long) PLUGS_A_SECOND);
+        Replay.check(stream, 0);
+    }
+
+    @Test
+    void aHoldCanBeExtendedAndEndedButNothingReopens() {
+        run(70, _ -> PLUGS_A_SECOND);
+        long first = slide();
+        run(122, _ -> 500);
+        change(Timing.of(PLUGS, new Outage(0.95, 600_000)));
+        run(60, _ -> 500);
+        assertThat(partition().closedThrough()).isEqualTo(first + 1);
+        assertThat(stream.send(readings(first + 1, 500, 501)).of(0)).isEqualTo(Verdict.LATE);
+        assertThat(stream.send(readings(first + 2, 500, 501)).of(0)).isEqualTo(Verdict.SAVED);
+
+        change(Timing.of(PLUGS, null));
+        run(1, _ -> 500);
+        assertClosesOnTime();
+        Replay.check(stream, 0);
+    }
+
+    @Test
+    void eachSlideKeepsTheLatenessThatItBeganWith() {
+        long longer = change(new Timing(20_000, 10_000, 60_000, null));
+        run(20, _ -> 1);
+        assertThat(partition().closedThrough()).isEqualTo(longer - 1);
+        long shorter = change(new Timing(1_000, 10_000, 60_000, null));
+        run(22, _ -> 1);
+        assertThat(partition().closedThrough()).isEqualTo(slide() - 21).isEqualTo(shorter - 2);
+        run(1, _ -> 1);
+        assertThat(partition().closedThrough()).isEqualTo(slide() - 2);
+        assertThat(stream.send(readings(slide() - 2, 1, 2)).runs().getFirst().detail())
+                .endsWith("lateness is 1s");
+        Replay.check(stream, 0);
+    }
+
+    @Test
+    void aLongerAheadSavesNoCopyOfARefusedReading() {
+        long enteredMs = stream.clockMs();
+        byte[] early = readings(slide() + 30, 0, 1).encode();
+        assertThat(stream.host.await(partition().ingest(early)).verdicts().of(0))
+                .isEqualTo(Verdict.FUTURE);
+        change(new Timing(5_000, 60_000, 60_000, null));
+        assertThat(stream.host.await(partition().ingest(early, enteredMs)).elsewhere())
+                .containsExactly(0);
+        assertThat(stream.host.await(partition().ingest(early)).verdicts().of(0))
+                .isEqualTo(Verdict.SAVED);
+    }
+
+    private static TestStream live(int partitions, long maxRate) {
+        TestStream live = new TestStream(1, PLUGS, partitions);
+        live.wall = true;
+        live.limits.add(new Terms(Long.MIN_VALUE, maxRate, HOLDING));
+        live.host.simulation().runFor(300);
+        return live;
+    }
+
+    private long change(Timing timing) {
+        stream.limits.add(new Terms(slide() + 3, 0, timing));
+        stream.host.await(partition().sync());
+        return slide() + 3;
+    }
+
+    private void run(int seconds, IntUnaryOperator count) {
+        run(seconds, count, Integer.MAX_VALUE);
+    }
+
+    /** Ends 300 ms into a second. */
+    private void run(int seconds, IntUnaryOperator count, int homes) {
+        for (int second = 0; second < seconds; second++) {
+            ReadingBatch batch = readings(slide(), 0, count.applyAsInt(second), homes);
+            assertThat(stream.send(batch)).isEqualTo(Verdicts.allSaved(batch.size()));
+            stream.host.simulation().runFor(1_300 - stream.clockMs() % 1000);
+        }
+    }
+
+    private void assertClosesOnTime() {
+        assertThat(partition().closedThrough()).isEqualTo(PLUGS.closedThrough(stream.clockMs()));
+        assertThat(partition().hold()).isNull();
+    }
+
+    private Partition partition() {
+        return stream.partitions.getFirst();
+    }
+
+    private long slide() {
+        return StreamSchema.slideOf(stream.clockMs());
+    }
+
+    private static ReadingBatch readings(long slide, int fromPlug, int toPlug) {
+        return readings(slide, fromPlug, toPlug, Integer.MAX_VALUE);
+    }
+
+    private static ReadingBatch readings(long slide, int fromPlug, int toPlug, int homes) {
+        return TestStream.plugs(IntStream.range(fromPlug, toPlug)
+                .mapToObj(plug -> new long[] {slide * 1000 - 1 - plug % 3, plug % homes, plug, slide * plug % 99_991})
+                .toArray(long[][]::new));
+    }
+}

@@ -1,0 +1,66 @@
+package io.surety.simulation.checks;
+
+import io.surety.protocol.Outage;
+import io.surety.protocol.Verdict;
+import io.surety.reference.Reading;
+import io.surety.simulation.history.Attempt;
+import io.surety.simulation.history.History;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** Within its stream's {@code outage.lateness}, no reading is late for a second that ends up plainly short. */
+final class ShortSecondsAreHeld {
+    private static final Check CHECK = new Check(ShortSecondsAreHeld.class);
+
+    private record Place(long slide, int partition) {}
+
+    private ShortSecondsAreHeld() {}
+
+    static void check(History history, Set<Reading> counted) {
+        Outage outage = history.setup.stream().outage();
+        Map<Place, Attempt> refused = new HashMap<>();
+        for (Attempt attempt : outage == null ? List.<Attempt>of() : history.attempts) {
+            if (attempt.verdict() == Verdict.LATE
+                    && attempt.latestClockMs() < attempt.slide() * 1000 + outage.latenessMs()) {
+                refused.put(placeOf(history, attempt.reading(), attempt.slide()), attempt);
+            }
+        }
+        long first = history.firstResults.getOrDefault(history.setup.ledger().name(), Long.MAX_VALUE);
+        refused.forEach((place, attempt) -> {
+            Map<Long, Long> bySlide = new HashMap<>();
+            counted.stream()
+                    .filter(reading -> placeOf(history, reading, place.slide).equals(place))
+                    .forEach(reading -> bySlide.merge(reading.second() + 1, 1L, Long::sum));
+            long[] before = LongStream.range(Math.max(first, place.slide - 60), place.slide)
+                    .map(slide -> bySlide.getOrDefault(slide, 0L))
+                    .toArray();
+            long count = bySlide.getOrDefault(place.slide, 0L);
+            CHECK.require(
+                    before.length < 10 || count >= leastByChance(before, outage),
+                    "%s closed with %s readings after %s, and refused %s",
+                    place,
+                    count,
+                    Arrays.toString(before),
+                    attempt);
+        });
+    }
+
+    /** Allows a little more for chance than a partition does. */
+    private static double leastByChance(long[] counts, Outage outage) {
+        long median = Arrays.stream(counts).sorted().toArray()[(counts.length - 1) / 2];
+        double variance = IntStream.range(1, counts.length)
+                .mapToDouble(index -> Math.pow((double) Math.max(0, counts[index - 1] - counts[index]), 2))
+                .average()
+                .orElseThrow();
+        return outage.below() * (double) median - Math.max(3 * Math.sqrt((double) median), 11 * Math.sqrt(variance));
+    }
+
+    private static Place placeOf(History history, Reading reading, long slide) {
+        return new Place(slide, history.layout.partitionOf((Long) reading.key().getFirst(), slide));
+    }
+}

@@ -1,0 +1,144 @@
+package io.surety.storage.block;
+
+import io.surety.protocol.Verdict;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.PackedLongs;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Readings of a slide that stays open for long, at about a sixth of the size. They are in pages by key id, and a key's
+ * readings keep their order, so the slide's block is the same however they were packed.
+ */
+final class PackedRows {
+    static final int PAGE_ROWS = 512;
+
+    /** A page's record, its array's header and its place in the list. */
+    private static final int PAGE_OVERHEAD_BYTES = 56;
+
+    /** The bytes are {@link PackedLongs} of key ids, of milliseconds and of each column. */
+    record Page(int rows, int firstId, int lastId, byte[] bytes) {
+        /** Into the rows from {@code at} on. */
+        void decode(int[] stamps, long[][] columns, int at) {
+            ByteReader in = new ByteReader(bytes);
+            long[] ids = new long[rows];
+            long[] milliseconds = new long[rows];
+            PackedLongs.read(in, ids, 0, rows);
+            PackedLongs.read(in, milliseconds, 0, rows);
+            for (int row = 0; row < rows; row++) {
+                stamps[at + row] = (int) (ids[row] << SlideReadings.MILLISECOND_BITS | milliseconds[row]);
+            }
+            for (long[] column : columns) {
+                PackedLongs.read(in, column, at, rows);
+            }
+        }
+    }
+
+    private final List<Page> pages = new ArrayList<>();
+
+    /** A bit for each key id that has a reading here. */
+    private long[] keys = {};
+
+    private int rows;
+    private long pageBytes;
+
+    int rows() {
+        return rows;
+    }
+
+    /** The same at every replica. */
+    long heapBytes() {
+        return pageBytes + (long) keys.length * Long.BYTES;
+    }
+
+    void addAll(int[] stamps, long[][] columns, int size) {
+        long[] order = new long[size];
+        Arrays.setAll(order, row -> (long) (stamps[row] >>> SlideReadings.MILLISECOND_BITS) << Integer.SIZE | row);
+        Arrays.sort(order);
+        int words = idOf(order[size - 1]) / Long.SIZE + 1;
+        keys = words > keys.length ? Arrays.copyOf(keys, words) : keys;
+        long[] field = new long[Math.min(size, PAGE_ROWS)];
+        ByteWriter out = new ByteWriter();
+        for (int from = 0; from < size; from += PAGE_ROWS) {
+            int count = Math.min(PAGE_ROWS, size - from);
+            out.resize(0);
+            for (int i = 0; i < count; i++) {
+                int id = idOf(order[from + i]);
+                keys[id / Long.SIZE] |= 1L << id;
+                field[i] = id;
+            }
+            PackedLongs.write(out, field, 0, count);
+            for (int i = 0; i < count; i++) {
+                field[i] = stamps[(int) order[from + i]] & SlideReadings.MILLISECOND_MASK;
+            }
+            PackedLongs.write(out, field, 0, count);
+            for (long[] column : columns) {
+                for (int i = 0; i < count; i++) {
+                    field[i] = column[(int) order[from + i]];
+                }
+                PackedLongs.write(out, field, 0, count);
+            }
+            add(new Page(count, idOf(order[from]), idOf(order[from + count - 1]), out.toBytes()));
+        }
+    }
+
+    /** Into the first {@link #rows} rows. */
+    void decode(int[] stamps, long[][] columns) {
+        int at = 0;
+        for (Page page : pages) {
+            page.decode(stamps, columns, at);
+            at += page.rows;
+        }
+    }
+
+    /** Asks the pages that may have a key's readings, newest first, until one has a verdict. */
+    @Nullable
+    Verdict search(int keyId, Function<Page, @Nullable Verdict> ask) {
+        if (keyId / Long.SIZE >= keys.length || (keys[keyId / Long.SIZE] & 1L << keyId) == 0) {
+            return null;
+        }
+        Verdict verdict = null;
+        for (int index = pages.size() - 1; index >= 0 && verdict == null; index--) {
+            Page page = pages.get(index);
+            if (page.firstId <= keyId && keyId <= page.lastId) {
+                verdict = ask.apply(page);
+            }
+        }
+        return verdict;
+    }
+
+    void write(ByteWriter out) {
+        PackedLongs.write(out.putVarint(keys.length), keys, 0, keys.length);
+        out.putVarint(pages.size());
+        pages.forEach(page -> out.putVarint(page.rows)
+                .putVarint(page.firstId)
+                .putVarint(page.lastId)
+                .putBytes(page.bytes));
+    }
+
+    void restore(ByteReader in) {
+        keys = new long[PackedLongs.readCount(in)];
+        PackedLongs.read(in, keys, 0, keys.length);
+        for (int left = in.getCount(in.remaining()); left > 0; left--) {
+            add(new Page(
+                    in.getCount(PAGE_ROWS),
+                    in.getCount(HashKeyTable.MAX_KEYS),
+                    in.getCount(HashKeyTable.MAX_KEYS),
+                    in.getBytes()));
+        }
+    }
+
+    private void add(Page page) {
+        pages.add(page);
+        rows += page.rows;
+        pageBytes += PAGE_OVERHEAD_BYTES + page.bytes.length;
+    }
+
+    private static int idOf(long ordered) {
+        return (int) (ordered >>> Integer.SIZE);
+    }
+}
