@@ -26,6 +26,7 @@ import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Formation;
 import io.surety.cluster.net.Links;
 import io.surety.cluster.net.Messenger;
+import io.surety.cluster.results.Gathers;
 import io.surety.cluster.root.Roots;
 import io.surety.cluster.tree.CombiningTree;
 import io.surety.platform.Loop;
@@ -77,6 +78,7 @@ final class Member {
         control.onChange(() -> refusals.setStreams(
                 control.map().streams().stream().collect(Collectors.toMap(StreamEntry::id, StreamEntry::name))));
         control.onChange(this::followController);
+        Gathers.host(services);
         links.consensus().onWanted(this::answerFor);
         placeControlReplica();
         control.start(address);

@@ -15,13 +15,21 @@ import java.util.TreeSet;
  * Keeps a {@link TaskGather} on every control node, for each task that needs one. The root takes the first answer, so a
  * new controller has nothing to load. Used on the main loop.
  */
-final class Gathers {
+public final class Gathers {
     private final NodeServices services;
     private final Map<Long, TaskGather> gathers = new TreeMap<>();
     private int started;
 
-    Gathers(NodeServices services) {
+    private Gathers(NodeServices services) {
         this.services = services;
+    }
+
+    /** Called on the main loop. */
+    public static void host(NodeServices services) {
+        new Gathers(services).listen();
+    }
+
+    private void listen() {
         services.control().onChange(this::update);
         services.links().rpc().serve(GatherCalls.GATHER, request -> {
             TaskGather gather = gathers.get(request.taskId());

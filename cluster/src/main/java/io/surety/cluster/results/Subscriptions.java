@@ -40,7 +40,7 @@ public final class Subscriptions {
     public Subscriptions(NodeServices services) {
         this.services = services;
         this.loop = services.links().platform().mainLoop();
-        var _ = new Gathers(services);
+
         Peers peers = services.links().peers();
         peers.onCutOffChange(() -> {
             if (peers.cutOff()) {
