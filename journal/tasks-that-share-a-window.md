@@ -21,7 +21,8 @@ slowed to 30 ms, the sum's next result came 3.5 s after its close. Totals and tr
 so that a median that outgrows the heap stops alone. The next three sums then came 0.9 to 1.4 s after their close.
 
 Our first version of the test passed on the old code, because the simulation's cost for heavy tasks does not apply to range owners. With
-the cost for all tasks, the new code missed a ceiling 1 s after the close too, so the test allows 2 s.
+the cost for all tasks, the new code missed a ceiling 1 s after the close too, so the test allows 2 s. That cost also overloads the cluster by itself
+within ten seconds, so it lasts only as long as the load.
 
 ## Rows larger than a message
 
