@@ -96,7 +96,8 @@ final class FakeGateway implements Gateway {
 
             @Override
             public List<Stream> streams() {
-                return List.of(new Stream(7, new StreamDefinition("readings", SCHEMA, true, 0, false, 0, mappings)));
+                return List.of(
+                        new Stream(7, new StreamDefinition("readings", SCHEMA, true, 0, false, 0, mappings, null)));
             }
 
             @Override
