@@ -184,7 +184,9 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
     }
 
     private long blocksNeededAfter() {
-        return finished() ? Long.MAX_VALUE : task.resultThrough(run.position) - windowSeconds;
+        // The first result follows no other, and the blocks of the window before it may be gone.
+        long result = Math.max(task.resultThrough(run.position), task.resultAfter(start));
+        return finished() ? Long.MAX_VALUE : result - windowSeconds;
     }
 
     @Override
