@@ -6,7 +6,7 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
-/** A stream's {@code lateness}, {@code ahead}, {@code remember} and {@code outage}. */
+/** The parts of a stream's definition that say when a reading is too late or too early. */
 public record Timing(
         long latenessMs,
         long aheadMs,

@@ -7,7 +7,6 @@ import io.surety.simulation.history.Attempt;
 import io.surety.simulation.history.History;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -23,8 +22,11 @@ final class ShortSecondsAreHeld {
 
     static void check(History history, Set<Reading> counted) {
         Outage outage = history.setup.stream().outage();
+        if (outage == null) {
+            return;
+        }
         Map<Place, Attempt> refused = new HashMap<>();
-        for (Attempt attempt : outage == null ? List.<Attempt>of() : history.attempts) {
+        for (Attempt attempt : history.attempts) {
             if (attempt.verdict() == Verdict.LATE
                     && attempt.latestClockMs() < attempt.slide() * 1000 + outage.latenessMs()) {
                 refused.put(placeOf(history, attempt.reading(), attempt.slide()), attempt);

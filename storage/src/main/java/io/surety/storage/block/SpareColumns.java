@@ -4,7 +4,6 @@ import io.surety.storage.HeapSize;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.function.Function;
 
 /**
@@ -25,7 +24,7 @@ final class SpareColumns {
     private final Deque<Columns> kept = new ArrayDeque<>();
     private int expectedRows;
     private int closesSinceEmpty;
-    private final Map<PackedRows.Page, SlideReadings> pages = new IdentityHashMap<>();
+    private final IdentityHashMap<PackedRows.Page, SlideReadings> pages = new IdentityHashMap<>();
 
     /** A little more than the last closed slide held. */
     int expectedRows() {
