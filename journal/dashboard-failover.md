@@ -1,0 +1,35 @@
+# A dashboard that outlives its node
+
+## The problem
+
+The page is served by the node that it watches. When that node was paused, the page stayed green for the 12 s of its request's time-out. When it died, the page said to open another
+node's, and named none. On a secured cluster the browser's own password prompt came back for a wrong token, with no reason.
+
+## Freshness
+
+Waiting for a request to fail is the wrong test, since it ties what is shown to a time-out. Each status now starts a 2.5 s timer, and the page turns grey when one runs out.
+The panels of a task work alike: each remembers which choice it was fetched for, is emptied when the choice changes, and drops a reply for an earlier one.
+
+## Moving
+
+| option | why not, or why |
+| --- | --- |
+| Stay, and call another node | Every node would have to accept its peers' origins, under any name that a user reaches them by. That opens the guard that keeps other sites' pages out. A reload would still fail. |
+| Go to another node without asking | If that one is down too, the browser's error page ends the script. |
+| Ask with an opaque `fetch` | `connect-src` would have to allow any address, or the page, which needs no token, would list the nodes. An opaque reply from a proxy's error page looks like success. |
+| Load the other node's icon, then go | Chosen. It widens only `img-src`, and an image that decodes came from a node. |
+
+None but the last was built. It shows that a node answers, not that it serves; the page there says which.
+
+A tab's storage belongs to one origin, so the token has to travel. It goes after the `#`, which is never sent, and the new page removes it at once. It goes only to an address from the status, and never
+from https to http. `window.name` would keep it out of the browser's history, but if the move failed the next site in that tab could read it.
+
+The page marks its calls with `X-Requested-With`, and a node then leaves out its Basic challenge. `credentials: "omit"` would also have stopped the prompt, but would drop the cookies of a proxy in front.
+
+## What the tests caught
+
+The move worked when a node was killed, and not when it was paused. I had told a node's own errors from network failures by whether they had a `code`.
+A time-out's `DOMException` has one too: 23.
+
+No test caught the next one; a screenshot did. Numbers stayed as text, to keep their digits, whenever JavaScript would print them differently from the node.
+Java writes a small double with an exponent, so a bound showed as `4.663551401869159E-4`. The two are now compared by value.
