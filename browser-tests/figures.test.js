@@ -66,6 +66,16 @@ test("a row has all its digits", async () => {
   assert.deepEqual(await page.locator("#top td:nth-child(2)").allTextContents(), ["123456789012345.678", "1234567.891", "1100404"]);
 });
 
+test("a small bound is rounded up, though the node writes it with an exponent", async () => {
+  await page.route("**/v1/status?", async (route) => {
+    const status = await (await route.fetch()).text();
+    await route.fulfill({ body: status.replaceAll('"max_rank_error":0.0,', '"max_rank_error":4.613551401869159E-4,') });
+  });
+  await page.goto(cluster.url);
+  await rowOf("fleet").filter({ hasText: "rank error ≤ 0.00047" }).waitFor();
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
 test("a timestamp in a row is a time, in the reader's zone", async () => {
   await page.goto(`${cluster.url}/#task=homes`);
   await see("#top", "3 of 3 rows");

@@ -1,5 +1,6 @@
 // The node's HTTP calls.
 
+import { number } from "./format.js";
 import { token } from "./session.js";
 
 const PATIENCE_MS = 12_000;
@@ -8,9 +9,8 @@ const DIGITS_OF_A_NUMBER = 15;
 
 /** Keys use all 64 bits and decimals 18 digits, which a JavaScript number would round. Those stay as text. */
 function keepDigits(_, value, context) {
-  return typeof value === "number" && context?.source.length > DIGITS_OF_A_NUMBER && context.source !== String(value)
-    ? context.source
-    : value;
+  const long = typeof value === "number" && context?.source.length > DIGITS_OF_A_NUMBER;
+  return long && number(context.source) !== number(value) ? context.source : value;
 }
 
 /** A failure that the node explained has its code as `error`. */
