@@ -1,6 +1,5 @@
 package io.surety.cluster.root;
 
-import io.surety.cluster.catalog.GlobalWindow;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.control.ControlMachine;
@@ -59,10 +58,6 @@ final class TaskRoot {
                 rows,
                 new Alarm(clock, control.loop(), this::advance),
                 new Causes(services.links(), control));
-    }
-
-    boolean uses(GlobalWindow window) {
-        return windows.series().containsKey(window);
     }
 
     long globalsThrough() {
