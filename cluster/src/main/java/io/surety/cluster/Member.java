@@ -138,7 +138,7 @@ final class Member {
         }
         parts.addAll(replicas.health().waitingFor());
         return Async.all(loop, parts)
-                .thenApply(all -> all.stream().flatMap(List::stream).toList());
+                .thenApply(all -> all.stream().flatMap(List::stream).distinct().toList());
     }
 
     private void followController() {

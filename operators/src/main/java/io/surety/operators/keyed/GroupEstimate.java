@@ -1,5 +1,6 @@
 package io.surety.operators.keyed;
 
+import io.surety.operators.rows.ProjectionCheck;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.StreamSchema;
 import io.surety.query.plan.Expression;
@@ -49,6 +50,10 @@ public record GroupEstimate(long bytesPerGroup, long quantileMeasures, long dist
         for (KeyedPlan.Feed feed : keyed.feeds()) {
             bytes += feed.window() == windowIndex ? bytesOf(feed, width, text) : 0;
         }
+        if (ProjectionCheck.stagesOf(plan).stream()
+                .anyMatch(stage -> stage instanceof Stage.Select select && keepsInput(select))) {
+            bytes += objectBytes(width, text);
+        }
         return new GroupEstimate(bytes, quantiles, measures(window, WindowAggregate.Kind.COUNT_DISTINCT));
     }
 
@@ -77,9 +82,7 @@ public record GroupEstimate(long bytesPerGroup, long quantileMeasures, long dist
         for (Stage stage : feed.stages()) {
             switch (stage) {
                 case Stage.Select select -> {
-                    boolean keepsInput = select.columns().stream().anyMatch(Expression::readsSlide)
-                            || (select.filter() != null && select.filter().readsSlide());
-                    bytes += keepsInput ? objectBytes(width, text) : 0;
+                    bytes += keepsInput(select) ? objectBytes(width, text) : 0;
                     width = select.columns().size();
                 }
                 case Stage.Top _ -> {
@@ -93,6 +96,11 @@ public record GroupEstimate(long bytesPerGroup, long quantileMeasures, long dist
             }
         }
         return bytes + slotBytes(width, text) + INDEX_BYTES + objectBytes(width, text);
+    }
+
+    private static boolean keepsInput(Stage.Select select) {
+        return select.columns().stream().anyMatch(Expression::readsSlide)
+                || (select.filter() != null && select.filter().readsSlide());
     }
 
     private static long slotBytes(int width, boolean text) {

@@ -23,11 +23,11 @@ import java.util.stream.Stream;
  * Readers compute a result's columns, and each only for the rows that it reads. So that a failure there is known to all,
  * every partition tries the same stages on its own rows, unless they cannot fail.
  */
-final class ProjectionCheck {
+public final class ProjectionCheck {
     private ProjectionCheck() {}
 
     /** The reader's stages that a partition must try; often none. */
-    static List<Stage> stagesOf(QueryPlan plan) {
+    public static List<Stage> stagesOf(QueryPlan plan) {
         if (!plan.rowsStandAlone()) {
             return List.of();
         }
