@@ -264,6 +264,8 @@ class SmallHeapTest {
     }
 
     private void restartAll(IntToLongFunction heapBytesOfNode) {
+        // Between two live sends. One that died with its node would never learn its verdicts, and nor would the model.
+        live.simulation.runFor(Math.floorMod(900 - live.simulation.nowMs(), 1000));
         for (int node = 0; node < live.cluster.size(); node++) {
             live.cluster.machine(node).kill();
             live.cluster.machine(node).setHeapBytes(heapBytesOfNode.applyAsLong(node));
