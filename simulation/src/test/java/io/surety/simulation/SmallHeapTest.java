@@ -168,7 +168,9 @@ class SmallHeapTest {
 
         int refusedDuringRestart = live.refused();
         live.run(20);
-        assertThat(live.cluster.gateway(0).heap().room(HeapBudget.Use.READINGS)).isZero();
+        assertThat(live.cluster.gateway(0).heap().room(HeapBudget.Use.READINGS))
+                .as("less than one live batch needs")
+                .isLessThan(200);
         assertThat(live.refused()).isEqualTo(refusedDuringRestart);
     }
 

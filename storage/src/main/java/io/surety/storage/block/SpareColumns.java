@@ -57,8 +57,9 @@ final class SpareColumns {
 
     long heapBytes() {
         return kept.stream()
-                .mapToLong(spare -> HeapSize.of(spare.stamps) + HeapSize.of(spare.values))
-                .sum();
+                        .mapToLong(spare -> HeapSize.of(spare.stamps) + HeapSize.of(spare.values))
+                        .sum()
+                + pages.values().stream().mapToLong(SlideReadings::heapBytes).sum();
     }
 
     void clear() {
