@@ -2,7 +2,6 @@ package io.surety.system;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
-import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noMethods;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,12 +10,14 @@ import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
-import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Which module may use which, and what keeps the core deterministic. */
@@ -124,12 +126,22 @@ class ArchitectureTest {
     void theCoreReachesTheWorldOnlyThroughThePlatform() {
         noForbiddenTypes(IN_CORE).check(CLASSES);
         noForbiddenCalls(IN_CORE).check(CLASSES);
-        noMethods()
-                .that()
-                .areDeclaredInClassesThat(IN_CORE)
-                .should()
-                .haveModifier(JavaModifier.SYNCHRONIZED)
-                .check(CLASSES);
+    }
+
+    /** The heap is the one thing that all loops share, and they must know at once whether they may take more of it. */
+    @Test
+    void onlyTheHeapsBudgetTakesLocksInTheCore() throws IOException {
+        List<String> locking = new ArrayList<>();
+        for (String module : CORE) {
+            try (Stream<Path> files = Files.walk(Path.of("..", module, "src/main/java"))) {
+                for (Path file : files.filter(Files::isRegularFile).toList()) {
+                    if (Files.readString(file).contains("synchronized")) {
+                        locking.add(file.getFileName().toString());
+                    }
+                }
+            }
+        }
+        assertThat(locking).containsExactly("HeapBudget.java", "OperatorHeap.java");
     }
 
     @Test

@@ -8,6 +8,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
  * What one node has refused to save since it started, by stream and reason. Names come from the catalog and reasons
@@ -44,18 +46,19 @@ public final class Refusals {
     /** How many there have been of a kind, and the detail of the newest, on one line. */
     public record Count(Kind kind, long count, String detail) {}
 
-    private final SortedMap<Kind, Count> counts = new TreeMap<>();
-    private SortedMap<Long, String> streams = new TreeMap<>(Map.of(NO_STREAM, ""));
+    private final ConcurrentMap<Kind, Count> counts = new ConcurrentSkipListMap<>();
+    private volatile SortedMap<Long, String> streams = new TreeMap<>(Map.of(NO_STREAM, ""));
 
     /** Takes the catalog's stream names, by id, and forgets the counts of deleted streams. */
-    public synchronized void setStreams(Map<Long, String> names) {
-        streams = new TreeMap<>(names);
-        streams.put(NO_STREAM, "");
+    public void setStreams(Map<Long, String> names) {
+        SortedMap<Long, String> known = new TreeMap<>(names);
+        known.put(NO_STREAM, "");
+        streams = known;
         counts.keySet().removeIf(kind -> !streams.containsKey(kind.streamId));
     }
 
     /** Names by id, {@link #NO_STREAM} among them. */
-    public synchronized SortedMap<Long, String> streams() {
+    public SortedMap<Long, String> streams() {
         return new TreeMap<>(streams);
     }
 
@@ -74,7 +77,7 @@ public final class Refusals {
     }
 
     /** Counts a request or message that failed whole. The name is the sender's own, and may be any text. */
-    public synchronized void countRequest(String stream, SuretyException failure) {
+    public void countRequest(String stream, SuretyException failure) {
         countRequest(
                 streams.entrySet().stream()
                         .filter(known -> known.getValue().equals(stream))
@@ -88,15 +91,19 @@ public final class Refusals {
         add(streamId, Unit.REQUESTS, failure.code().wireName(), 1, failure.detail());
     }
 
-    public synchronized List<Count> counts() {
-        return List.copyOf(counts.values());
+    public List<Count> counts() {
+        // A count may be added just as its stream is deleted.
+        return counts.values().stream()
+                .filter(count -> streams.containsKey(count.kind.streamId))
+                .toList();
     }
 
-    private synchronized void add(long streamId, Unit unit, String reason, long count, String detail) {
+    private void add(long streamId, Unit unit, String reason, long count, String detail) {
         Kind kind = new Kind(streams.containsKey(streamId) ? streamId : NO_STREAM, unit, reason);
-        Count before = counts.get(kind);
-        counts.put(
-                kind, new Count(kind, count + (before == null ? 0 : before.count), oneLine(detail, MAX_DETAIL_CHARS)));
+        counts.merge(
+                kind,
+                new Count(kind, count, oneLine(detail, MAX_DETAIL_CHARS)),
+                (before, added) -> new Count(kind, before.count + added.count, added.detail));
     }
 
     /** A detail may quote a sender, who must not be able to forge a line of the log or steer a terminal. */

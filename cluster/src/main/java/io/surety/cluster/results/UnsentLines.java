@@ -5,10 +5,10 @@ import io.surety.platform.HeapBudget;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
 import io.surety.protocol.bytes.ByteWriter;
+import it.unimi.dsi.fastutil.objects.Reference2IntOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,7 +25,9 @@ final class UnsentLines {
 
     private final Clock clock;
     private final HeapBudget.Claim claim;
-    private final IdentityHashMap<byte[], Integer> holders = new IdentityHashMap<>();
+    /** Never iterated, since its order would differ between runs of a simulation. */
+    private final Reference2IntOpenHashMap<byte[]> holders = new Reference2IntOpenHashMap<>();
+
     private final Set<Queue> queues = new LinkedHashSet<>();
     private long bytes;
 
@@ -52,11 +54,14 @@ final class UnsentLines {
     }
 
     private void hold(byte[] line) {
-        bytes += holders.merge(line, 1, Integer::sum) == 1 ? line.length : 0;
+        bytes += holders.addTo(line, 1) == 0 ? line.length : 0;
     }
 
     private void release(byte[] line) {
-        bytes -= holders.compute(line, (_, count) -> count == 1 ? null : count - 1) == null ? line.length : 0;
+        if (holders.addTo(line, -1) == 1) {
+            holders.removeInt(line);
+            bytes -= line.length;
+        }
     }
 
     /** One subscriber's lines. */
