@@ -154,7 +154,24 @@ class DevicesTest {
     }
 
     @Test
-    void andThroughTheBridge(@TempDir Path dir) throws Exception {
+    void aMessageGoesToEveryStreamThatTakesIt() throws Exception {
+        String tasmota = Files.readString(EXAMPLES.resolve("tasmota.yaml"))
+                .replace("tele/", "both/")
+                .replace("lateness: 10s", "lateness: 2s\n    partitions: 1");
+        site.api().apply(tasmota.replace("tasmota", "volts").replace("ENERGY/Power", "ENERGY/Voltage"), false);
+        site.api().apply(tasmota.replace("tasmota", "watts"), false);
+        Instant now = Instant.now();
+        try (MqttClient client = connect(mqttPort(1), "both")) {
+            publish(client, 1, "both/a/SENSOR", "{\"Time\":\"" + now + "\",\"ENERGY\":{\"Power\":41,\"Voltage\":230}}");
+            client.disconnect();
+        }
+        String query = "/results?limit=1&from=" + (now.getEpochSecond() + 1);
+        assertThat(site.api().get("/v1/tasks/volts_power" + query)).contains("[[\"a\",0,230");
+        assertThat(site.api().get("/v1/tasks/watts_power" + query)).contains("[[\"a\",0,41");
+    }
+
+    @Test
+    void eachKindOfDeviceIsCountedThroughTheBridge(@TempDir Path dir) throws Exception {
         assumeTrue(find("mosquitto").isPresent(), "Mosquitto's broker is not installed");
         int port = mqttPort(0) + 1;
         String bridge = Files.readString(EXAMPLES.resolve("mosquitto-bridge.conf"))
