@@ -5,12 +5,13 @@ import io.surety.platform.HeapBudget;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
 import io.surety.protocol.bytes.ByteWriter;
-import it.unimi.dsi.fastutil.objects.Reference2IntOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +26,8 @@ final class UnsentLines {
 
     private final Clock clock;
     private final HeapBudget.Claim claim;
-    /** Never iterated, since its order would differ between runs of a simulation. */
-    private final Reference2IntOpenHashMap<byte[]> holders = new Reference2IntOpenHashMap<>();
+    /** By identity. It is never iterated, since its order would differ between runs of a simulation. */
+    private final Map<Object, Integer> holders = new HashMap<>();
 
     private final Set<Queue> queues = new LinkedHashSet<>();
     private long bytes;
@@ -54,14 +55,11 @@ final class UnsentLines {
     }
 
     private void hold(byte[] line) {
-        bytes += holders.addTo(line, 1) == 0 ? line.length : 0;
+        bytes += holders.merge(line, 1, Integer::sum) == 1 ? line.length : 0;
     }
 
     private void release(byte[] line) {
-        if (holders.addTo(line, -1) == 1) {
-            holders.removeInt(line);
-            bytes -= line.length;
-        }
+        bytes -= holders.compute(line, (_, count) -> count == 1 ? null : count - 1) == null ? line.length : 0;
     }
 
     /** One subscriber's lines. */
