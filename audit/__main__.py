@@ -32,6 +32,8 @@ def contracts(options: argparse.Namespace) -> list[Report]:
         plans.append(replace(_plan(options, "overload", seed, []), size=3, wide=False, bulk_plugs=0))
         plans.append(replace(_plan(options, "scaling", seed, upgrade.KINDS), size=5, wide=True))
         plans.append(replace(_plan(options, "growth", seed, []), size=3, wide=False, bulk_plugs=0))
+        plans.append(replace(_plan(options, "catalog", seed, []), size=5, wide=False, bulk_plugs=0))
+        plans.append(replace(_plan(options, "steady", seed, []), size=5, wide=False, bulk_plugs=0))
     return _play(options, [plan for plan in plans if plan.script in options.script])
 
 
@@ -62,7 +64,7 @@ def _play(options: argparse.Namespace, plans: list[Plan]) -> list[Report]:
     if reason := why_unavailable():
         print(f"Skipping the fault suite: {reason}.\n0 passed, 0 failed, 1 skipped")
         sys.exit(0)
-    _need_paho_if(any(plan.wide for plan in plans))
+    _need_paho_if(any(plan.wide or plan.script == "catalog" for plan in plans))
     print(f"seeds {plans[0].seed} to {plans[-1].seed}, with records and logs in {options.out}", flush=True)
     return run_all(plans, options.parallel, options.clock_error)
 
@@ -119,8 +121,8 @@ def parser() -> argparse.ArgumentParser:
     command.add_argument("--without", nargs="+", choices=KINDS, metavar="KIND", default=[])
     command.set_defaults(action=faults)
 
-    command = commands.add_parser("contracts", parents=[local], help="overload, skew and resize clusters here")
-    scripts = ["overload", "scaling", "growth"]
+    command = commands.add_parser("contracts", parents=[local], help="overload, skew, change and resize clusters here")
+    scripts = ["overload", "scaling", "growth", "catalog", "steady"]
     command.add_argument("--script", nargs="+", choices=scripts, default=scripts, help="default: all")
     command.set_defaults(action=contracts, size=None, wide=False)
 

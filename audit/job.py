@@ -12,6 +12,7 @@ BULK = "readings"  # The stream that `surety generate` sends to.
 FLOOD = "flood"
 REPLAY = "replay"  # Under a manual clock.
 SWARM = "swarm"  # Its plugs multiply until its tasks no longer fit.
+BRIEF = "brief"  # Its task's `retain` is shorter than an outage.
 
 LATENESS_S = 2
 AHEAD_S = 10
@@ -20,6 +21,7 @@ HOMES = 300
 PLUG_WINDOW_S = 6
 # The named stream's `remember` and its tasks' `retain`. Within a run, keys are freed and split partitions deleted.
 NAMED_MEMORY_S = 120
+BRIEF_RETAIN_S = 25
 # With fewer, one partition's slide would keep a worker from ingest for most of the lateness.
 SWARM_PARTITIONS = 24
 
@@ -83,7 +85,7 @@ class Task:
         return contract
 
     def retain(self) -> str:
-        return f"{NAMED_MEMORY_S}s" if self.stream == NAMED else "24h"
+        return {NAMED: f"{NAMED_MEMORY_S}s", BRIEF: f"{BRIEF_RETAIN_S}s"}.get(self.stream, "24h")
 
     def _hop(self, seconds: int) -> str:
         slide = f"INTERVAL '{self.slide_s}' SECOND"
@@ -136,7 +138,16 @@ SWARM_TASKS = {
 REPLAY_TASKS = {
     f"replayed_{shape}": Task(f"replayed_{shape}", REPLAY, shape, 4) for shape in ("home_stats", "spread_while_on")
 }
-KNOWN_TASKS = STANDING_TASKS | SWARM_TASKS
+# Nothing leaves these windows in a run, so a new replica needs all that was ever saved.
+HISTORY_TASKS = {
+    task.name: task
+    for task in [
+        Task("median_hour", CHECKED, "median", 3600),
+        Task("home_stats_hour", CHECKED, "home_stats", 3600, slide_s=10),
+        Task("typical_plug_hour", CHECKED, "typical_plug", 3600, slide_s=10),
+    ]
+}
+KNOWN_TASKS = STANDING_TASKS | SWARM_TASKS | HISTORY_TASKS
 SHARES = {"outliers": 2, "outliers_lenient": 5, "site_quantiles": 3}
 
 _PLUGS: dict[str, object] = {
@@ -157,11 +168,13 @@ _SITES: dict[str, object] = {
 # With no `max_rate`, only a held median can be approximate.
 _SWARM = _PLUGS | {"remember": "1h", "partitions": SWARM_PARTITIONS}
 STREAMS = {CHECKED: _CHECKED, BULK: _PLUGS, FLOOD: _PLUGS, NAMED: _CHECKED | _SITES, SWARM: _SWARM}
+PROBED_STREAM = _PLUGS | {"ahead": "2s", "partitions": 5}
 REPLAY_STREAMS = {REPLAY: _PLUGS | {"clock": "manual", "partitions": 3}}
 
 
-def manifest(wide: bool, swarm: bool) -> bytes:
-    tasks = ((STANDING_TASKS if wide else TASKS) | (SWARM_TASKS if swarm else {})).values()
+def manifest(wide: bool, swarm: bool, history: bool) -> bytes:
+    further = (SWARM_TASKS if swarm else {}) | (HISTORY_TASKS if history else {})
+    tasks = ((STANDING_TASKS if wide else TASKS) | further).values()
     return manifest_of({task.stream: STREAMS[task.stream] for task in tasks}, tasks)
 
 

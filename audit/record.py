@@ -55,6 +55,71 @@ class Publish(Send):
     version: int = 5
     code: int = 0
     out_of_order: bool = False
+    digest: str = ""  # Empty if an older build may have taken it.
+
+
+@dataclass
+class Stray(Call):
+    """A message in MQTT 3.1.1 that no stream can read. The status is 200 for a PUBACK."""
+
+    digest: str
+
+
+@dataclass
+class Kept(Call):
+    """A node's list of kept messages, each with a digest in place of its payload."""
+
+
+@dataclass
+class Counters(Call):
+    """A node's metrics of refused readings. Its process was started at `since`."""
+
+    since: float
+
+
+@dataclass
+class Probe(Call):
+    """Readings of one slide that are sent only once, or with no rows, a request for a task's first result."""
+
+    name: str
+    slide: int
+    rows: int
+
+
+@dataclass
+class Ledger(Call):
+    """The count of each second of a probed stream. Whatever was acknowledged from `since` on must be in it."""
+
+    name: str
+    since: float
+    until: int
+
+
+@dataclass
+class Quotient(Call):
+    """One result of the task that divides by zero at one slide."""
+
+    query: str
+    fails: bool
+
+
+@dataclass
+class TaskState:
+    """What a node's status said of that task, after a wait for the right state."""
+
+    url: str
+    right: str
+    state: str
+    cause: str
+
+
+@dataclass
+class Resumed(Call):
+    """Results that were owed through an outage of the whole cluster, which ended at `restarted`."""
+
+    first: int
+    until: int
+    restarted: float
 
 
 @dataclass
@@ -259,6 +324,28 @@ class Deleted(Period):
 
 
 @dataclass
+class Exists(Period):
+    """From one answered change to the first request for the next, a stream or task surely was or was not there."""
+
+    name: str
+    there: bool
+
+
+@dataclass
+class Lowered(Period):
+    """A probed stream was given a `max_rate` that binds. No slide is named if the reply that named it was lost."""
+
+    name: str
+    max_rate: int
+    from_slide: int | None
+
+
+@dataclass
+class Steady(Period):
+    """The load and the nodes stayed the same, and only the machines' speed changed."""
+
+
+@dataclass
 class NewLeader(Period):
     """Between two looks at a node's status, one of the stream's partitions got another leader. Only in upgrades."""
 
@@ -299,11 +386,13 @@ class Exit:
 
 WideEvent = Publish | Order | Excerpt | Owed | Sample | Decision | Split | Applied | Limited | Deleted | Move
 ReplayEvent = Advanced | Replayed
-ScriptEvent = Promised | Eased | Straggler | Placement | NewLeader
+ScriptEvent = Promised | Eased | Straggler | Placement | NewLeader | Steady
+ProbeEvent = Probe | Ledger | Exists | Lowered | Quotient | TaskState | Resumed
+RefusalEvent = Stray | Kept | Counters
 UsualEvent = (
     Batch | Send | Status | Subscription | Span | Generated | Fault | CutOff | Survivable | OldDisk | Recovery | Exit
 )
-Event = UsualEvent | WideEvent | ReplayEvent | ScriptEvent
+Event = UsualEvent | WideEvent | ReplayEvent | ScriptEvent | ProbeEvent | RefusalEvent
 
 
 class Recorder:

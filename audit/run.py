@@ -8,16 +8,17 @@ from pathlib import Path
 
 from audit.faults.stage import Stage, StuckError
 from audit.load.bulk import SURETY
-from audit.load.calls import call
+from audit.load.calls import call, read_whole
 from audit.load.clients import Clients
 from audit.plan import Plan
+from audit.record import Counters
 from audit.rig import network, sandbox
 from audit.rig.node import Node
-from audit.scripts import SCRIPTS, growth
+from audit.scripts import SCRIPTS, growth, steady
 from audit.waiting import CALM_SLIDES, wait_until
 
 # A script's nodes see the same cores on every machine. With more than two, no load that can be checked overloads them.
-CORES = {"overload": 2, "scaling": 4, "growth": 4}
+CORES = {"overload": 2, "scaling": 4, "growth": 4, "catalog": 4, "steady": 2}
 
 
 def run(plan: Plan) -> None:
@@ -32,12 +33,17 @@ def run(plan: Plan) -> None:
     launcher = plan.old_launcher or SURETY
     zones = growth.ZONES if plan.script == "growth" else [""] * plan.size
     nodes = [Node(number, Path(plan.out), java_options, launcher, zone) for number, zone in enumerate(zones, start=1)]
+    if plan.script == "steady":
+        steady.make_uneven(nodes)
     for node in nodes:
         node.start(nodes)
     urls = [node.url for node in nodes]
     wait_until(lambda: all(call(url, "/v1/status", 5).status for url in urls))
     sandbox.shell(launcher, "init", *urls)
-    clients = Clients(urls, Path(plan.out), plan.seed, plan.seconds, plan.bulk_plugs, plan.wide, swarm, launcher)
+    history = plan.script == "steady"
+    clients = Clients(
+        urls, Path(plan.out), plan.seed, plan.seconds, plan.bulk_plugs, plan.wide, swarm, launcher, history
+    )
     stage = Stage(nodes, clients, plan.seed, java_options)
     try:
         if plan.script != "faults":
@@ -49,6 +55,14 @@ def run(plan: Plan) -> None:
         clients.finish(limit_s=5)
     else:
         clients.finish()
+        for node in stage.nodes:
+            clients.recorder.add(_counters(node))
+
+
+def _counters(node: Node) -> Counters:
+    reply = read_whole(node.url, "/metrics")
+    reply.body = "\n".join(line for line in reply.body.split("\n") if line.startswith("surety_refused_readings_total"))
+    return Counters(**vars(reply), since=node.started)
 
 
 def _is_warm(clients: Clients) -> bool:

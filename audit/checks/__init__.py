@@ -4,13 +4,16 @@ from collections.abc import Callable, Iterator
 
 from audit.checks import (
     availability,
+    catalog,
     changes,
     labels,
     mqtt,
     overload,
     paths,
     queries,
+    refusals,
     replay,
+    restarts,
     results,
     stragglers,
     verdicts,
@@ -64,18 +67,14 @@ WIDE_CHECKS: list[Check] = [
     mqtt.both_mqtt_versions_are_served,
     mqtt.mqtt_refusals_are_explicit,
     mqtt.pubacks_come_in_order,
-    queries.every_shape_is_true,
     queries.sampled_bulk_results_are_true,
     queries.shares_give_each_row_once,
     queries.excerpts_match_the_whole,
-    queries.every_owed_result_comes,
     queries.results_stay_for_their_retain,
     replay.manual_clock_decides_every_verdict,
     replay.replayed_results_are_exact,
-    changes.operator_gets_true_answers,
     changes.added_tasks_start_soon,
     changes.tasks_exist_until_deleted,
-    changes.rebalancing_completes,
 ]
 
 
@@ -97,5 +96,23 @@ OVERLOAD_CHECKS: list[Check] = [
 ]
 
 
+# Each judges only what some script or a wide run has added to the record.
+SCRIPT_CHECKS: list[Check] = [
+    queries.every_shape_is_true,
+    queries.every_owed_result_comes,
+    changes.operator_gets_true_answers,
+    changes.rebalancing_completes,
+    changes.steady_load_moves_nothing,
+    catalog.answered_changes_hold_everywhere,
+    catalog.probed_readings_count_once,
+    catalog.max_rate_changes_at_the_named_slide,
+    refusals.refusals_are_counted,
+    refusals.refused_messages_are_kept,
+    restarts.failing_query_fails_for_everyone,
+    restarts.results_outlast_an_outage,
+]
+
+
 def checks_for(evidence: Evidence) -> list[Check]:
-    return CHECKS + (WIDE_CHECKS if evidence.wide else []) + (OVERLOAD_CHECKS if evidence.overloaded else [])
+    further = (WIDE_CHECKS if evidence.wide else []) + (OVERLOAD_CHECKS if evidence.overloaded else [])
+    return CHECKS + SCRIPT_CHECKS + further

@@ -8,7 +8,7 @@ from audit.checks.availability import STOP_WITHIN_S
 from audit.checks.evidence import Evidence
 from audit.job import AHEAD_S
 from audit.load.calls import SEND_AGAIN
-from audit.record import Decision, Deleted, Move, Order, Placement, Split, Subscription
+from audit.record import Decision, Deleted, Move, Order, Placement, Split, Steady, Subscription
 
 
 def operator_gets_true_answers(evidence: Evidence) -> Iterator[str]:
@@ -51,6 +51,13 @@ def tasks_exist_until_deleted(evidence: Evidence) -> Iterator[str]:
 def rebalancing_completes(evidence: Evidence) -> Iterator[str]:
     yield from (str(move) for move in evidence.all(Move) if not move.done)
     yield from (str(split) for split in evidence.all(Split) if split.current < split.wanted)
+
+
+def steady_load_moves_nothing(evidence: Evidence) -> Iterator[str]:
+    for period in evidence.all(Steady):
+        for decision in evidence.all(Decision):
+            if "began to move" in decision.action and period.start < decision.at_ms / 1000 < period.end:
+                yield str(decision)
 
 
 def replicas_span_the_zones(evidence: Evidence) -> Iterator[str]:

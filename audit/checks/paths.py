@@ -3,12 +3,12 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from audit.checks import overload, stragglers
+from audit.checks import overload, refusals, stragglers
 from audit.checks.evidence import Evidence
 from audit.checks.truth import median
 from audit.job import CHECKED, LATENESS_S
 from audit.load.fleet import BURST_MILLIWATTS
-from audit.record import Applied, Decision, Deleted, Fault, Limited, Move, Promised, Reading
+from audit.record import Applied, Decision, Deleted, Fault, Limited, Move, Probe, Promised, Reading, Resumed
 
 DECISIONS = {
     "replica moves": "began to move",
@@ -37,6 +37,10 @@ def reached(evidence: Evidence) -> Counter[str]:
     paths["contracts changed"] = len(evidence.all(Applied)) - len(evidence.guests)
     paths["tasks deleted"] = len(evidence.all(Deleted))
     paths["rates changed"] = len(evidence.all(Limited))
+    paths["probes of what was deleted"] = sum(probe.status == 404 for probe in evidence.all(Probe))
+    paths["probes over a lowered rate"] = sum('"over_rate"' in probe.body for probe in evidence.all(Probe))
+    paths["read after a long outage"] = sum(each.status == 200 for each in evidence.all(Resumed))
+    paths["messages kept"] = len(refusals.owed_messages(evidence))
     paths.update(f"pauses {'unnoticed' if unnoticed else 'noticed'}" for _, unnoticed in stragglers.outcomes(evidence))
     faults = evidence.all(Fault)
     paths["zones lost"] = sum(fault.kind.startswith("zone_") for fault in faults)

@@ -35,12 +35,16 @@ def call(
 
 
 def read_results(url: str, task: str, query: str) -> Call:
+    return read_whole(url, f"/v1/tasks/{task}/results?{query}")
+
+
+def read_whole(url: str, path: str) -> Call:
     """Asks until the node gives a whole answer."""
     replies: list[Call] = []
 
     def answered() -> bool:
-        replies.append(call(url, f"/v1/tasks/{task}/results?{query}", PATIENCE_S))
-        return replies[-1].status not in SEND_AGAIN and '"unavailable"' not in replies[-1].body
+        replies.append(call(url, path, PATIENCE_S))
+        return replies[-1].status not in SEND_AGAIN and '"error":"unavailable"' not in replies[-1].body
 
     wait_until(answered)
     return replies[-1]

@@ -8,6 +8,7 @@ from typing import Any
 
 from audit.job import (
     CHECKED,
+    HISTORY_TASKS,
     LATENESS_S,
     NAMED,
     SHARES,
@@ -23,7 +24,7 @@ from audit.load.calls import SEND_AGAIN, call
 from audit.load.decisions import Decisions
 from audit.load.excerpts import excerpts
 from audit.load.fleet import TICKS_A_SECOND, Fleet, HotFleet, SiteFleet, Swarm
-from audit.load.mqtt import Publisher
+from audit.load.mqtt import Publisher, read_kept
 from audit.load.operator import Operator
 from audit.load.replay import Replayer
 from audit.load.sender import Sender
@@ -47,10 +48,12 @@ class Clients:
         wide: bool,
         swarm: bool = False,
         launcher: str = SURETY,
+        history: bool = False,
     ) -> None:
         self.urls = urls
         self._seed = seed
         self._wide = wide
+        self._history = history
         self.swarm = Swarm(seed + 2) if swarm else None
         self.hot_fleet = HotFleet(seed) if wide else None
         self.out = out
@@ -62,7 +65,7 @@ class Clients:
         ]
         self._first_slide = self._apply()
         self._subscribers = self._subscribe()
-        self._mqtt = Publisher(always_subscribes=old_build) if wide else None
+        self._mqtt = Publisher(old_build) if wide else None
         fleets: dict[str, Fleet] = {CHECKED: self.hot_fleet or Fleet(seed)}
         fleets |= {NAMED: SiteFleet(seed + 1)} if wide else {}
         fleets |= {SWARM: self.swarm} if self.swarm else {}
@@ -116,6 +119,8 @@ class Clients:
             sender.stop()
         if self._mqtt:
             self._mqtt.close()
+            for url in self.urls:
+                self.recorder.add(read_kept(url))
         since = time.time()
         last = int(since) + 1
         again = self._subscribe(first_slot=2)
@@ -123,7 +128,7 @@ class Clients:
             for excerpt in excerpts(self.urls, self._first_slide, last, self._seed):
                 self.recorder.add(excerpt)
         self.recorder.add(Span(self._first_slide, last, list(self.urls), self._wide, bool(self.swarm)))
-        for task, share in {(each.task.name, each.share) for each in again if self._wide}:
+        for task, share in {(each.task.name, each.share) for each in again if self._wide or self._history}:
             self.recorder.add(Owed(task, share, last, since))
         for subscriber in self._subscribers + again:
             subscriber.stop()
@@ -140,10 +145,9 @@ class Clients:
         wait_until(lambda: not any(each.complaint(0) for each in self.watchers))
         if watcher.view.get("streams"):
             raise SystemExit("the audit needs a cluster that has no streams")
+        body = manifest(self._wide, bool(self.swarm), self._history)
         for _ in range(PATIENCE_S):
-            reply = call(
-                self.urls[0], "/v1/apply", PATIENCE_S, manifest(self._wide, bool(self.swarm)), "application/json"
-            )
+            reply = call(self.urls[0], "/v1/apply", PATIENCE_S, body, "application/json")
             if reply.status not in SEND_AGAIN:
                 break
             time.sleep(1)
@@ -155,6 +159,7 @@ class Clients:
         """To keep the record small, a wide run's further tasks are followed on two nodes, and each share on one."""
         everywhere = TASKS | SWARM_TASKS if self.swarm else TASKS
         follows = [(slot, task, "") for slot in range(len(self.urls)) for task in everywhere.values()]
+        follows += [(first_slot, task, "") for task in HISTORY_TASKS.values() if self._history]
         if self._wide:
             slots = (slot % len(self.urls) for slot in itertools.count(first_slot))
             follows += [(next(slots), task, "") for task in WIDE_TASKS.values() for _ in range(2)]

@@ -1,5 +1,6 @@
 """Sends batches over MQTT 5 and 3.1.1 at QoS 1, with the Paho client."""
 
+import hashlib
 import itertools
 import json
 import random
@@ -8,8 +9,10 @@ import time
 from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
+from audit.load.calls import read_whole
 from audit.load.text import as_csv, as_ndjson
-from audit.record import Publish, Reading
+from audit.record import Kept, Publish, Reading, Stray
+from audit.waiting import wait_until
 
 try:
     import paho.mqtt.client as paho  # type: ignore[import, unused-ignore]
@@ -40,7 +43,7 @@ class Connection:
 
     def __init__(self, url: str, version: int, subscribes: bool) -> None:
         self.closed = ""
-        self._id = f"audit-{next(self._numbers)}"
+        self.id = f"audit-{next(self._numbers)}"
         self._ready = False
         self._pubacks: dict[int, Puback] = {}
         self._rejections: dict[int, str] = {}
@@ -48,7 +51,7 @@ class Connection:
         self._changed = threading.Condition()
         self._publishing = threading.Lock()
         protocol = paho.MQTTv5 if version == 5 else paho.MQTTv311
-        client = paho.Client(CallbackAPIVersion.VERSION2, self._id, protocol=protocol, reconnect_on_failure=False)
+        client = paho.Client(CallbackAPIVersion.VERSION2, self.id, protocol=protocol, reconnect_on_failure=False)
         client.max_inflight_messages = 0
         client.on_connect = self._subscribe if subscribes else self._on_ready
         client.on_subscribe = lambda _client, _data, _packet, reasons, _properties: self._note_ready(reasons[0])
@@ -92,7 +95,7 @@ class Connection:
             self._changed.notify_all()
 
     def _subscribe(self, *_: Any) -> None:
-        self._client.subscribe(f"rejections/{self._id}")
+        self._client.subscribe(f"rejections/{self.id}")
 
     def _on_ready(self, _client: Any, _data: Any, _flags: Any, reason: Any, _properties: Any) -> None:
         self._note_ready(reason)
@@ -116,9 +119,9 @@ class Connection:
 class Publisher:
     """Keeps a connection of each version to each node. All senders share them, so messages are pipelined."""
 
-    def __init__(self, always_subscribes: bool) -> None:
-        """Otherwise half the connections in version 3.1.1 rely on being sent their rejections unasked."""
-        self._always_subscribes = always_subscribes
+    def __init__(self, old_build: bool) -> None:
+        """With no old build, half the connections in version 3.1.1 rely on being sent their rejections unasked."""
+        self._old_build = old_build
         self._connections: dict[tuple[str, int], Connection] = {}
         self._lock = threading.Lock()
 
@@ -128,11 +131,14 @@ class Publisher:
         payload = (as_ndjson if ndjson else as_csv)(stream, readings)
         sent = time.time()
         connection = self._connection(url, version)
-        puback = connection.publish(f"streams/{stream}/{'ndjson' if ndjson else 'csv'}", payload, timeout_s)
+        topic = f"streams/{stream}/{'ndjson' if ndjson else 'csv'}"
+        puback = connection.publish(topic, payload, timeout_s)
         if not puback:
             return Publish(url, sent, time.time(), 0, connection.closed or "timed out", batch, stream, version)
         received, code, rejection, overtook = puback
-        return Publish(url, sent, received, _status(rejection), rejection, batch, stream, version, code, overtook)
+        publish = Publish(url, sent, received, _status(rejection), rejection, batch, stream, version, code, overtook)
+        publish.digest = "" if self._old_build else _digest(connection.id, topic, payload.decode())
+        return publish
 
     def close(self) -> None:
         for connection in self._connections.values():
@@ -142,9 +148,38 @@ class Publisher:
         with self._lock:
             connection = self._connections.get((url, version))
             if not connection or connection.closed:
-                subscribes = self._always_subscribes or version == 5 or random.random() < 0.5
+                subscribes = self._old_build or version == 5 or random.random() < 0.5
                 connection = self._connections[url, version] = Connection(url, version, subscribes)
             return connection
+
+
+def publish_stray(url: str, topic: str, payload: str) -> Stray:
+    """Like a device, it sends the message again on each new connection until that is acknowledged."""
+    attempts: list[Stray] = []
+
+    def acknowledged() -> bool:
+        connection, sent = Connection(url, 3, subscribes=False), time.time()
+        status = 200 if connection.publish(topic, payload.encode(), KEEP_ALIVE_S) else 0
+        attempts.append(Stray(url, sent, time.time(), status, topic, _digest(connection.id, topic, payload)))
+        connection.close()
+        return status == 200
+
+    wait_until(acknowledged)
+    return attempts[-1]
+
+
+def read_kept(url: str) -> Kept:
+    kept = Kept(**vars(read_whole(url, "/v1/refused")))
+    if kept.status == 200:
+        messages = [json.loads(line) for line in kept.body.split("\n") if line]
+        for each in messages:
+            each["digest"] = _digest(each.get("client_id"), each.get("topic"), each.pop("payload", None))
+        kept.body = json.dumps(messages)
+    return kept
+
+
+def _digest(client_id: str, topic: str, payload: str) -> str:
+    return hashlib.sha256(repr((client_id, topic, payload)).encode()).hexdigest()[:16]
 
 
 def _status(rejection: str) -> int:

@@ -1,6 +1,5 @@
 """Changes the cluster while it runs: its tasks, `max_rate`, partitions and nodes."""
 
-import json
 import random
 import threading
 from collections.abc import Callable
@@ -8,13 +7,12 @@ from dataclasses import asdict, replace
 from typing import Any
 
 from audit.job import BULK, CHECKED, LATENESS_S, MAX_RATE, NAMED, SHAPED_TASKS, STREAMS, Task, manifest_of
-from audit.load.calls import SEND_AGAIN, call
+from audit.load.orders import LIMIT_S, named_slide, order
 from audit.load.subscriber import Subscriber
 from audit.load.watcher import Watcher, newest_view
 from audit.record import Applied, Deleted, Limited, Order, Owed, Recorder, Split
 from audit.waiting import wait_until
 
-LIMIT_S = 180
 DRAIN_S = 60
 MOST_PARTITIONS_ADDED = 8
 # The fleet's usual second fits under 80% of each, and its bursts under none.
@@ -50,17 +48,7 @@ class Operator:
             self._await_split(stream, wanted, limit_s)
 
     def order(self, method: str, path: str, body: bytes | None, right: list[int]) -> list[Order]:
-        """Asks random nodes until one answers for certain. Returns every attempt."""
-        attempts: list[Order] = []
-
-        def answered() -> bool:
-            reply = call(self._random.choice(self._urls), path, 10, body, "application/json", method)
-            attempts.append(Order(**vars(reply), request=f"{method} {path} {(body or b'').decode()}", right=right))
-            self._recorder.add(attempts[-1])
-            return reply.status not in SEND_AGAIN
-
-        wait_until(answered, LIMIT_S)
-        return attempts
+        return order(self._urls, self._recorder, method, path, body, right)
 
     def node_state(self, node: str) -> str:
         return next((each["state"] for each in self.view().get("nodes", []) if each["id"] == node), "")
@@ -112,7 +100,7 @@ class Operator:
     def _apply(self, task: Task) -> Applied:
         attempts = self.order("POST", "/v1/apply", manifest_of({}, [task]), [200])
         last = attempts[-1]
-        from_slide = json.loads(last.body)["tasks"][0]["from_slide"] if last.status == 200 else None
+        from_slide = named_slide(last, "tasks")
         applied = Applied(attempts[0].sent, last.received, asdict(task), from_slide, at_first_try=len(attempts) == 1)
         self._recorder.add(applied)
         return applied
@@ -135,7 +123,7 @@ class Operator:
         rate = self._random.choice([each for each in RATES if each != self._streams[CHECKED]["max_rate"]])
         attempts = self._apply_stream(CHECKED, max_rate=rate)
         last = attempts[-1]
-        from_slide = json.loads(last.body)["streams"][0]["from_slide"] if last.status == 200 else None
+        from_slide = named_slide(last, "streams")
         self._recorder.add(Limited(attempts[0].sent, last.received, rate, from_slide))
         self.rates_changed += 1
 

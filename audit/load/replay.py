@@ -8,7 +8,8 @@ import time
 
 from audit.job import AHEAD_S, LATENESS_S, REPLAY, REPLAY_STREAMS, REPLAY_TASKS, manifest_of
 from audit.load.calls import SEND_AGAIN, call, read_results
-from audit.load.operator import LIMIT_S, Operator
+from audit.load.operator import Operator
+from audit.load.orders import LIMIT_S
 from audit.load.text import as_csv
 from audit.record import Advanced, Batch, Reading, Recorder, Replayed, Send
 from audit.waiting import wait_until

@@ -24,7 +24,8 @@ class Node:
         self.log = out / f"{self.id}.log"
         self.launcher = launcher
         self.zone = zone
-        self._java_options = java_options
+        self.java_options = java_options
+        self.started = 0.0
         self._clock = PRIVATE / f"{self.id}.clock"
         self._process: subprocess.Popen[bytes] | None = None
 
@@ -32,7 +33,7 @@ class Node:
         seeds = ",".join(f"{node.host.address}:{PORT + 2}" for node in cluster if node is not self)
         command = [self.launcher, "node", f"--id={self.id}", f"--dir={self.disk.data}", f"--listen={self.host.address}"]
         command += ["--insecure", *([f"--zone={self.zone}"] if self.zone else [])]
-        options = f"{self._java_options} {os.environ.get('SURETY_JAVA_OPTS', '')}"
+        options = f"{self.java_options} {os.environ.get('SURETY_JAVA_OPTS', '')}"
         environment = {**os.environ, "SURETY_JAVA_OPTS": options}
         if movable_clock:
             environment |= {
@@ -43,6 +44,7 @@ class Node:
                 "FAKETIME_FORCE_MONOTONIC_FIX": "0",  # The "fix" makes the JVM's timed waits spin.
             }
         self._note("start")
+        self.started = time.time()
         with self.log.open("a") as log:
             self._process = subprocess.Popen(
                 [*self.host.enter, *command, f"--seeds={seeds}"], stdout=log, stderr=log, env=environment
@@ -52,6 +54,13 @@ class Node:
         if self._process:
             self._note(number.name)
             self._process.send_signal(number)
+
+    def stall(self, seconds: float) -> None:
+        """As when a host gives the machine's cores to another. It is too frequent to note in the log."""
+        if self._process:
+            self._process.send_signal(Signals.SIGSTOP)
+            time.sleep(seconds)
+            self._process.send_signal(Signals.SIGCONT)
 
     def confine_workers(self, cores: set[int]) -> None:
         """Its other threads stay free, or a young JVM's compiler would starve the heartbeats."""

@@ -4,13 +4,15 @@ from collections.abc import Callable
 
 from audit.faults.stage import Stage
 from audit.plan import Plan
-from audit.scripts import faults, growth, overload, scaling, upgrade
+from audit.scripts import catalog, faults, growth, overload, scaling, steady, upgrade
 
 SCRIPTS: dict[str, Callable[[Stage, Plan], None]] = {
     "faults": faults.play,
     "overload": overload.play,
     "scaling": scaling.play,
     "growth": growth.play,
+    "catalog": catalog.play,
+    "steady": steady.play,
     "rolling-upgrade": upgrade.one_at_a_time,
     "stopped-upgrade": upgrade.all_at_once,
 }

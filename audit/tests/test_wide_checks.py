@@ -4,7 +4,7 @@ from dataclasses import asdict, replace
 from decimal import Decimal
 from typing import Any
 
-from audit.checks import CHECKS, WIDE_CHECKS
+from audit.checks import CHECKS, SCRIPT_CHECKS, WIDE_CHECKS
 from audit.checks.evidence import Evidence
 from audit.job import CHECKED, NAMED, REPLAY, SHAPED_TASKS, TASKS
 from audit.record import (
@@ -199,7 +199,7 @@ DOCTORED: dict[str, dict[str, list[Event]]] = {
 
 def breaches(events: list[Event]) -> set[str]:
     evidence = Evidence(events)
-    return {check.__name__ for check in CHECKS + WIDE_CHECKS if any(check(evidence))}
+    return {check.__name__ for check in CHECKS + SCRIPT_CHECKS + WIDE_CHECKS if any(check(evidence))}
 
 
 class WideChecksTest(unittest.TestCase):

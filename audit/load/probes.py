@@ -1,0 +1,48 @@
+"""Small requests to every node, many times a second, which show what each takes the catalog to be."""
+
+import contextlib
+import itertools
+import threading
+import time
+from collections.abc import Iterator
+
+from audit.load.calls import call
+from audit.load.text import as_csv
+from audit.record import Probe, Reading, Recorder
+
+ROWS = 8
+PAUSE_S = 0.15
+TIMEOUT_S = 5
+
+_homes = itertools.count()
+
+
+def _send(url: str, stream: str) -> Probe:
+    readings = [Reading(now_ms, next(_homes), 1, 1000) for now_ms in [int(time.time() * 1000)] * ROWS]
+    reply = call(url, f"/v1/streams/{stream}/readings", TIMEOUT_S, as_csv(stream, readings))
+    return Probe(**vars(reply), name=stream, slide=readings[0].slide, rows=ROWS)
+
+
+def _ask(url: str, task: str) -> Probe:
+    reply = call(url, f"/v1/tasks/{task}/results?from=0&limit=1&rows=none", TIMEOUT_S)
+    return Probe(**vars(reply), name=task, slide=0, rows=0)
+
+
+@contextlib.contextmanager
+def probing(urls: list[str], recorder: Recorder, streams: list[str], tasks: list[str]) -> Iterator[None]:
+    over = threading.Event()
+
+    def repeat(url: str, name: str) -> None:
+        while not over.wait(PAUSE_S):
+            recorder.add((_send if name in streams else _ask)(url, name))
+
+    pairs = itertools.product(urls, streams + tasks)
+    threads = [threading.Thread(target=repeat, args=pair, daemon=True) for pair in pairs]
+    for thread in threads:
+        thread.start()
+    try:
+        yield
+    finally:
+        over.set()
+        for thread in threads:
+            thread.join()
