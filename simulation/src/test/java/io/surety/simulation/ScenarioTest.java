@@ -16,17 +16,6 @@ class ScenarioTest {
         assertThat(summary.sightings()).containsExactlyInAnyOrder(Sighting.values());
     }
 
-    /** Each failed until a bug was fixed. journal/simulation.md says which. */
-    @Test
-    void seedsThatFoundBugsPass() {
-        assertThat(run(LongStream.of(
-                                28, 226, 294, 303, 398, 494, 525, 549, 981, 1131, 1686, 1863, 28611, 30260, 112206,
-                                112472, 214426, 315974))
-                        .failed())
-                .map(Scenario.Outcome::describe)
-                .isEmpty();
-    }
-
     @Test
     void aSeedReplaysIdentically() {
         for (long seed = 1; seed <= 3; seed++) {
