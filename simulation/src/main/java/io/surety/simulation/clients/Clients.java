@@ -52,7 +52,7 @@ public final class Clients {
         this.meters = new Meters(dice, setup.meters());
     }
 
-    /** Applies the manifest to a healthy cluster, and sets everyone to work. */
+    /** Applies the manifest to a healthy cluster, sets everyone to work, and lets any history build up. */
     public void start() {
         Simulation simulation = calls.cluster().simulation();
         Gateway gateway = calls.cluster().gateway(0);
@@ -84,6 +84,7 @@ public final class Clients {
         if (setup.meters() > 0) {
             simulation.runFor(WARM_UP_SECONDS * 1000L);
         }
+        simulation.runFor(setup.historySeconds() * 1000L);
     }
 
     public void changeManifestWithin(int ms) {

@@ -4,6 +4,7 @@ import java.util.List;
 
 /** Every kind of fault. */
 public enum Fault {
+    NOISY_CPU,
     KILL,
     CRASH_LOOP,
     PAUSE,
@@ -29,9 +30,9 @@ public enum Fault {
     LOST_FOR_GOOD,
     EMPTY_DISK_BEHIND_LAGGARDS;
 
-    /** The kinds that strike at random. The last takes so long that it has a schedule of its own. */
+    /** The kinds that strike at random. The first and the last take so long that they have schedules of their own. */
     static List<Fault> brief() {
-        return List.of(values()).subList(0, EMPTY_DISK_BEHIND_LAGGARDS.ordinal());
+        return List.of(values()).subList(KILL.ordinal(), EMPTY_DISK_BEHIND_LAGGARDS.ordinal());
     }
 
     /** Whether it destroys a copy of something. */

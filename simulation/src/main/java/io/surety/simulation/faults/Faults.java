@@ -23,6 +23,7 @@ public final class Faults {
     private final Dice drainDice;
     private final Reshaping reshaping;
     private final Dice laggardDice;
+    private final Noise noise;
     private final List<Fault> kinds;
     private final int meanGapMs;
     private final int nodeWithBadClock;
@@ -40,6 +41,7 @@ public final class Faults {
         this.drainDice = new Dice(random.split());
         this.reshaping = new Reshaping(calls, machines, new Dice(random.split()));
         this.laggardDice = new Dice(random.split());
+        this.noise = new Noise(calls, machines, new Dice(random.split()));
         // A few kinds in each scenario meet each other more often than all kinds would.
         this.kinds = dice.shuffled(Fault.brief()).subList(0, dice.between(2, 10));
         this.meanGapMs = dice.roughlyBetween(700, 5_000);
@@ -52,13 +54,17 @@ public final class Faults {
         int forMs = dice.chance(0.05) ? 60_000 : dice.between(8_000, 22_000);
         lastStrikeMs = calls.nowMs() + forMs;
         planNext();
-        if (machines.nodes().size() > 3 && drainDice.chance(0.4)) {
+        if (machines.nodes().size() > 3 && drainDice.chance(machines.hasLongHistory() ? 0.7 : 0.4)) {
             calls.after(drainDice.between(0, forMs / 2), this::drain);
         }
         if (snapshotsAreFrequent && laggardDice.chance(0.7)) {
             calls.after(laggardDice.between(0, 4_000), this::strikeBehindLaggards);
         }
-        reshaping.start(forMs);
+        if (noise.start()) {
+            calls.tell(Fault.NOISY_CPU.toString());
+            struck.put(Fault.NOISY_CPU, 1L);
+        }
+        reshaping.start(forMs, machines.hasLongHistory());
         return forMs;
     }
 
@@ -128,6 +134,7 @@ public final class Faults {
         List<Integer> some = order.subList(0, dice.between(1, order.size() - 1));
         SimulatedDisk disk = machines.get(node).disk();
         switch (fault) {
+            case NOISY_CPU -> throw new IllegalArgumentException(fault + " has no start or end");
             case KILL -> machines.kill(node, ms);
             case CRASH_LOOP -> crashRepeatedly(node, calls.nowMs() + ms, new Dice(new SplittableRandom(ms)));
             case PAUSE -> machines.pause(node, ms);

@@ -26,8 +26,10 @@ public final class Machines {
     private final long[] cutOffSinceMs = new long[MAX_NODES];
     private final long[][] cutUntilMs = new long[MAX_NODES][MAX_NODES];
     private final long[][] inTouchAtMs = new long[MAX_NODES][MAX_NODES];
+    private final long[] usualCostUs = new long[MAX_NODES];
     private final Set<Integer> lost = new HashSet<>();
 
+    private long overloadCostUs;
     private Runnable onCut = () -> {};
 
     public Machines(Calls calls, History history) {
@@ -48,6 +50,10 @@ public final class Machines {
                 .filter(node -> !lost.contains(node))
                 .boxed()
                 .toList();
+    }
+
+    boolean hasLongHistory() {
+        return history.setup.historySeconds() > 0;
     }
 
     SimulatedMachine get(int node) {
@@ -84,6 +90,18 @@ public final class Machines {
 
     void stallWorker(int node, int worker, long forMs) {
         get(node).stallWorker(worker, forMs);
+    }
+
+    void setUsualCost(int node, long heavyUs, long lightUs) {
+        usualCostUs[node] = heavyUs;
+        get(node).setTaskCostUs(Math.max(heavyUs, overloadCostUs));
+        get(node).setLightTaskCostUs(lightUs);
+    }
+
+    /** Zero ends the overload. */
+    void setOverloadCost(long us) {
+        overloadCostUs = us;
+        nodes().forEach(node -> get(node).setTaskCostUs(Math.max(usualCostUs[node], us)));
     }
 
     /** Loses what some nodes send to others. */

@@ -19,9 +19,9 @@ final class Reshaping {
         this.dice = dice;
     }
 
-    void start(int forMs) {
+    void start(int forMs, boolean longHistory) {
         for (int join = 0; join < MAX_JOINS; join++) {
-            if (dice.chance(0.2)) {
+            if (dice.chance(longHistory ? 0.5 : 0.2)) {
                 String zone = dice.pick(List.of("", "a"));
                 calls.after(
                         dice.between(0, forMs / 2),
@@ -45,6 +45,6 @@ final class Reshaping {
 
     private void setTaskCost(int us) {
         calls.tell("a slice of computing takes " + us + " us");
-        machines.nodes().forEach(node -> machines.get(node).setTaskCostUs(us));
+        machines.setOverloadCost(us);
     }
 }

@@ -20,6 +20,7 @@ import java.util.Locale;
  * @param fanIn when small, a few partitions are reached through combiners as many would be
  * @param plugs about this many readings are sent for each second
  * @param meters so many more come from meters that are steady but for outages; none unless the stream declares {@code outage}
+ * @param historySeconds for how long readings are sent before the first fault; unless 0, a task has windows of an hour
  * @param tasks those that exist before the first fault; the first is the ledger
  * @param added a task that is applied later
  */
@@ -32,8 +33,10 @@ public record Setup(
         StreamDefinition stream,
         int plugs,
         int meters,
+        int historySeconds,
         List<Task> tasks,
         Task added) {
+    private static final int HOUR_SECONDS = 3_600;
     private static final int DAY_SECONDS = 86_400;
 
     /** How the stream's clock runs. */
@@ -74,7 +77,19 @@ public record Setup(
             stream = new StreamDefinition(stream.name(), stream.schema(), true, maxRate)
                     .withOutage(new Outage(0.95, 1000L * dice.between(5, 15)));
         }
-        return new Setup(nodes, fanOut, fanIn, fileSizes, clock, stream, plugs, meters, tasks, added);
+        // With a clock that jumps, or with meters, checking every window of an hour would take too long.
+        int historySeconds = clock == ClockMode.WALL && meters == 0 && dice.chance(0.15) ? dice.between(60, 120) : 0;
+        if (historySeconds > 0) {
+            tasks.add(new Task(
+                    "hour",
+                    Shape.OUTLIERS,
+                    1,
+                    HOUR_SECONDS,
+                    HOUR_SECONDS,
+                    contract(dice, Shape.OUTLIERS, stream),
+                    DAY_SECONDS));
+        }
+        return new Setup(nodes, fanOut, fanIn, fileSizes, clock, stream, plugs, meters, historySeconds, tasks, added);
     }
 
     public StreamSchema schema() {
