@@ -91,7 +91,9 @@ def excerpts_match_the_whole(evidence: Evidence) -> Iterator[str]:
             for slide in slides
             if (whole := wholes.get((each.task, slide)))
         ]
-        true = [(header, rows) for header, rows in true if rows or not each.skips_empty][: each.limit]
+        if each.skips_empty:
+            true = [(header, rows) for header, rows in true if rows or not header["quality"]["complete"]]
+        true = true[: each.limit]
         if given != true:
             counts = [[(header["window_end"], len(rows or ())) for header, rows in side] for side in (given, true)]
             yield f"(slide, rows) given {counts[0]}, and true {counts[1]}: {replace(each, body='')}"

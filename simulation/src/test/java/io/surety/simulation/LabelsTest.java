@@ -3,10 +3,12 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.cluster.api.ClusterStatus;
+import io.surety.cluster.api.ResultQuery;
 import io.surety.query.manifest.Manifest;
 import io.surety.sql.ManifestCompiler;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -36,6 +38,33 @@ class LabelsTest {
         assertThat(rows).isLessThan(550);
         assertThat(tolerant.at("/quality/coverage").asDouble()).isBetween(rows / 600.0 - 0.05, rows / 600.0 + 0.05);
         assertThat(tolerant.get("slide_readings").asInt()).isEqualTo(rows * Homes.PLUGS);
+    }
+
+    @Test
+    void aResultWhoseRowsAreAllWithheldIsNotSkippedAsEmpty() {
+        Homes homes = new Homes(5, 7);
+        homes.apply("", Homes.task("t", SUMS, ", fallback: {min_coverage: 0.5}"));
+        homes.run(5);
+        long slide = homes.send(homes.simulation.nowMs(), 0, 60, homes.loads);
+        homes.run(1);
+        homes.pause(MAJORITY_OF_A_PARTITION, 8_000);
+        homes.run(15);
+
+        List<Long> shown = homes.results("t", slide, slide)
+                .getFirst()
+                .get("rows")
+                .valueStream()
+                .map(row -> row.get(0).asLong())
+                .toList();
+        long withheld = LongStream.range(0, 60)
+                .filter(home -> !shown.contains(home))
+                .findFirst()
+                .orElseThrow();
+        ResultQuery itsRow =
+                new ResultQuery(slide, slide, ResultQuery.Rows.ALL, 1, 1, List.of(Long.toString(withheld)), true);
+        assertThat(Results.read(homes.cluster, 0, "t", itsRow))
+                .singleElement()
+                .matches(result -> !result.at("/quality/complete").asBoolean());
     }
 
     @Test

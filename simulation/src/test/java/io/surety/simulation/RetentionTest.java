@@ -3,6 +3,16 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.surety.cluster.api.ResultQuery;
+import io.surety.cluster.api.ResultsGoneException;
+import io.surety.cluster.api.Subscription;
+import io.surety.protocol.SuretyException;
+import io.surety.query.Json;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +47,56 @@ class RetentionTest {
         homes.apply(", clock: wall", TASK);
 
         staysForAMinuteAndThenGoes(slide);
+    }
+
+    /** Changes are made from the last result that was sent, which expires one slide sooner than the next. */
+    @Test
+    void aSlowSubscriberToChangesIsNotToldThatARetainedResultIsGone() {
+        homes.count = 1_400;
+        homes.apply("", TASK.replace("60s", "10s"));
+        homes.keepSending();
+        homes.run(10);
+        // One that keeps reading fills the others' queues, which end at consecutive slides.
+        follow(subscribe());
+        List<Subscription> idle = new ArrayList<>();
+        for (int second = 0; second < 12; second++) {
+            idle.add(subscribe());
+            homes.simulation.await(idle.getLast().next());
+            homes.run(1);
+        }
+        homes.run(38);
+
+        List<String> endings = idle.stream().map(this::ending).toList();
+        assertThat(endings).contains("gone", "unavailable", "caught up").doesNotContain("wrongly gone");
+    }
+
+    private Subscription subscribe() {
+        long newest = homes.status("t").newest();
+        return homes.simulation.await(
+                homes.cluster.gateway(0).subscribe("t", Homes.query(newest, newest + 999, ResultQuery.Rows.CHANGES)));
+    }
+
+    private void follow(Subscription subscription) {
+        var _ = subscription.next().thenRun(() -> homes.simulation.schedule(0, () -> follow(subscription)));
+    }
+
+    private String ending(Subscription subscription) {
+        long newest = homes.status("t").newest();
+        for (long last = 0; last < newest; ) {
+            CompletableFuture<byte[]> reply = subscription.next();
+            homes.simulation.await(reply.handle((_, _) -> true));
+            if (reply.isCompletedExceptionally()) {
+                return reply.exceptionNow() instanceof ResultsGoneException gone
+                        ? (gone.oldest() > last + 1 ? "gone" : "wrongly gone")
+                        : ((SuretyException) reply.exceptionNow()).code().name().toLowerCase(Locale.ROOT);
+            }
+            String line = new String(reply.resultNow(), StandardCharsets.UTF_8)
+                    .lines()
+                    .toList()
+                    .getLast();
+            last = Json.MAPPER.readTree(line).get("window_end").asLong();
+        }
+        return "caught up";
     }
 
     private void staysForAMinuteAndThenGoes(long slide) {

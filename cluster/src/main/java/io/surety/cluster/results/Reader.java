@@ -1,6 +1,7 @@
 package io.surety.cluster.results;
 
 import io.surety.cluster.api.ResultQuery;
+import io.surety.cluster.api.ResultsGoneException;
 import io.surety.operators.rows.NetChanges;
 import io.surety.operators.rows.Selection;
 import io.surety.protocol.SuretyException;
@@ -92,7 +93,13 @@ final class Reader {
 
     /** The failure comes after the lines that it already has. */
     void fail(SuretyException cause) {
-        failure = Objects.requireNonNullElse(failure, cause);
+        boolean onlyBaseIsGone = cause instanceof ResultsGoneException gone && gone.oldest() <= slides.next();
+        failure = Objects.requireNonNullElse(
+                failure,
+                onlyBaseIsGone
+                        ? SuretyException.unavailable(
+                                "the result that these changes build on has expired; resume from " + slides.next())
+                        : cause);
         leave();
     }
 
@@ -101,7 +108,7 @@ final class Reader {
         Selection rows = Objects.requireNonNull(selection);
         if (buildsOnLastSent() && !inStep) {
             startFrom(lastSent);
-        } else if (query.skipEmpty() && rows.isEmpty()) {
+        } else if (query.skipEmpty() && rows.isEmpty() && result.isComplete()) {
             slides.skipTo(Math.max(result.windowEnd() + 1, result.nextChange()));
         } else {
             queue.add(lineOf(result, rows));

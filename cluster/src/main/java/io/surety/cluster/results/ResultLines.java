@@ -48,6 +48,10 @@ final class ResultLines {
         return windowEnd;
     }
 
+    boolean isComplete() {
+        return withheld.isEmpty();
+    }
+
     /** The first slide whose result may have other rows than this one. It is what makes idle years cheap to skip. */
     long nextChange() {
         return nextChange;
