@@ -1,6 +1,7 @@
 package io.surety.server.explain;
 
 import io.surety.cluster.catalog.GlobalWindow;
+import io.surety.cluster.planning.StateEstimate;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;
@@ -25,7 +26,7 @@ public record Explanation(List<String> plan, List<String> shares, List<String> s
         return new Explanation(
                 ManifestCompiler.explain(task, stream.schema()),
                 shares(task, declared, current),
-                StateEstimate.of(task.plan(), stream),
+                StateEstimate.of(task.plan(), stream, Durations::format),
                 Fallbacks.of(task, stream));
     }
 

@@ -3,7 +3,8 @@ package io.surety.storage.block;
 import io.surety.storage.HeapSize;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.Function;
 
 /**
@@ -24,7 +25,7 @@ final class SpareColumns {
     private final Deque<Columns> kept = new ArrayDeque<>();
     private int expectedRows;
     private int closesSinceEmpty;
-    private final IdentityHashMap<PackedRows.Page, SlideReadings> pages = new IdentityHashMap<>();
+    private final Map<PackedRows.Page, SlideReadings> pages = new LinkedHashMap<>();
 
     /** A little more than the last closed slide held. */
     int expectedRows() {

@@ -1,4 +1,4 @@
-package io.surety.server.explain;
+package io.surety.cluster.planning;
 
 import io.surety.cluster.catalog.GlobalWindow;
 import io.surety.ingest.Room;
@@ -9,17 +9,17 @@ import io.surety.query.plan.GlobalAggregate;
 import io.surety.query.plan.KeyedPlan;
 import io.surety.query.plan.QueryPlan;
 import io.surety.query.plan.WindowAggregation;
-import io.surety.sql.manifest.Durations;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
 
 /**
  * Roughly what one of a task's three replicas holds. Much depends on how often values repeat, which no manifest says. So
  * it gives both ends: sizes measured on the plug trace, and those for values that never repeat.
  */
-final class StateEstimate {
+public final class StateEstimate {
     private static final long ASSUMED_RATE = 100_000;
     private static final int KEYS = 100_000;
     private static final double BLOCK_BYTES_PER_READING_AND_COLUMN = 1.6;
@@ -34,16 +34,19 @@ final class StateEstimate {
     private final QueryPlan plan;
     private final StreamSchema schema;
     private final double rate;
+    private final LongFunction<String> formatMs;
     private final List<String> lines = new ArrayList<>();
 
-    private StateEstimate(QueryPlan plan, StreamDefinition stream) {
+    private StateEstimate(QueryPlan plan, StreamDefinition stream, LongFunction<String> formatMs) {
+        this.formatMs = formatMs;
         this.plan = plan;
         this.schema = stream.schema();
         this.rate = stream.maxRate() > 0 ? stream.maxRate() : ASSUMED_RATE;
     }
 
-    static List<String> of(QueryPlan plan, StreamDefinition stream) {
-        StateEstimate estimate = new StateEstimate(plan, stream);
+    /** @param formatMs writes a duration as a manifest does */
+    public static List<String> of(QueryPlan plan, StreamDefinition stream, LongFunction<String> formatMs) {
+        StateEstimate estimate = new StateEstimate(plan, stream, formatMs);
         estimate.lines.add("for each of three replicas, at "
                 + (stream.maxRate() > 0 ? "the max_rate of " + stream.maxRate() : "an assumed " + ASSUMED_RATE)
                 + " readings a second:");
@@ -117,8 +120,8 @@ final class StateEstimate {
         lines.add("    if values never repeat: up to " + sizes);
     }
 
-    private static String length(long seconds) {
-        return Durations.format(seconds * 1000);
+    private String length(long seconds) {
+        return formatMs.apply(seconds * 1000);
     }
 
     private static String size(double bytes) {
