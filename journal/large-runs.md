@@ -3,7 +3,7 @@
 ## The problem
 
 The simulation [counts messages](scale-limits.md), but gives them no cost in time, and leaves out the server. These runs looked for what real nodes do.
-The machines, the commands and the final figures are in [the manual](../docs/large-clusters.md). All are single runs, and no checked answer was wrong.
+The machines, the commands and the final figures are in [past runs](past-runs.md#large-clusters). All are single runs, and no checked answer was wrong.
 [The delay](close-to-rows.md), [joining](joining.md) and [1,000 machines](thousand-machines.md) have pages of their own.
 
 ## The status swamped the controller

@@ -124,7 +124,7 @@ rule keeps its two slides, and the quick one needs a gain of twice as many devia
 
 Measuring open slides would gain 5 s more, but would make owners fetch them on streams that have no early task. It was not built.
 
-At 400,000 plugs on 12 processes, [the manual's table](../docs/scaling.md#skew) shows 1.08 to 1.11 after 10 s, against 1.16 to 1.50 with fixed boundaries. The boundaries last
+At 400,000 plugs on 12 processes, [the table of runs](past-runs.md#skew) shows 1.08 to 1.11 after 10 s, against 1.16 to 1.50 with fixed boundaries. The boundaries last
 moved at the sixth slide each time, so there it was probably the slow rule that acted. The estimate for fixed boundaries was 4.1 to 4.5 by range, and their measured CPU 1.3 to 1.4:
 requests still outweigh data. Moving cost 4% to 23% more range work, and 18 ms at the median result.
 

@@ -177,7 +177,7 @@ Waiting longer could not have helped, since each try used the estimate that had 
 - The estimate gives each replica to one worker, and looks at the busiest.
 - Each relapse doubles the cost that must fit, up to four times. A task then stays on one replica until there really is more room. Its results are exact meanwhile.
 
-[Six more ramps](../docs/scaling.md#the-ramp) took no step again at the same load. They had quiet machines and one more core, so they do not show which change mattered, and most ended before
+[Six more ramps](past-runs.md#the-ramp) took no step again at the same load. They had quiet machines and one more core, so they do not show which change mattered, and most ended before
 every task was restored. `ReliefTest` shows the last change by itself.
 
 ## Wrong guesses

@@ -10,7 +10,7 @@ and to find the new median. Successive readings belong to different keys, so eac
 
 - **One operator:** `KeyedBenchmark DIR PORT PROFILE 10000 QUANTILE`: thread CPU time for 10,000 plugs and a true hour,
   with the medians summed by home.
-- **Nodes:** the command in [examples.md](../docs/examples.md), before and after.
+- **Nodes:** the command in [past runs](past-runs.md#the-examples), before and after.
 
 The machine was a shared 32-core EPYC with a load average of 20 to 40. Ranges are two runs, and the rest are single runs.
 

@@ -38,7 +38,7 @@ The worst delays did not come when a node failed. They had three other causes:
 | A kill was noticed only after the same 180 ms of silence as a pause. | A refused connection starts the election at once (34019c0). |
 
 With the first two, a 400 s window gave worst delays of 338, 454, 509 and 535 ms, and the full hour 310 and 663 ms. The
-663 was a kill, which prompted the third. [The benchmarks page](../docs/benchmarks.md) has the runs since.
+663 was a kill, which prompted the third. [Past runs](past-runs.md#three-nodes) has the runs since.
 
 Restarts also took 45 s, in which the cluster could not afford another fault. [Checkpoints](keyed-threshold.md) cut that to under 10.
 

@@ -49,7 +49,7 @@ No run on separate machines had used it until then. [It suits both now](aot-cach
 
 ## The second attempt
 
-[The manual](../docs/large-clusters.md#a-thousand-nodes) has the figures. Every ceiling was kept through 13 faults, and no machine used over half of its core once warm.
+[Past runs](past-runs.md#a-thousand-nodes) has the figures. Every ceiling was kept through 13 faults, and no machine used over half of its core once warm.
 
 - The first eight results after the manifest was applied were up to 8 s late, before any reading was sent: 500 groups elect their leaders, and every link is new. 19 nodes were briefly cut off in that minute.
 - The controller changed once in that minute, unasked. It also went back to the first control node 33 s after that node's pause.

@@ -19,7 +19,7 @@ import java.util.Locale;
 import java.util.Random;
 import java.util.stream.IntStream;
 
-/** Times one node's replicas of six partitions, on one thread and a disk in memory. docs/ingest.md says how to run it. */
+/** Times one node's replicas of six partitions, on one thread and a disk in memory. See journal/past-runs.md. */
 final class IngestBenchmark implements Partition.Listener {
     private static final StreamSchema SCHEMA = PlugStream.SCHEMA;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
