@@ -168,7 +168,7 @@ _SITES: dict[str, object] = {
 # With no `max_rate`, only a held median can be approximate.
 _SWARM = _PLUGS | {"remember": "1h", "partitions": SWARM_PARTITIONS}
 STREAMS = {CHECKED: _CHECKED, BULK: _PLUGS, FLOOD: _PLUGS, NAMED: _CHECKED | _SITES, SWARM: _SWARM}
-PROBED_STREAM = _PLUGS | {"ahead": "2s", "partitions": 5}
+PROBED_STREAM = _PLUGS | {"partitions": 5}
 REPLAY_STREAMS = {REPLAY: _PLUGS | {"clock": "manual", "partitions": 3}}
 
 

@@ -31,7 +31,7 @@ queue, so nothing was tuned.
 
 ## Bugs
 
-"Found" is the seed as the scenario then was. "Kept" seeds are in `ScenarioTest`; each was seen to fail without its fix
+"Found" is the seed as the scenario then was. "Kept" seeds were in `ScenarioTest`, until [directed tests](audit-blind-spots.md) replaced them; each was seen to fail without its fix
 after the schedule had its own randomness. They have drifted since: with the fixes for bugs 1, 4, 8 and 16 taken out together, their
 five kept seeds passed, and 4 of the seeds from 1 to 250 failed.
 

@@ -12,13 +12,15 @@ from audit.record import Probe, Reading, Recorder
 
 ROWS = 8
 PAUSE_S = 0.15
-TIMEOUT_S = 5
+TIMEOUT_S = 1.5
 
 _homes = itertools.count()
 
 
 def _send(url: str, stream: str) -> Probe:
-    readings = [Reading(now_ms, next(_homes), 1, 1000) for now_ms in [int(time.time() * 1000)] * ROWS]
+    """All of one home, so that no other partition's trouble hides the verdicts."""
+    now_ms, home = int(time.time() * 1000), next(_homes)
+    readings = [Reading(now_ms, home, plug, 1000) for plug in range(ROWS)]
     reply = call(url, f"/v1/streams/{stream}/readings", TIMEOUT_S, as_csv(stream, readings))
     return Probe(**vars(reply), name=stream, slide=readings[0].slide, rows=ROWS)
 
