@@ -19,6 +19,7 @@ The faults need an exact order of events, which the random deck would seldom dea
 | `results_outlast_an_outage` | 2 |
 | `exact_results_are_true` (`slide_readings`), `rows_withheld_never_guessed` (coverage), `withheld_keys_are_named` | 9, 4, 44 |
 | `max_rate_changes_at_the_named_slide` | none in three runs; only doctored records fail it |
+| `steady_load_moves_nothing` | none in one run, so its load may be too light to provoke the old balancer; `SteadyPlacementTest` is the sharper test |
 
 The first two passed twice on that build before they could see anything.
 
