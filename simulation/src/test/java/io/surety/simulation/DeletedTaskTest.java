@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.api.Subscription;
-import io.surety.platform.sim.NetworkConditions;
+import io.surety.cluster.control.ControlCalls;
+import io.surety.platform.sim.SimulatedNetwork;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
-import java.util.ArrayList;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class DeletedTaskTest {
@@ -17,27 +19,37 @@ class DeletedTaskTest {
     void aSubscriptionThatItsTasksDeletionOvertakesIsRefusedWith404() {
         LiveCluster live = new LiveCluster(1, 3);
         live.start("doomed priority: 0");
-        // The node finds the task, and then asks the controller for its newest result, which takes a while.
-        live.simulation.network().setConditions(new NetworkConditions(10_000, 20_000, 0, 0, 0));
-        int node = live.cluster.id(0).equals(live.status().controller()) ? 1 : 0;
-        List<CompletableFuture<Subscription>> asked = new ArrayList<>();
+        int controller = IntStream.range(0, 3)
+                .filter(index -> live.cluster.id(index).equals(live.status().controller()))
+                .findFirst()
+                .orElseThrow();
+        int node = (controller + 1) % 3;
+        SimulatedNetwork network = live.simulation.network();
+        String address = live.cluster.machine(node).address();
         ResultQuery newest = new ResultQuery(null, null, ResultQuery.Rows.ALL, 1, 1, List.of(), false);
-        for (int attempt = 0; attempt < 100; attempt++) {
-            if (attempt == 40) {
-                var _ = live.cluster.gateway(1 - node).deleteTask("doomed");
+        live.simulation.await(live.cluster.gateway(node).subscribe("doomed", newest));
+
+        // The node finds the task, and then asks the controller for its newest result. That question is lost until the
+        // deletion is answered.
+        CompletableFuture<Subscription> overtaken = live.cluster.gateway(node).subscribe("doomed", newest);
+        boolean[] asked = {false};
+        network.eavesdrop((to, message) -> {
+            if (new String(message, StandardCharsets.ISO_8859_1).contains(ControlCalls.DECIDED.name())) {
+                asked[0] = true;
+                network.cut(address, to);
+                live.simulation.schedule(0, network::healAll);
             }
-            asked.add(live.cluster.gateway(node).subscribe("doomed", newest));
-            live.simulation.runFor(5);
-        }
+        });
+        assertThat(live.simulation.runUntil(() -> asked[0], 1_000)).isTrue();
+        live.simulation.await(live.cluster.gateway(controller).deleteTask("doomed"));
+        assertThat(overtaken).isNotDone();
+        network.eavesdrop((_, _) -> {});
+        CompletableFuture<Subscription> later = live.cluster.gateway(node).subscribe("doomed", newest);
         live.run(3);
 
-        assertThat(asked.getFirst()).isCompleted();
-        assertThat(asked.getLast()).isCompletedExceptionally();
-        assertThat(asked)
-                .filteredOn(CompletableFuture::isCompletedExceptionally)
-                .map(reply -> (SuretyException) reply.exceptionNow())
-                .allMatch(refusal -> refusal.code() == ErrorCode.NOT_FOUND)
-                .anyMatch(refusal -> refusal.detail().equals("the task doomed was deleted"));
+        assertThat(refusalOf(later).code()).isEqualTo(ErrorCode.NOT_FOUND);
+        assertThat(refusalOf(overtaken).code()).isEqualTo(ErrorCode.NOT_FOUND);
+        assertThat(refusalOf(overtaken).detail()).isEqualTo("the task doomed was deleted");
     }
 
     @Test
@@ -54,7 +66,11 @@ class DeletedTaskTest {
         CompletableFuture<Subscription> asked = live.cluster.gateway(node).subscribe("doomed", oldest);
         live.run(3);
 
-        assertThat(asked).isCompletedExceptionally();
-        assertThat(((SuretyException) asked.exceptionNow()).code()).isEqualTo(ErrorCode.NOT_FOUND);
+        assertThat(refusalOf(asked).code()).isEqualTo(ErrorCode.NOT_FOUND);
+    }
+
+    private static SuretyException refusalOf(CompletableFuture<Subscription> reply) {
+        assertThat(reply).isCompletedExceptionally();
+        return (SuretyException) reply.exceptionNow();
     }
 }
