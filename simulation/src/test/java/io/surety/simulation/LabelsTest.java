@@ -120,4 +120,30 @@ class LabelsTest {
             assertThat(result.get("slide_readings").asInt()).isEqualTo(homes.count * Homes.PLUGS);
         });
     }
+
+    @Test
+    void aQuantileCarriedOverFromAnEarlierSlideCountsNoReadingsAndIsNotExact() {
+        Homes homes = new Homes(1, 9);
+        homes.windowSeconds = 60;
+        homes.apply(
+                ", partitions: 1, max_rate: " + homes.count * Homes.PLUGS,
+                Homes.task(
+                        "t", "SELECT MEDIAN(load) AS m FROM HOP GROUP BY window_end", ", fallback: {rank_error: 0.2}"));
+        homes.keepSending();
+        homes.run(70);
+        long from = homes.now();
+        homes.pause(homes.stream().valueRanges().getFirst().replicas(), 6_000);
+        homes.run(20);
+
+        List<JsonNode> results = homes.results("t", from - 5, from + 10);
+        assertThat(results).anyMatch(result -> result.get("slide_readings").asInt() == 0);
+        assertThat(results).allSatisfy(result -> {
+            assertThat(result.at("/quality/delayed").asBoolean()).isFalse();
+            if (result.get("slide_readings").asInt() != homes.count * Homes.PLUGS) {
+                assertThat(result.get("slide_readings").asInt()).isZero();
+                assertThat(result.at("/quality/degraded").asBoolean()).isTrue();
+                assertThat(result.at("/quality/level").asString()).isEqualTo("approximate");
+            }
+        });
+    }
 }
