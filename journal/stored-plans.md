@@ -36,3 +36,9 @@ It does not mend a stored task's order of ties, which SQL leaves open, its overf
 The first stored archive has a top three by `AVG`, whose last digits differ from the exact means on both sides of its stop. Opened now,
 it gives its old results up to the stop and a new task's after it. On real processes, the release stored the mean of three 0.1s
 as 0.09999999999999999. After the upgrade that result was unchanged, and the same readings 100 s later gave 0.1.
+
+## A race with `apply`
+
+A node reads the running plans, compiles a manifest with them, and then applies it. If the upgrade committed in between, the
+controller compared an old plan with a new one and answered 409, "the query cannot change", to the very manifest that it ran. This was
+suspected from reading, and a test then showed it. The controller now keeps the running plan whenever the SQL is the same.

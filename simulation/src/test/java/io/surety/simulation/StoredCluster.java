@@ -1,5 +1,6 @@
 package io.surety.simulation;
 
+import io.surety.cluster.api.Applied;
 import io.surety.cluster.api.FileSizes;
 import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.NodeSettings;
@@ -75,8 +76,7 @@ final class StoredCluster {
     /** Runs a cluster, and saves its disks as a crash would leave them. */
     static void write(Path archive) throws IOException {
         StoredCluster stored = new StoredCluster();
-        Manifest manifest = ManifestCompiler.compile(MANIFEST, new Manifest(List.of(), List.of()));
-        stored.simulation.await(stored.gateway().apply(manifest, false));
+        stored.apply(compile(new Manifest(List.of(), List.of())));
         stored.run(FIRST_SECOND, STOPPED_AT);
         try (FileSystem zip = FileSystems.newFileSystem(archive, Map.of("create", true))) {
             stored.restartAll((machine, disk, node) -> {
@@ -103,6 +103,19 @@ final class StoredCluster {
             }
         });
         return stored;
+    }
+
+    /** The stored manifest, as a node compiles it while the cluster runs {@code current}. */
+    static Manifest compile(Manifest current) {
+        return ManifestCompiler.compile(MANIFEST, current);
+    }
+
+    Applied apply(Manifest manifest) {
+        return simulation.await(gateway().apply(manifest, false));
+    }
+
+    Manifest manifest() {
+        return simulation.await(gateway().manifest());
     }
 
     /** Sends a second's readings, and returns their verdicts. */

@@ -2,7 +2,11 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.cluster.api.Applied;
 import io.surety.protocol.Verdict;
+import io.surety.query.manifest.Manifest;
+import io.surety.query.manifest.TaskDefinition;
+import io.surety.query.plan.QueryPlan;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -56,6 +60,29 @@ class StoredDataTest {
 
         assertThat(inexact).allMatch(line -> line.startsWith("\"top_homes\""));
         assertThat(inexact).anyMatch(StoredDataTest::wasDecided).anyMatch(line -> !wasDecided(line));
+    }
+
+    /** A node reads the running plans, compiles, and then applies. Their upgrade may commit in between. */
+    @Test
+    void aManifestCompiledBeforeThePlansWereUpgradedChangesNothing() throws IOException {
+        try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/stored/first.zip"))) {
+            StoredCluster cluster = StoredCluster.open(zip);
+            Manifest upgraded = cluster.manifest();
+            Manifest before = new Manifest(
+                    upgraded.streams(),
+                    upgraded.tasks().stream().map(StoredDataTest::inVersionZero).toList());
+
+            assertThat(cluster.apply(StoredCluster.compile(before)).tasks())
+                    .extracting(Applied.Change::action)
+                    .containsExactly("unchanged", "unchanged", "unchanged");
+            assertThat(cluster.manifest()).isEqualTo(upgraded);
+        }
+    }
+
+    private static TaskDefinition inVersionZero(TaskDefinition task) {
+        QueryPlan plan = task.plan();
+        return task.withPlan(
+                new QueryPlan(0, plan.slideSeconds(), 0, plan.globals(), plan.keyed(), plan.gather(), plan.columns()));
     }
 
     /** Decided results must stay as they were, and later ones must be those of a task that this version planned. */

@@ -50,7 +50,7 @@ public final class CatalogEdits {
                                 .isPresent())
                 || manifest.tasks().stream()
                         .anyMatch(wanted -> map.task(wanted.name())
-                                .filter(task -> !task.definition().equals(wanted))
+                                .filter(task -> !task.definition().equals(withRunningPlan(wanted, task)))
                                 .isPresent());
     }
 
@@ -221,6 +221,11 @@ public final class CatalogEdits {
                         .toList();
     }
 
+    /** The plan that a manifest was compiled with may have been upgraded since. */
+    private static TaskDefinition withRunningPlan(TaskDefinition wanted, TaskEntry task) {
+        return task.definition().sql().equals(wanted.sql()) ? wanted.withPlan(task.plan()) : wanted;
+    }
+
     private static Applied.Change applyTask(Draft draft, TaskDefinition wanted) {
         StreamEntry stream = draft.map().stream(wanted.stream())
                 .orElseThrow(() -> conflict("stream " + wanted.stream() + " was deleted"));
@@ -232,6 +237,10 @@ public final class CatalogEdits {
             return new Applied.Change(
                     wanted.name(), "created", stream.start() == null ? null : Starts.startTask(draft, task));
         }
+        return updateTask(draft, stream, task, withRunningPlan(wanted, task));
+    }
+
+    private static Applied.Change updateTask(Draft draft, StreamEntry stream, TaskEntry task, TaskDefinition wanted) {
         if (task.definition().equals(wanted)) {
             return unchanged(wanted.name());
         }

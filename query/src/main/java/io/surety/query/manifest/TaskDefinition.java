@@ -16,9 +16,12 @@ public record TaskDefinition(String name, String sql, Contract contract, long re
 
     /** With its stored plan in today's version. {@code decidedThrough} is null if it has not started. */
     public TaskDefinition upgraded(@Nullable Long decidedThrough) {
-        QueryPlan newer =
-                awaitsUpgrade() ? PlanUpgrade.withExactMeans(plan, decidedThrough) : PlanUpgrade.unchanged(plan);
-        return new TaskDefinition(name, sql, contract, retainMs, stream, newer);
+        return withPlan(
+                awaitsUpgrade() ? PlanUpgrade.withExactMeans(plan, decidedThrough) : PlanUpgrade.unchanged(plan));
+    }
+
+    public TaskDefinition withPlan(QueryPlan other) {
+        return new TaskDefinition(name, sql, contract, retainMs, stream, other);
     }
 
     /** Whether its fallback saves CPU under overload, by letting its rows be judged against an earlier quantile. */
