@@ -11,6 +11,7 @@ import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
+import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
@@ -19,7 +20,9 @@ import io.surety.sql.ManifestCompiler;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -186,6 +189,30 @@ class CatalogChangeTest {
         apply(4, STREAM.formatted("max_rate: 20"));
         assertThat(savedOf(send(4, route, 400))).isLessThanOrEqualTo(20);
         assertThat(Results.read(cluster, 4, "middle", query(first, first + 15))).hasSize(16);
+    }
+
+    @Test
+    void aRateThatAFaultDelaysBeginsNoSoonerThanTheReplySays() {
+        start(5);
+        StreamRoute route = create(0, "wall\n    max_rate: 5000");
+        cut(CONTROL, List.of(3, 4));
+        var reply = gateway(0).apply(compile(STREAM.formatted("max_rate: 20")), false);
+        simulation.schedule(6_000, simulation.network()::healAll);
+        Map<Long, List<CompletableFuture<Verdicts>>> sent = new TreeMap<>();
+        for (int second = 0; second < 12; second++) {
+            sent.put(StreamSchema.slideOf(simulation.nowMs()), send(0, route, 400));
+            simulation.runFor(1_000);
+        }
+
+        Applied.Change change = simulation.await(reply).streams().getFirst();
+        assertThat(change.earliestSlide()).isLessThan(change.fromSlide());
+        sent.forEach((slide, verdicts) -> {
+            if (slide < change.earliestSlide()) {
+                assertThat(count(Verdict.OVER_RATE, verdicts)).isZero();
+            } else if (slide >= change.fromSlide()) {
+                assertThat(savedOf(verdicts)).isBetween(1, 20);
+            }
+        });
     }
 
     @Test

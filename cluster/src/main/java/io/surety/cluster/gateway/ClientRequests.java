@@ -204,10 +204,7 @@ public final class ClientRequests {
         Long intended = change.fromSlide();
         return adopted.thenApply(later -> intended == null
                 ? change
-                : new Applied.Change(
-                        change.name(),
-                        change.action(),
-                        entry.apply(later).orElse(stream).adoptedSlide(intended)));
+                : change.adoptedAt(entry.apply(later).orElse(stream).adoptedSlide(intended)));
     }
 
     private Request newRequest() {

@@ -13,6 +13,7 @@ import io.surety.simulation.setup.Task;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -87,7 +88,7 @@ final class Operator {
 
     private void add(Task task, Consumer<Task> onAdded) {
         apply("add " + task, new Manifest(List.of(), List.of(task.definition(setup.stream()))), first -> {
-            first.ifPresent(slide -> history.firstResults.put(task.name(), slide));
+            Optional.ofNullable(first.fromSlide()).ifPresent(slide -> history.firstResults.put(task.name(), slide));
             onAdded.accept(task);
         });
     }
@@ -139,15 +140,7 @@ final class Operator {
     }
 
     private <T> void changeTerms(StreamDefinition changed, T before, T after, Consumer<Changing<T>> onChanged) {
-        // A partition that hears late puts off the named slide, while the others begin at the one that was intended.
-        long intended =
-                StreamSchema.slideOf(clock.earliestMs() + setup.schema().aheadMs()) + (changed.wallClock() ? 4 : 1);
-        change(
-                new Manifest(List.of(changed), List.of()),
-                before,
-                after,
-                change -> onChanged.accept(
-                        new Changing<>(before, after, Math.min(intended, change.earliest()), change.latest())));
+        change(new Manifest(List.of(changed), List.of()), before, after, onChanged);
     }
 
     private void askForMorePartitions() {
@@ -171,20 +164,25 @@ final class Operator {
 
     private <T> void change(Manifest manifest, T before, T after, Consumer<Changing<T>> onChanged) {
         long earliest = setup.schema().closedThrough(clock.earliestMs());
-        apply("change " + before + " to " + after, manifest, from -> {
+        apply("change " + before + " to " + after, manifest, reply -> {
             long latest = StreamSchema.slideOf(clock.latestMs() + setup.schema().aheadMs()) + NOTICE_SLIDES;
-            onChanged.accept(new Changing<>(before, after, from.orElse(earliest), from.orElse(latest)));
+            Long from = reply.fromSlide();
+            onChanged.accept(
+                    from == null
+                            ? new Changing<>(before, after, earliest, latest)
+                            : new Changing<>(
+                                    before, after, Objects.requireNonNullElse(reply.earliestSlide(), from), from));
         });
     }
 
     /** The reply names no slide if an earlier attempt had already made the change. */
-    private void apply(String what, Manifest manifest, Consumer<Optional<Long>> onApplied) {
+    private void apply(String what, Manifest manifest, Consumer<Applied.Change> onApplied) {
         calls.tell(what);
         calls.insist(gateway -> gateway.apply(manifest, false), applied -> {
             unfinished--;
             Applied.Change change = (applied.tasks().isEmpty() ? applied.streams() : applied.tasks()).getFirst();
             calls.tell(change.toString());
-            onApplied.accept(Optional.ofNullable(change.fromSlide()));
+            onApplied.accept(change);
         });
     }
 }
