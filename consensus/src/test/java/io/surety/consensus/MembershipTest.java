@@ -24,6 +24,16 @@ class MembershipTest {
     }
 
     @Test
+    void aNewcomerWithASlowDiskStillReplacesADeadMember() {
+        cluster.machine("a").kill();
+        cluster.start("d", false);
+        cluster.machine("d").disk().slowForces(150, 200);
+        moveTo(List.of("b", "c", "d"));
+        cluster.machine("b").kill();
+        cluster.assertConverges(List.of("c", "d"));
+    }
+
+    @Test
     void aGroupMovesToNewNodesAndBackWithoutStalling() {
         List<String> newcomers = List.of("d", "e", "f");
         newcomers.forEach(id -> cluster.start(id, false));

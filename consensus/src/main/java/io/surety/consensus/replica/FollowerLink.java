@@ -17,6 +17,7 @@ final class FollowerLink {
     private static final int RESPONSIVE_MS = 120;
     private static final int GIVE_UP_MS = 10_000;
     private static final int MAX_BEHIND_MS = 250;
+    private static final int MAX_SLOWLY_BEHIND_MS = 2_000;
     private static final int STALLED_DISK_MS = 50;
 
     private final Seat seat;
@@ -77,6 +78,11 @@ final class FollowerLink {
     /** For how long it has answered promptly and kept up. */
     long steadyMs() {
         return seat.nowMs() - steadySinceMs;
+    }
+
+    /** Whether it follows the log, if only slowly. */
+    boolean isFollowing() {
+        return isResponsive() && pulse != null && pulse.current() && seat.nowMs() - goalSetMs <= MAX_SLOWLY_BEHIND_MS;
     }
 
     long savedIndex() {

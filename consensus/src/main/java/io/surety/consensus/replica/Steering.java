@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 record Steering(Seat seat, List<String> wanted, List<String> learners, String preferredLeader) {
     private static final int STEADY_TO_VOTE_MS = 200;
     private static final int STEADY_TO_LEAD_MS = 3000;
+    private static final int DEAD_MS = 3000;
 
     /** A newcomer is promoted only on the heels of its own message, so that it is not one that has just failed. */
     private static final int JUST_HEARD_MS = 2;
@@ -90,9 +91,16 @@ record Steering(Seat seat, List<String> wanted, List<String> learners, String pr
         if (heirs(leadership).findAny().isPresent()) {
             return Optional.empty();
         }
-        return wanted.stream()
-                .filter(node -> !members.voters().contains(node) && isSteady(leadership, node, STEADY_TO_VOTE_MS))
+        // A slow voter is better than a dead one.
+        boolean shortHanded = members.voters().stream()
+                .filter(this::isUnwanted)
                 .flatMap(node -> Stream.ofNullable(leadership.link(node)))
+                .anyMatch(link -> link.silentMs() > DEAD_MS);
+        return wanted.stream()
+                .filter(node -> !members.voters().contains(node))
+                .flatMap(node -> Stream.ofNullable(leadership.link(node)))
+                .filter(link ->
+                        isSteady(leadership, link.node(), STEADY_TO_VOTE_MS) || (shortHanded && link.isFollowing()))
                 .filter(link -> link.silentMs() < JUST_HEARD_MS)
                 .findFirst()
                 .map(link -> next(members.all(), with(members.voters(), link.node())));
