@@ -100,8 +100,10 @@ final class Splitter {
         }
         List<PartitionEntry> current = stream.currentPartitions();
         List<Integer> numbers = current.stream().map(PartitionEntry::number).toList();
-        if (watch.looksInFavour >= (isOverloaded(map, shortfall) ? LOOKS_IN_OVERLOAD : LOOKS)
-                && numbers.equals(watch.partitions)) {
+        // Moves wait for less, so they go first, and spread the parents before each must also supply its children.
+        double looksNeeded = (isOverloaded(map, shortfall) ? LOOKS_IN_OVERLOAD : LOOKS)
+                + Math.floor(survey.paybackSeconds(stream) * 1000 / LOOK_PERIOD_MS);
+        if (watch.looksInFavour >= looksNeeded && numbers.equals(watch.partitions)) {
             watch.looksInFavour = 0;
             return Optional.ofNullable(watch.plan);
         }

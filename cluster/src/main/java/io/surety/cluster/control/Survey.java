@@ -4,6 +4,7 @@ import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.Part;
 import io.surety.cluster.catalog.PartitionEntry;
+import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.Holding;
 import io.surety.cluster.history.NodeRun;
@@ -67,6 +68,18 @@ final class Survey {
 
     Map<String, NodeRun> runs() {
         return runs;
+    }
+
+    /** The longest of a stream's partitions. */
+    double paybackSeconds(StreamEntry stream) {
+        return stream.currentPartitions().stream()
+                .map(partition -> FeedId.blocks(stream.id(), partition.number()))
+                .flatMap(feed -> map.replicasOf(feed).stream()
+                        .flatMap(node -> Stream.ofNullable(loads.get(node)))
+                        .flatMap(load -> Stream.ofNullable(load.replicas().get(feed.toString()))))
+                .mapToDouble(replica -> replica.weight().paybackSeconds())
+                .max()
+                .orElse(0);
     }
 
     Map<String, Integer> cores() {

@@ -63,11 +63,16 @@ public final class BackgroundPace {
     /** How long to rest after a step of which only the duration is known. */
     public long restAfter(double workMs) {
         long nowMs = clock.monotonicMs();
-        double share = nowMs < stopEndsAtMs ? LEAST_SHARE : Math.max(LEAST_SHARE, spareShare);
+        double share = isStopped() ? LEAST_SHARE : Math.max(LEAST_SHARE, spareShare);
         long beganAtUs = nowMs * 1000 - Math.round(workMs * 1000);
         long priceUs = Math.round(workMs * 1000 / (share * cores));
         paidUpAtUs.updateAndGet(atUs -> Math.max(atUs, beganAtUs) + priceUs);
         return backlogMs();
+    }
+
+    /** Whether a ceiling is near, so that even a job that must otherwise gain on live work should hold back. */
+    public boolean isStopped() {
+        return clock.monotonicMs() < stopEndsAtMs;
     }
 
     /** How long the work done so far has yet to be rested for. */

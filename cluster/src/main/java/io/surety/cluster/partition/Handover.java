@@ -180,9 +180,11 @@ final class Handover {
         if (!extract.more()) {
             return 0;
         }
-        long mostMs = Math.min(MAX_REST_MS, MAX_REST_MS_PER_SLIDE * (extract.through() - extract.after()));
-        // A rest that is cut short is not charged, or the debt would grow without end.
         BackgroundPace pace = services.pace();
+        long mostMs = pace.isStopped()
+                ? MAX_REST_MS
+                : Math.min(MAX_REST_MS, MAX_REST_MS_PER_SLIDE * (extract.through() - extract.after()));
+        // A rest that is cut short is not charged, or the debt would grow without end.
         return pace.backlogMs() > mostMs ? mostMs : Math.min(mostMs, pace.restAfter((double) workMs));
     }
 

@@ -25,12 +25,6 @@ final class Balancer {
     /** What a part weighs even when idle, so that an idle cluster balances by count: about 10,000 readings a second. */
     private static final double UPKEEP = 40_000;
 
-    /** Copying and loading a second of history costs about what this share of a second's imbalance does. */
-    private static final double COST_OF_HISTORY = 1 / 20.0;
-
-    /** The history of a partition that has fallen silent would otherwise seem endless. */
-    private static final long MOST_HISTORY_SECONDS = 7_200;
-
     /** A replica that stays unready for longer is stuck, and not recovering. */
     private static final long LONGEST_RECOVERY_MS = 600_000;
 
@@ -141,11 +135,11 @@ final class Balancer {
     private boolean repays(Layout layout, Part part, String from, String to, long nowMs) {
         double partsApart =
                 (layout.load(from) - layout.load(to)) * layout.loads().cores(to) / weight(part);
-        long history = Math.min(
-                MOST_HISTORY_SECONDS,
-                weights.getOrDefault(part.name(), Weight.NONE).historySeconds());
+
         double lastedSeconds = (double) (nowMs - lightSinceMs.computeIfAbsent(to, _ -> nowMs)) / 1000;
-        return layout.overloaded() || lastedSeconds * (partsApart - 1) >= COST_OF_HISTORY * (double) history;
+        return layout.overloaded()
+                || lastedSeconds * (partsApart - 1)
+                        >= weights.getOrDefault(part.name(), Weight.NONE).paybackSeconds();
     }
 
     /**
