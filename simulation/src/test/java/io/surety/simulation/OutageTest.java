@@ -37,6 +37,16 @@ class OutageTest {
     }
 
     @Test
+    void aTaskWhoseRowsMustWaitAnywayIsNotDegraded() {
+        live.streamField = "outage: {below: 0.95, lateness: 90s}\n    max_rate: 500";
+        live.start("outliers fallback: {rank_error: 0.3, min_coverage: 0.75}");
+        live.silent = true;
+        live.run(10);
+        live.silent = false;
+        assertRecovers();
+    }
+
+    @Test
     void aClusterThatWasStoppedWaitsForItsSenders() {
         start();
         // These senders never give up on a reply, so none may be under way.

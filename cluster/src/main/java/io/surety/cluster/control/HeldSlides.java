@@ -9,6 +9,7 @@ import io.surety.cluster.net.Method;
 import io.surety.ingest.Hold;
 import io.surety.platform.Clock;
 import io.surety.platform.Network;
+import io.surety.protocol.HashRange;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,8 +20,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the partitions' leaders have lately told the controller of their holds. It only words causes and the status, and
- * tells a hold from an overload, so it is not replicated. Used on the control replica's loop.
+ * What the partitions' leaders have lately told the controller of their holds. No answer or bound rests on it, so it is not replicated. Used on the control replica's loop.
  */
 public final class HeldSlides {
     public static final long NOTICE_GAP_MS = 500;
@@ -61,8 +61,19 @@ public final class HeldSlides {
 
     /** Whether some partition holds this slide or an earlier one. */
     public boolean holds(long streamId, long slide) {
-        return heardWithin(NOTICE_LASTS_MS, streamId).stream()
-                .anyMatch(heard -> !heard.ended && heard.hold.first() <= slide);
+        return heardWithin(NOTICE_LASTS_MS, streamId).stream().anyMatch(heard -> holds(heard, slide));
+    }
+
+    /** The share of the key hash space whose partitions hold this slide or an earlier one. */
+    public double shareHeld(StreamEntry stream, long slide) {
+        SortedMap<Integer, Heard> heard = byStream.get(stream.id());
+        long width = heard == null
+                ? 0
+                : stream.ownersOf(slide).stream()
+                        .filter(owner -> holds(heard.get(owner.number()), slide))
+                        .mapToLong(owner -> owner.keys().width())
+                        .sum();
+        return (double) width / HashRange.ALL.width();
     }
 
     /** Whether some partition holds slides, or did until a moment ago. */
@@ -83,7 +94,7 @@ public final class HeldSlides {
         for (StreamEntry stream : map.streams()) {
             SortedMap<Integer, Hold> holds = new TreeMap<>();
             byStream.getOrDefault(stream.id(), new TreeMap<>()).forEach((partition, heard) -> {
-                if (!heard.ended && isWithin(NOTICE_LASTS_MS, heard)) {
+                if (holds(heard, Long.MAX_VALUE)) {
                     holds.put(partition, heard.hold);
                 }
             });
@@ -108,6 +119,10 @@ public final class HeldSlides {
     void forgetOld() {
         byStream.values().forEach(heard -> heard.values().removeIf(each -> !isWithin(CATCH_UP_MS, each)));
         byStream.values().removeIf(Map::isEmpty);
+    }
+
+    private boolean holds(@Nullable Heard heard, long slide) {
+        return heard != null && !heard.ended && heard.hold.first() <= slide && isWithin(NOTICE_LASTS_MS, heard);
     }
 
     private static String cause(int partition, Hold hold) {

@@ -2,6 +2,7 @@ package io.surety.cluster.root;
 
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
+import io.surety.cluster.control.HeldSlides;
 import io.surety.cluster.control.ResultHeader;
 import io.surety.cluster.dataflow.FailedSlides;
 import io.surety.operators.Globals;
@@ -36,12 +37,15 @@ final class ContractKeeper {
     private final RowProgress rows;
     private final Alarm alarm;
     private final Causes causes;
+    private final HeldSlides heldSlides;
     private final HeldQuantiles held;
     private final Inquiry<Globals> estimates;
     private final Inquiry<Tally> coverages;
     private final Inquiry<Tally> counts;
 
-    ContractKeeper(Loop loop, TaskWindows windows, RowProgress rows, Alarm alarm, Causes causes) {
+    ContractKeeper(
+            Loop loop, TaskWindows windows, RowProgress rows, Alarm alarm, Causes causes, HeldSlides heldSlides) {
+        this.heldSlides = heldSlides;
         this.loop = loop;
         this.windows = windows;
         this.rows = rows;
@@ -81,7 +85,7 @@ final class ContractKeeper {
         boolean waitedForClose = alarm.nowMs() < deadlines.closeAtMs() + (dueWhileOpen ? USUAL_WORK_MS : 0);
         String waitingFor =
                 waitedForClose ? "its window to close" : windows.slowest().waitingFor();
-        if (!mayEstimate(task, contract)) {
+        if (!mayEstimate(task, contract) || rowsMustWait(stream, task, contract, windowEnd)) {
             causes.noteWait(stream, windowEnd, waitingFor);
             return null;
         }
@@ -191,6 +195,16 @@ final class ContractKeeper {
                             .encode()));
         }
         return new Span(after, through, headers);
+    }
+
+    /** While too many partitions hold a slide for its rows to come, an estimate would cost quality and gain no time. */
+    private boolean rowsMustWait(StreamEntry stream, TaskEntry task, Contract contract, long windowEnd) {
+        Contract.Fallback fallback = contract.fallback();
+        double leastCoverage = fallback != null && mayWithhold(task, contract) ? fallback.minCoverage() : 1;
+        // The alarm makes the root look again.
+        return task.plan().keyed() != null
+                && 1 - heldSlides.shareHeld(stream, windowEnd) < leastCoverage
+                && !alarm.hasCome(alarm.nowMs() + OVERDUE_RETRY_MS);
     }
 
     private static boolean mayWithhold(TaskEntry task, Contract contract) {

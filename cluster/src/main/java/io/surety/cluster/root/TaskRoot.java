@@ -57,7 +57,8 @@ final class TaskRoot {
                 windows,
                 rows,
                 new Alarm(clock, control.loop(), this::advance),
-                new Causes(services.links(), control));
+                new Causes(services.links(), control),
+                control.held());
     }
 
     long globalsThrough() {
