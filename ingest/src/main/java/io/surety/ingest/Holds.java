@@ -43,7 +43,7 @@ final class Holds {
         return dueThrough > Math.max(store.closedThrough(), cutoffs.lateThrough());
     }
 
-    /** While slides are held, half the heap is kept for the oldest few, since only their closing frees the rest. */
+    /** While slides are held, some room is kept for the oldest few, since only their closing frees the rest. */
     boolean leavesReserve(long slide) {
         return any()
                 && slide

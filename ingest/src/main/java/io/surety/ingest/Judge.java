@@ -224,7 +224,7 @@ final class Judge {
         cursor.batchNumber = batchNumber;
         cursor.slide = slide;
         cursor.readings = store.open(slide);
-        cursor.mostOpenReadings = room.openReadings() / (holds.leavesReserve(slide) ? 2 : 1);
+        cursor.mostOpenReadings = room.openReadings() - (holds.leavesReserve(slide) ? room.reserve() : 0);
         cursor.room = allowances.isRefusing(slide) ? 0 : allowances.allowance(slide) - store.rowsIn(slide);
     }
 }

@@ -39,6 +39,11 @@ public record Room(int keys, int openReadings) {
         return BYTES_PER_KEY * (1 + Math.min(keyedTasks, TASKS_IN_A_KEYS_PRICE));
     }
 
+    /** Small, since the room is only a little more than what is held once a node runs short. */
+    long reserve() {
+        return openReadings / 8;
+    }
+
     /** A second is sorted, encoded and searched whole, which takes several times its own size. */
     int readingsOfOneSecond() {
         return openReadings / 4;

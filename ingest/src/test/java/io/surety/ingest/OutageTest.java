@@ -158,7 +158,7 @@ class OutageTest {
 
     @Test
     void aFullHeapPushesBackAndStillLetsTheOldestSecondsFill() {
-        stream.room = new Room(Integer.MAX_VALUE, 20_000);
+        stream.room = new Room(Integer.MAX_VALUE, 12_000);
         run(30, _ -> PLUGS_A_SECOND);
         long first = slide();
         run(1, _ -> 0);
