@@ -60,7 +60,7 @@ public final class Session implements AutoCloseable {
         firstEnd = startSecond - voltline.latenessSeconds() + 1;
         Trace trace = Trace.of(
                 new TraceSpec(settings.seed(), settings.profile(), settings.homes(), settings.plugs(), startSecond));
-        api.apply(voltline.manifest("manual"), false);
+        api.apply(voltline.manifest("manual", settings.profile()), false);
         ledger = new Ledger(trace);
         tally = new Tally(voltline.latenessSeconds() * 1000L);
         sink = switch (settings.protocol()) {
@@ -88,7 +88,7 @@ public final class Session implements AutoCloseable {
     public void goLive() throws IOException, InterruptedException {
         await("the present", () -> nowSecond() - voltline.latenessSeconds() - newest() - CAUGHT_UP_SECONDS);
         feeder.releaseClock();
-        api.apply(voltline.manifest("wall"), false);
+        api.apply(voltline.manifest("wall", settings.profile()), false);
         if (sink instanceof MqttSink homes) {
             homes.goLive();
         }

@@ -2,6 +2,7 @@ package io.surety.bench;
 
 import io.surety.bench.check.Task;
 import io.surety.bench.check.Task.Shape;
+import io.surety.workload.Profile;
 import java.util.List;
 
 /**
@@ -51,6 +52,11 @@ public record Voltline(
             text = replace(text, "'24' HOUR", "'" + daySeconds + "' SECOND(9)");
         }
         return text;
+    }
+
+    /** For a fleet that shrinks by design, {@code outage} is left out: it would wait for the plugs that have gone. */
+    public String manifest(String clock, Profile profile) {
+        return profile == Profile.SURGE ? replace(manifest(clock), "outage: ", "# outage: ") : manifest(clock);
     }
 
     /** The text of examples/voltline.yaml, with a max_rate in proportion to the fleet. */

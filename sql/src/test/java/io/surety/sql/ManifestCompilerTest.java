@@ -74,6 +74,14 @@ class ManifestCompilerTest {
     }
 
     @Test
+    void aLongerLatenessMustSuitTheRunningTasks() {
+        String stream =
+                Examples.text("voltline.yaml").replaceAll("(?s)tasks:.*", "").replace("lateness: 5s", "lateness: 6s");
+        assertThatThrownBy(() -> ManifestCompiler.compile(stream, VOLTLINE))
+                .hasMessageContainingAll("outliers_1h", "can never be met");
+    }
+
+    @Test
     void aStreamKeepsTheMaxRateThatARunningTaskNeeds() {
         String stream =
                 Examples.text("voltline.yaml").replaceAll("(?s)tasks:.*", "").replace("max_rate: 600000", "");
@@ -90,6 +98,11 @@ class ManifestCompilerTest {
             lateness: 5s       | ahead: 5s           | streams.readings.lateness: is missing
             lateness: 5s       | time: ts            | line 11
             lateness: 5s       | lateness: [         | line
+            below: 0.95        | below: 95           | outage.below: must be a number from 0 to 1
+            below: 0.95        | below: 0            | outage.below: must be more than 0
+            below: 0.95        | under: 0.95         | outage.under: unknown field
+            lateness: 15m      | lateness: 5s        | outage.lateness: must be longer than the stream's lateness of 5s
+            lateness: 15m      | lateness: 2d        | outage.lateness: must be from 0s to 1d
             DECIMAL(9,3)       | DECIMAL(19,3)       | columns.load: DECIMAL(p,s) needs
             DECIMAL(9,3)       | DOUBLE              | columns.load: unknown type DOUBLE
             DECIMAL(9,3)       | VARCHAR             | columns.load: a column that is not the time or a key

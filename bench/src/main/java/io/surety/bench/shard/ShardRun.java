@@ -77,7 +77,7 @@ public final class ShardRun {
         if (shard == 0) {
             requireBefore(plan.firstEnd() - 1, "shard 0 began");
             var _ = Site.requireUnused(api, plan.voltline());
-            api.apply(plan.voltline().manifest("wall"), false);
+            api.apply(plan.voltline().manifest("wall", plan.profile()), false);
             requireBefore(plan.firstEnd() - 1, "the manifest was applied");
         }
         List<String> problems = new ArrayList<>();
