@@ -6,7 +6,7 @@ import { chromium } from "playwright-core";
 import { startCluster } from "./cluster.js";
 
 let cluster, browser, page;
-const requested = [];
+const addresses = [];
 
 const see = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
 
@@ -19,7 +19,9 @@ before(async () => {
   cluster = await startCluster("--tls");
   browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
   page = await browser.newPage({ ignoreHTTPSErrors: true });
-  page.on("request", (request) => requested.push(request.url()));
+  page.on("request", (request) => addresses.push(request.url()));
+  // With the part after #, which requests lack and the browser's history keeps.
+  page.on("framenavigated", (frame) => addresses.push(frame.url()));
 });
 
 after(async () => {
@@ -28,7 +30,9 @@ after(async () => {
 });
 
 test("the page asks for the read token itself, so the browser does not", async () => {
-  const [refusal] = await Promise.all([page.waitForResponse("**/v1/status?"), page.goto(cluster.url)]);
+  // Under another name, so that the move below is to another site, as it is between machines.
+  const url = cluster.url.replace("127.0.0.1", "localhost");
+  const [refusal] = await Promise.all([page.waitForResponse("**/v1/status?"), page.goto(url)]);
   assert.equal(await refusal.headerValue("www-authenticate"), 'Bearer realm="Surety"');
   await see("#sign-in", "read.token");
   assert.equal(await page.locator("#complaint").textContent(), "");
@@ -50,7 +54,15 @@ test("the read token opens the page, and lasts through a reload and a move to an
   process.kill(cluster.nodes[0].pid, "SIGKILL");
   await see("#moved", "stopped answering");
   await see("#problems", `${cluster.nodes[0].id} is unreachable`);
-  assert.ok(![page.url(), ...requested].some((url) => url.includes(cluster.token("read"))), "the token is in an address");
+  assert.ok(!addresses.some((url) => url.includes(cluster.token("read"))), "the token is in an address");
+  assert.equal(await page.evaluate(() => window.name), "");
+});
+
+test("the address of that move signs in no other tab", async () => {
+  const other = await browser.newPage({ ignoreHTTPSErrors: true });
+  await other.goto(addresses.find((url) => url.includes("left=")));
+  await other.locator("#sign-in").waitFor();
+  await other.close();
 });
 
 test("signing out brings the form back", async () => {

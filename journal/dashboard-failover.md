@@ -21,8 +21,18 @@ The panels of a task work alike: each remembers which choice it was fetched for,
 
 None but the last was built. It shows that a node answers, not that it serves; the page there says which.
 
-A tab's storage belongs to one origin, so the token has to travel. It goes after the `#`, which is never sent, and the new page removes it at once. It goes only to an address from the status, and never
-from https to http. `window.name` would keep it out of the browser's history, but if the move failed the next site in that tab could read it.
+A tab's storage belongs to one origin, so the token has to travel. It goes only to an address from the status, and never from https to http.
+
+| how it travels | why not, or why |
+| --- | --- |
+| After the `#`, which the new page removes at once | Built first. It is never sent, but the browser's history may keep it. The test missed that, since it looked at requests, which lack that part. It now looks at every navigation. |
+| In `window.name` | If the move failed, the next site in that tab could read it. |
+| By `postMessage` to a frame of the other node | Browsers give a frame from another site other storage than its own tab would have. |
+| In a form's body, and back in a cookie | Nodes would have to take a POST from another origin, and a cookie goes to every port of its host. |
+| Not at all | A screen on a wall would stop at the sign-in form. |
+| **Encrypted in `window.name`, with a fresh key after the `#`** | Chosen. Neither half is any use alone, and nodes need no change. |
+
+Only the first and last were built, and only Chromium was tried. Firefox and Safari are said to clear the name between sites. The new page then asks for the token.
 
 The page marks its calls with `X-Requested-With`, and a node then leaves out its Basic challenge. `credentials: "omit"` would also have stopped the prompt, but would drop the cookies of a proxy in front.
 

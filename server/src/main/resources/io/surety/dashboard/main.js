@@ -57,7 +57,7 @@ function taskPanel(id, pauseMs, draw, choices = []) {
   };
 }
 
-const left = arrive();
+const left = await arrive();
 if (left) show("moved", `Moved here at ${time(Date.now())}, since ${left} stopped answering.`);
 
 const panels = [taskPanel("history", 1000, drawHistory), taskPanel("top", 5000, drawTop, ["by", "order", "key"])];

@@ -1,5 +1,7 @@
 // The token, which lasts as long as the tab, and the reader's choices, which are kept in the address after #.
 
+import { takeOver } from "./handover.js";
+
 const STORED_AS = "surety-token";
 
 export const token = () => sessionStorage.getItem(STORED_AS);
@@ -16,9 +18,10 @@ export function choosing(changes) {
 }
 
 /** Takes over from another node's page, and returns that node's id, if this is such a move. */
-export function arrive() {
-  const { token: brought, left } = Object.fromEntries(choice());
-  if (brought) setToken(brought);
-  if (brought || left) history.replaceState(null, "", choosing({ token: null, left: null }));
+export async function arrive() {
+  const { handover, left } = Object.fromEntries(choice());
+  if (handover || left) history.replaceState(null, "", choosing({ handover: null, left: null }));
+  // With no token, the page asks for one.
+  if (handover) await takeOver(handover).then(setToken, () => {});
   return left;
 }
