@@ -66,4 +66,17 @@ held up for half a second, is given up as unknown if any of its rows was ahead o
 `late` can be untrue too: past `remember`, a resend cannot see what a lost attempt saved. The gateway, MQTT and the Java client now say unknown then. The gateway
 does so only if the stream's clock has moved by about `remember`, or one row from 1970 would fail a batch in every election. The Java client cannot see that clock, so it always does.
 
-An HTTP body that waits for a parser, or for its own earlier rows, still takes its horizon when it is sent on.
+## HTTP bodies that wait inside a node
+
+A body that waited for its route, for a parser or for its own earlier rows also took its horizon when it was sent on. `HttpTest` holds one for 0.6 s while the clock moves, and the row was saved.
+MQTT's note of the clocks became `Arrival`, and a small request now follows the same rule.
+
+That rule alone is wrong for a large request. I saw this on paper, and did not build it. Millions of rows take over half a second at every attempt, so one row from 2099 would get 503 for ever.
+Asking for a resend only for rows whose time has come meanwhile is no cure: a file in the wrong time zone has a row in every second of the next hour. So `HeldUpBatch` goes by the clock:
+
+| clock | a row that may have been ahead on arrival |
+| --- | --- |
+| wall | If it is past the node's clock at arrival, the node refuses it as `future` itself. If it is only past the clock from before a pause, 503. |
+| manual | The node's view may be old, so it never refuses. 503 if the clock has reached the row by now. Otherwise the partition judges it. |
+
+A resend meets neither 503 again, unless the node pauses or the clock is moved again.

@@ -63,6 +63,9 @@ final class FakeGateway implements Gateway {
     final List<String> calls = new CopyOnWriteArrayList<>();
     final CompletableFuture<Void> subscriptionClosed = new CompletableFuture<>();
     volatile Supplier<CompletableFuture<Void>> beforeIngest = () -> completedFuture(null);
+    volatile Supplier<CompletableFuture<Void>> beforeRoute = () -> completedFuture(null);
+    volatile boolean wallClock = true;
+    volatile long pausedMs;
     volatile List<String> nodes = List.of("127.0.0.1:0");
     volatile List<TopicMapping> mappings = List.of();
     volatile int leader;
@@ -96,8 +99,8 @@ final class FakeGateway implements Gateway {
 
             @Override
             public List<Stream> streams() {
-                return List.of(
-                        new Stream(7, new StreamDefinition("readings", SCHEMA, true, 0, false, 0, mappings, null)));
+                return List.of(new Stream(
+                        7, new StreamDefinition("readings", SCHEMA, wallClock, 0, false, 0, mappings, null)));
             }
 
             @Override
@@ -107,7 +110,7 @@ final class FakeGateway implements Gateway {
 
             @Override
             public long clockBeforePauseMs(long streamId) {
-                return clockMs;
+                return clockMs - pausedMs;
             }
         };
     }
@@ -125,8 +128,10 @@ final class FakeGateway implements Gateway {
     @Override
     public CompletableFuture<StreamRoute> route(String stream) {
         return stream.equals("readings")
-                ? completedFuture(
-                        StreamRoute.even(7, SCHEMA, Collections.nCopies(PARTITIONS, nodes.get(leader)), nodes))
+                ? beforeRoute
+                        .get()
+                        .thenApply(_ ->
+                                StreamRoute.even(7, SCHEMA, Collections.nCopies(PARTITIONS, nodes.get(leader)), nodes))
                 : failedFuture(new SuretyException(ErrorCode.NOT_FOUND, "no stream " + stream));
     }
 

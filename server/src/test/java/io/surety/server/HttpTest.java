@@ -140,6 +140,50 @@ class HttpTest {
                 .contains("\"first\":131073,\"last\":131073,\"reason\":\"conflict\"");
     }
 
+    /** A wait inside the node, in which the stream's clock moves on by a second. */
+    private CompletableFuture<Void> holdUp() {
+        return CompletableFuture.runAsync(
+                () -> gateway.horizonMs = 2000, CompletableFuture.delayedExecutor(600, TimeUnit.MILLISECONDS));
+    }
+
+    private String sendWithHeldUpLastRows(String rows) throws IOException {
+        gateway.horizonMs = 1000;
+        gateway.beforeIngest = () -> gateway.horizonMs == 1000 ? holdUp() : CompletableFuture.completedFuture(null);
+        return call(READINGS, "ts,home,load\n" + "0,1,1\n".repeat(ReadingBatch.MAX_ROWS) + rows, CSV);
+    }
+
+    /** Meanwhile the sender may have been told `future` by another node. */
+    @Test
+    void aRequestThatWaitedNeverSavesARowThatWasAheadWhenItArrived() throws IOException {
+        gateway.horizonMs = 1000;
+        gateway.beforeRoute = this::holdUp;
+        assertThat(call(READINGS, "ts,home,load\n2,1,1\n", CSV)).contains(" 503 ");
+        assertThat(gateway.saved).isEmpty();
+        gateway.horizonMs = 1000;
+        assertThat(call(READINGS, "ts,home,load\n1,1,1\n", CSV)).contains("\"saved\":1");
+    }
+
+    /** Its resend would wait as long, so it needs verdicts and not a 503. */
+    @Test
+    void theLastRowsOfALargeRequestAreJudgedByTheWallClockAtItsArrival() throws IOException {
+        assertThat(sendWithHeldUpLastRows("2,1,1\n1,1,1\n2,2,1\n"))
+                .contains(" 200 ", "\"refused\":2", "\"first\":131073,\"last\":131073,\"reason\":\"future\"")
+                .contains("1970-01-01T00:00:02Z");
+        assertThat(gateway.saved).containsOnlyKeys(List.of(0L, 1L), List.of(1000L, 1L));
+        assertThat(call("GET /metrics", "")).contains("surety_readings_total{verdict=\"future\"} 2");
+    }
+
+    @Test
+    void aLargeRequestIsSentAgainIfTheClockAtItsArrivalIsInDoubt() throws IOException {
+        gateway.pausedMs = 1000;
+        assertThat(sendWithHeldUpLastRows("1,1,1\n")).contains(" 503 ");
+        gateway.pausedMs = 0;
+        gateway.wallClock = false;
+        assertThat(sendWithHeldUpLastRows("2,1,1\n")).contains(" 503 ");
+        assertThat(sendWithHeldUpLastRows("3,1,1\n")).contains(" 200 ", "\"reason\":\"future\"");
+        assertThat(gateway.saved).containsOnlyKeys(List.of(0L, 1L));
+    }
+
     @Test
     void anUnknownOutcomeAsksForAResend() throws IOException {
         AtomicInteger calls = new AtomicInteger();

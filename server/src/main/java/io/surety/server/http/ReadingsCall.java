@@ -5,6 +5,7 @@ import io.surety.protocol.ErrorCode;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.wire.Frame;
+import io.surety.server.request.Arrival;
 import io.surety.server.request.Merger;
 import io.surety.server.request.Summary;
 import io.surety.server.text.Chunk;
@@ -44,21 +45,25 @@ record ReadingsCall(MeteredGateway gateway, Merger merger, Executor parsers) {
     private static final int MERGED_ROWS = 4096;
 
     CompletableFuture<Reply> post(Request request) {
+        Arrival arrival = Arrival.now(gateway);
         TextReader.Format format = format(request);
         TextOptions options = options(request);
         return gateway.route(request.name())
-                .thenComposeAsync(route -> save(request.body(), format, options, route), parsers)
+                .thenComposeAsync(route -> save(request.body(), format, options, route, arrival), parsers)
                 .thenApply(Reply::ok);
     }
 
     private CompletableFuture<Summary> save(
-            Body body, TextReader.Format format, TextOptions options, StreamRoute route) {
+            Body body, TextReader.Format format, TextOptions options, StreamRoute route, Arrival arrival) {
         try (InputStream in = body.open()) {
             TextReader reader = TextReader.open(format, in, body.bytes(), route.schema(), options);
             int chunkRows = Frame.maxRows(route.schema());
             Chunk first = reader.read(chunkRows);
             if (first.rows() >= Math.min(MERGED_ROWS, chunkRows)) {
-                return new Upload(first, reader, route, body.lease()).save(gateway, parsers);
+                return new Upload(first, reader, route, body.lease(), arrival).save(gateway, parsers);
+            }
+            if (arrival.heldUp() && arrival.anyRowWasAhead(route.id(), first.readings())) {
+                throw Arrival.sendAgain();
             }
             body.lease().take(Merger.bytesHeldBy(first));
             return merger.save(new Merger.Target(route), first, true)

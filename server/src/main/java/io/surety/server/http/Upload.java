@@ -3,9 +3,11 @@ package io.surety.server.http;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
+import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
 import io.surety.protocol.wire.Frame;
+import io.surety.server.request.Arrival;
 import io.surety.server.request.Failures;
 import io.surety.server.request.MemoryBudget;
 import io.surety.server.request.Summary;
@@ -33,20 +35,25 @@ final class Upload {
     /** A partition's run with a detail of its own, and its copy among the slice's. */
     private static final int JUDGED_RUN_BYTES = 200;
 
-    private record Batch(int partition, byte[] encoded, int[] sliceRows) {}
+    private record Batch(int partition, byte[] encoded, int[] sliceRows, long latestMs) {}
 
     /** Consecutive rows, with at most one batch for each partition. */
     private record Slice(int rows, List<Batch> batches, List<Verdicts.Run> invalid) {}
 
     private final long streamId;
+    private final StreamSchema schema;
+    private final Arrival arrival;
     private final MemoryBudget.Lease lease;
     private final ArrayDeque<Slice> unsent = new ArrayDeque<>();
     private final Summary.Builder summary = new Summary.Builder(Summary.MAX_REJECTIONS);
     private long verdictBytes;
     private long chargedBytes;
 
-    Upload(Chunk first, TextReader reader, StreamRoute route, MemoryBudget.Lease lease) throws IOException {
+    Upload(Chunk first, TextReader reader, StreamRoute route, MemoryBudget.Lease lease, Arrival arrival)
+            throws IOException {
         this.streamId = route.id();
+        this.schema = route.schema();
+        this.arrival = arrival;
         this.lease = lease;
         int rows = 0;
         for (Chunk chunk = first; chunk.rows() > 0; chunk = reader.read(Frame.maxRows(route.schema()))) {
@@ -66,7 +73,8 @@ final class Upload {
             for (int i = 0; i < sliceRows.length; i++) {
                 sliceRows[i] = chunk.rowOfReading()[sliceRows[i]];
             }
-            batches.add(new Batch(part.partition(), part.readings().encode(), sliceRows));
+            batches.add(new Batch(
+                    part.partition(), part.readings().encode(), sliceRows, Arrival.latestMs(part.readings())));
             lease.take(batches.getLast().encoded().length
                     + (long) Integer.BYTES * sliceRows.length
                     + REQUEST_OVERHEAD_BYTES);
@@ -93,8 +101,7 @@ final class Upload {
             return CompletableFuture.completedFuture(summary.build());
         }
         List<CompletableFuture<Verdicts>> answers = slice.batches.stream()
-                .map(batch -> Failures.attempt(() -> gateway.ingest(streamId, batch.partition(), batch.encoded()))
-                        .thenApply(this::charged))
+                .map(batch -> Failures.attempt(() -> send(batch, gateway)).thenApply(this::charged))
                 .toList();
         return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
                 .handleAsync(
@@ -102,12 +109,20 @@ final class Upload {
                             if (thrown != null) {
                                 throw Failures.explainIngest(thrown);
                             }
-                            gateway.countInvalid(streamId, slice.invalid);
+                            gateway.countRefused(streamId, slice.invalid);
                             summarize(slice, answers);
                             return slice;
                         },
                         worker)
                 .thenCompose(_ -> save(gateway, worker));
+    }
+
+    private CompletableFuture<Verdicts> send(Batch batch, MeteredGateway gateway) {
+        if (arrival.heldUp() && batch.latestMs() > arrival.horizonMs(streamId, schema.aheadMs())) {
+            return new HeldUpBatch(arrival, streamId, batch.partition(), ReadingBatch.decode(schema, batch.encoded()))
+                    .save(gateway);
+        }
+        return gateway.ingest(streamId, batch.partition(), batch.encoded());
     }
 
     private synchronized Verdicts charged(Verdicts judged) {

@@ -7,6 +7,7 @@ import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
+import io.surety.server.request.Arrival;
 import io.surety.server.request.Failures;
 import io.surety.server.request.MemoryBudget;
 import io.surety.server.request.Merger;
@@ -15,7 +16,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -29,9 +29,6 @@ final class Publisher {
     private static final long PATIENCE_NS = Duration.ofSeconds(10).toNanos();
     private static final long RETRY_MS = 100;
     private static final long CHECK_INTERVAL_MS = 10;
-
-    /** A first attempt that starts later than this is treated as a retry. */
-    private static final long PROMPT_NS = Duration.ofMillis(500).toNanos();
 
     private final Gateway gateway;
     private final Merger merger;
@@ -49,7 +46,7 @@ final class Publisher {
     /** Gives a refusal for each stream that did not save all of the message, and fails if that is unknown. Called on the loop. */
     CompletableFuture<List<Refusal>> publish(Message message, MemoryBudget.Lease lease, Executor loop) {
         Delivery delivery = new Delivery(message, lease, loop);
-        delivery.attempt(delivery.atArrival);
+        delivery.attempt(delivery.arrival.streams());
         return delivery.result;
     }
 
@@ -82,8 +79,7 @@ final class Publisher {
     /** One message, which goes to its streams in turn. Its steps run on several threads, but one after another. */
     private final class Delivery {
         final CompletableFuture<List<Refusal>> result = new CompletableFuture<>();
-        final StreamsView atArrival = gateway.streams();
-        private final long arrivedNs = System.nanoTime();
+        final Arrival arrival = Arrival.now(gateway);
         private final Message message;
         private final MemoryBudget.Lease lease;
         private final Executor loop;
@@ -197,7 +193,7 @@ final class Publisher {
         /** The same at every attempt, or the node's own retry would count a reading twice. */
         private long arrivalMs(StreamsView.Stream stream, StreamsView view) {
             if (arrivalMs == StreamsView.UNKNOWN_CLOCK) {
-                arrivalMs = atArrival.clockMs(stream.id());
+                arrivalMs = arrival.streams().clockMs(stream.id());
             }
             if (arrivalMs == StreamsView.UNKNOWN_CLOCK) {
                 arrivalMs = view.clockMs(stream.id());
@@ -210,16 +206,9 @@ final class Publisher {
             return arrivalMs;
         }
 
-        /** By now the device may have sent such a row elsewhere and been told `future`, so it must not be saved. */
         private void requireNoRowWasAhead(StreamsView.Stream stream, ReadingBatch readings) {
-            if (!retried && System.nanoTime() - arrivedNs < PROMPT_NS) {
-                return;
-            }
-            long horizonMs = atArrival.clockBeforePauseMs(stream.id())
-                    + readings.schema().aheadMs();
-            if (Arrays.stream(readings.longs(readings.schema().timeColumn()), 0, readings.size())
-                    .anyMatch(timeMs -> timeMs > horizonMs)) {
-                throw giveUp(stream.name(), SuretyException.unavailable("the message was held up; send it again"));
+            if ((retried || arrival.heldUp()) && arrival.anyRowWasAhead(stream.id(), readings)) {
+                throw giveUp(stream.name(), Arrival.sendAgain());
             }
         }
 
@@ -268,7 +257,7 @@ final class Publisher {
         private void retryOrGiveUp(String stream, SuretyException failure) {
             if (result.isDone()) {
                 return;
-            } else if (System.nanoTime() - arrivedNs < PATIENCE_NS) {
+            } else if (arrival.waitedNs() < PATIENCE_NS) {
                 retried = true;
                 var _ = timer.schedule(this::again, RETRY_MS, TimeUnit.MILLISECONDS);
             } else {

@@ -98,7 +98,7 @@ public final class Merger {
         enqueue(target, chunk.readings(), send, prompt);
         return send.future.thenApply(judged -> {
             Verdicts.Builder verdicts = new Verdicts.Builder().scatter(judged, chunk.rowOfReading());
-            gateway.countInvalid(target.route().id(), chunk.invalid());
+            gateway.countRefused(target.route().id(), chunk.invalid());
             chunk.invalid().forEach(run -> verdicts.add(run.first(), run.verdict(), run.detail()));
             return verdicts.build(chunk.rows());
         });

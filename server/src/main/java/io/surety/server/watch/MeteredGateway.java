@@ -56,10 +56,9 @@ public final class MeteredGateway implements Gateway {
                 .register(registry);
     }
 
-    /** Rows of text that could not be read, and so never reached a partition. */
-    public void countInvalid(long streamId, List<Verdicts.Run> runs) {
-        readings.labelValues(Verdict.INVALID.wireName())
-                .inc(runs.stream().mapToLong(Verdicts.Run::size).sum());
+    /** Rows that this node refused itself, and so never reached a partition. */
+    public void countRefused(long streamId, List<Verdicts.Run> runs) {
+        runs.forEach(run -> readings.labelValues(run.verdict().wireName()).inc(run.size()));
         node.refusals().countReadings(streamId, runs);
     }
 
