@@ -44,7 +44,7 @@ public final class StateEstimate {
         this.rate = stream.maxRate() > 0 ? stream.maxRate() : ASSUMED_RATE;
     }
 
-    /** @param formatMs writes a duration as a manifest does */
+    /** The estimate as lines of text. {@code formatMs} writes a duration as a manifest does. */
     public static List<String> of(QueryPlan plan, StreamDefinition stream, LongFunction<String> formatMs) {
         StateEstimate estimate = new StateEstimate(plan, stream, formatMs);
         estimate.lines.add("for each of three replicas, at "
