@@ -7,6 +7,11 @@ public interface Cpu {
     /** The CPU time that the whole process has used. */
     long processNanos();
 
+    /** The share of the machine's time since the last call that nobody used, its host's other guests included. Called on the main loop. */
+    default double idleShare() {
+        return 1;
+    }
+
     /**
      * Runs a task here and now, and returns the CPU time that it took.
      *

@@ -1,11 +1,12 @@
 package io.surety.cluster.hosting;
 
 import io.surety.cluster.catalog.ClusterMap;
+import io.surety.cluster.load.BackgroundPace;
 import io.surety.cluster.net.ClusterClock;
 import io.surety.cluster.net.Links;
 import java.util.List;
 
-/** Has the groups' leaders watched closely around each close, while results wait for them. Used on the main loop. */
+/** Around each close, has the groups' leaders watched closely and background work put off. Used on the main loop. */
 final class CloseTimer {
     /** Long enough to have replaced a leader that fell silent before the close. */
     private static final long BEFORE_MS = 50;
@@ -16,9 +17,11 @@ final class CloseTimer {
     private static final long SLIDE_MS = 1_000;
 
     private final Links links;
+    private final BackgroundPace pace;
     private List<Long> latenessesMs = List.of();
 
-    CloseTimer(Links links) {
+    CloseTimer(Links links, BackgroundPace pace) {
+        this.pace = pace;
         this.links = links;
         plan();
     }
@@ -38,6 +41,7 @@ final class CloseTimer {
             long intoSpellMs = Math.floorMod(nowMs - latenessMs + BEFORE_MS, SLIDE_MS);
             if (intoSpellMs < BEFORE_MS + AFTER_MS) {
                 links.consensus().watchLeadersFor(BEFORE_MS + AFTER_MS - intoSpellMs);
+                pace.expectClose(BEFORE_MS - intoSpellMs);
             }
             waitMs = Math.min(waitMs, SLIDE_MS - intoSpellMs);
         }

@@ -43,7 +43,7 @@ public final class Replicas {
         this.meter = new LoadMeter(services.links().platform(), services.pace());
         this.combiners = new Combiners(services, meter);
         this.health = new ReplicaHealth(services, meter, hosted, inTransit);
-        this.closes = new CloseTimer(services.links());
+        this.closes = new CloseTimer(services.links(), services.pace());
         new ReplicaCalls(meter, hosted).serve(services.links().rpc());
     }
 

@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.DoubleAdder;
  * loop.
  */
 public final class BackgroundPace {
-    /** Live and background work together stay under this share of the cores. The kernel and neighbours need the rest. */
+    /** Live and background work together stay under this share of the cores, and so does the whole machine, with its kernel and neighbours. */
     private static final double MOST_BUSY = 0.6;
 
     /** Even on a full node a lost copy must be rebuilt in the end. */
@@ -22,12 +22,19 @@ public final class BackgroundPace {
     /** Reading or writing, checking, and the network. Most of it is the kernel's, so it cannot be timed here. */
     private static final double COPY_MS_PER_BYTE = 12.0 / (1 << 20);
 
+    /** No step begins from just before a close until its results are usually out. */
+    private static final long QUIET_BEFORE_MS = 80;
+
+    private static final long QUIET_MS = 380;
+    private static final long SLIDE_MS = 1_000;
+
     private final Clock clock;
     private final int cores;
     private final DoubleAdder computedMs = new DoubleAdder();
     private final AtomicLong paidUpAtUs;
     private volatile double spareShare = MOST_BUSY / 2;
     private volatile long stopEndsAtMs = Long.MIN_VALUE;
+    private volatile long closeAtMs = Long.MIN_VALUE;
     private boolean ceilingNear;
 
     public BackgroundPace(Clock clock, int cores) {
@@ -36,9 +43,15 @@ public final class BackgroundPace {
         this.paidUpAtUs = new AtomicLong(Long.MIN_VALUE / 2);
     }
 
-    /** Takes in the CPU time that the whole process has used in a period, background work included. Called on the main loop. */
-    void measured(double processMs, double periodMs) {
-        spareShare = MOST_BUSY - Math.max(0, processMs - computedMs.sumThenReset()) / periodMs / cores;
+    /** Takes in the CPU time that the whole process has used in a period, background work included, and how idle the machine was. Called on the main loop. */
+    void measured(double processMs, double periodMs, double idleShare) {
+        double busyShare = Math.max(processMs / periodMs / cores, 1 - idleShare);
+        spareShare = MOST_BUSY - Math.max(0, busyShare - computedMs.sumThenReset() / periodMs / cores);
+    }
+
+    /** Takes in that a slide closes in so long, and another each second from then. */
+    public void expectClose(long inMs) {
+        closeAtMs = clock.monotonicMs() + inMs;
     }
 
     /** Takes in whether some task's results are coming near their ceiling. Called on the main loop. */
@@ -67,7 +80,17 @@ public final class BackgroundPace {
         long beganAtUs = nowMs * 1000 - Math.round(workMs * 1000);
         long priceUs = Math.round(workMs * 1000 / (share * cores));
         paidUpAtUs.updateAndGet(atUs -> Math.max(atUs, beganAtUs) + priceUs);
-        return backlogMs();
+        return outsideQuiet(backlogMs());
+    }
+
+    /** Lengthens a rest that would end while results are being made. */
+    long outsideQuiet(long restMs) {
+        long closeMs = closeAtMs;
+        if (closeMs == Long.MIN_VALUE) {
+            return restMs;
+        }
+        long intoQuietMs = Math.floorMod(clock.monotonicMs() + restMs - closeMs + QUIET_BEFORE_MS, SLIDE_MS);
+        return restMs + Math.max(0, QUIET_MS - intoQuietMs);
     }
 
     /** Whether a ceiling is near, so that even a job that must otherwise gain on live work should hold back. */

@@ -80,7 +80,7 @@ public final class LoadMeter {
         long usedNanos = platform.cpu().processNanos() - processNanos;
         readAtMs = nowMs;
         processNanos += usedNanos;
-        pace.measured(usedNanos / NANOS_PER_MS, elapsedMs);
+        pace.measured(usedNanos / NANOS_PER_MS, elapsedMs, platform.cpu().idleShare());
         double busy = usedNanos / NANOS_PER_MS / elapsedMs / platform.cpu().cores();
         for (Worker worker : workers) {
             busy = Math.max(busy, worker.busyMs().getAndSet(0) / elapsedMs);

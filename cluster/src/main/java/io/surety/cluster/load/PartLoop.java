@@ -54,7 +54,7 @@ public final class PartLoop implements Loop {
             long nextRestMs = pace.restAfterComputing(charge(slice, true) / 1e6);
             restsUntilMs = platform.clock().monotonicMs() + nextRestMs;
         });
-        worker.loop().schedule(Math.max(0, restMs), submit);
+        worker.loop().schedule(pace.outsideQuiet(Math.max(0, restMs)), submit);
     }
 
     Worker worker() {

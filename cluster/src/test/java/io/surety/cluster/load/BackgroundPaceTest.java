@@ -17,6 +17,7 @@ class BackgroundPaceTest {
     private final Simulation simulation = new Simulation(1);
     private final Clock clock = simulation.machine("n1").boot().clock();
     private final BackgroundPace pace = new BackgroundPace(clock, 2);
+    private double neighboursCores;
 
     @ParameterizedTest
     @CsvSource({"0.4, 1, 0.8", "0.4, 8, 0.8", "1.0, 8, 0.2", "1.9, 8, 0.1"})
@@ -31,6 +32,24 @@ class BackgroundPaceTest {
         pace.setCeilingNear(true);
         assertThat(coresTaken(0.4, 4, 30)).isLessThan(0.11);
         assertThat(coresTaken(0.4, 4, 30)).isGreaterThan(0.7);
+    }
+
+    @Test
+    void whatOthersUseOfTheMachineIsNotSpare() {
+        neighboursCores = 0.6;
+        coresTaken(0.4, 4, 4);
+        assertThat(coresTaken(0.4, 4, 20)).isCloseTo(0.2, within(0.05));
+    }
+
+    @Test
+    void noStepBeginsWhileAResultIsBeingMade() {
+        pace.expectClose(500);
+        long closeAtMs = clock.monotonicMs() + 500;
+        for (int step = 0; step < 500; step++) {
+            simulation.runFor(pace.restAfterComputing(STEP_MS));
+            assertThat(Math.floorMod(clock.monotonicMs() - closeAtMs, 1000)).isBetween(300, 920);
+            simulation.runFor(STEP_MS);
+        }
     }
 
     @Test
@@ -55,7 +74,8 @@ class BackgroundPaceTest {
                     }
                 }
             }
-            pace.measured(liveCores * SURVEY_MS + (double) workedMs, SURVEY_MS);
+            double processMs = liveCores * SURVEY_MS + (double) workedMs;
+            pace.measured(processMs, SURVEY_MS, 1 - (processMs / SURVEY_MS + neighboursCores) / 2);
             allMs += workedMs;
         }
         return allMs / 1000.0 / seconds;
