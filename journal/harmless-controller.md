@@ -54,6 +54,10 @@ What it must not slow:
 The stop near a ceiling comes from the controller, on the survey, since only it knows when results are decided. It counts only results that are still coming: a task that has stalled may be waiting for
 the very copy. It leaves out tasks that answer before the close, since `fleet_now` is always late on a small fleet. And it ends after 30 s if it has not helped.
 
+A rest outlived its reason, which one seed in 4,000 showed. With slices of 259 ms and twelve children loading at the 5% floor, a node owed 61 s. The children then took over, with the other two replicas
+ready, and this node's made no rows until the timer ran out, although it was idle by then. A resting slice is now called back once its replica is no longer spare. A replica that is still spare waits out
+the whole debt, at the price that held when it was run up.
+
 A rest that began at `Long.MIN_VALUE` overflowed into a wait of years, and no move ever finished. `ScalingTest` caught it at once.
 
 ## What was measured

@@ -82,6 +82,23 @@ class SplitTest {
         exact(4, "added", addedFirst, last);
     }
 
+    /** A busy node owes a long rest for loading the children, which were only background work until they took over. */
+    @Test
+    void childrenThatHaveTakenOverDoNotWaitOutTheirRest() {
+        StreamRoute route = start("wall", "1h");
+        sendLive(route, 25);
+        cluster.machine(2).setTaskCostUs(250_000);
+        apply(STREAM.formatted("wall", 12));
+        for (int second = 0; partitions("current") < 12; second++) {
+            assertThat(second).isLessThan(90);
+            sendLive(route, 1);
+        }
+        cluster.machine(2).setTaskCostUs(0);
+        sendLive(route, 4);
+
+        assertThat(cluster.status(2).reasons()).isEmpty();
+    }
+
     @Test
     void changesShowNothingButRealDifferencesAtTheFence() {
         StreamRoute route = start("manual", "1h");

@@ -47,14 +47,17 @@ public final class PartLoop implements Loop {
         });
     }
 
-    /** Runs a slice that no result waits for, last of all and at the node's pace for such work. Called on this loop. */
+    /** How long the next {@link #executeInBackground} must be put off, at the node's pace for such work. */
+    public long restMs() {
+        return Math.max(0, restsUntilMs - platform.clock().monotonicMs());
+    }
+
+    /** Runs a slice that no result waits for, last of all. Called on this loop. */
     public void executeInBackground(Runnable slice) {
-        long restMs = restsUntilMs - platform.clock().monotonicMs();
-        Runnable submit = () -> worker.submit(Integer.MIN_VALUE, Urgency.LOADING, () -> {
+        worker.submit(Integer.MIN_VALUE, Urgency.LOADING, () -> {
             long nextRestMs = pace.restAfterComputing(charge(slice, true) / 1e6);
             restsUntilMs = platform.clock().monotonicMs() + nextRestMs;
         });
-        worker.loop().schedule(pace.outsideQuiet(Math.max(0, restMs)), submit);
     }
 
     Worker worker() {

@@ -20,6 +20,7 @@ import io.surety.ingest.Partition;
 import io.surety.operators.Globals;
 import io.surety.operators.keyed.KeyedOperators;
 import io.surety.operators.keyed.OutOfRoomException;
+import io.surety.platform.Loop;
 import io.surety.storage.MissingSlidesException;
 import io.surety.storage.Span;
 import java.util.List;
@@ -56,6 +57,10 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
     private boolean restoring;
     private Run run;
     private boolean deleted;
+    private @Nullable Resting resting;
+
+    /** A slice that is put off as background work. On a full node that can be for a minute, so it must end with the reason. */
+    private record Resting(Runnable slice, Loop.Timer timer) {}
 
     /** The operators between two restarts. Replies to an earlier run are ignored. */
     private static final class Run {
@@ -122,6 +127,12 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         copier.update(map.overload().lightens(task.id()) && !finished(), entry.placement());
         if (copier.copying()) {
             startRun(Math.max(run.position, resumePoint()));
+        }
+        Resting needed = resting;
+        if (needed != null && !isSpare()) {
+            resting = null;
+            needed.timer().cancel();
+            queue(needed.slice());
         }
         wake();
     }
@@ -221,12 +232,19 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
     }
 
     /** No result waits for a child that is being prepared, a replica in transit, or one that an overload had left idle. */
-    private void queue(Runnable slice) {
+    private boolean isSpare() {
         boolean inTransit = entry.placement().inTransitAt(services.links().self());
-        boolean spare = entry.pending() || ((restoring || inTransit) && !run.caughtUp);
+        return entry.pending() || ((restoring || inTransit) && !run.caughtUp);
+    }
+
+    private void queue(Runnable slice) {
+        boolean spare = isSpare();
         // Only the window's load is paced. The slides that follow must be taken faster than they come.
         if (spare && run.position == run.from) {
-            loop.executeInBackground(slice);
+            resting = new Resting(slice, loop.schedule(loop.restMs(), () -> {
+                resting = null;
+                loop.executeInBackground(slice);
+            }));
             return;
         }
         Urgency urgency = spare || !run.caughtUp ? Urgency.LOADING : standsBy() ? Urgency.STANDBY : Urgency.AWAITED;
