@@ -55,8 +55,8 @@ The stop near a ceiling comes from the controller, on the survey, since only it 
 the very copy. It leaves out tasks that answer before the close, since `fleet_now` is always late on a small fleet. And it ends after 30 s if it has not helped.
 
 A rest outlived its reason, which one seed in 4,000 showed. With slices of 259 ms and twelve children loading at the 5% floor, a node owed 61 s. The children then took over, with the other two replicas
-ready, and this node's made no rows until the timer ran out, although it was idle by then. A resting slice is now called back once its replica is no longer spare. A replica that is still spare waits out
-the whole debt, at the price that held when it was run up.
+ready, and this node's made no rows until the timer ran out, although it was idle by then. A resting slice is now called back once its replica is no longer spare. That was half of it: the next 2,000 seeds had a split
+that stood still on idle nodes, whose children were still spare and owed 57 s. The debt now shrinks when the share grows, and a long rest is taken 2 s at a time.
 
 A rest that began at `Long.MIN_VALUE` overflowed into a wait of years, and no move ever finished. `ScalingTest` caught it at once.
 

@@ -36,6 +36,7 @@ public final class BackgroundPace {
     private volatile long stopEndsAtMs = Long.MIN_VALUE;
     private volatile long closeAtMs = Long.MIN_VALUE;
     private boolean ceilingNear;
+    private double lastShare = spareShare;
 
     public BackgroundPace(Clock clock, int cores) {
         this.clock = clock;
@@ -47,6 +48,15 @@ public final class BackgroundPace {
     void measured(double processMs, double periodMs, double idleShare) {
         double busyShare = Math.max(processMs / periodMs / cores, 1 - idleShare);
         spareShare = MOST_BUSY - Math.max(0, busyShare - computedMs.sumThenReset() / periodMs / cores);
+        // What was done on a full node is rested for sooner once there is room.
+        double cheaper = Math.min(1, lastShare / share());
+        long nowUs = clock.monotonicMs() * 1000;
+        paidUpAtUs.updateAndGet(atUs -> atUs <= nowUs ? atUs : nowUs + Math.round((double) (atUs - nowUs) * cheaper));
+        lastShare = share();
+    }
+
+    private double share() {
+        return isStopped() ? LEAST_SHARE : Math.max(LEAST_SHARE, spareShare);
     }
 
     /** Takes in that a slide closes in so long, and another each second from then. */
@@ -76,9 +86,8 @@ public final class BackgroundPace {
     /** How long to rest after a step of which only the duration is known. */
     public long restAfter(double workMs) {
         long nowMs = clock.monotonicMs();
-        double share = isStopped() ? LEAST_SHARE : Math.max(LEAST_SHARE, spareShare);
         long beganAtUs = nowMs * 1000 - Math.round(workMs * 1000);
-        long priceUs = Math.round(workMs * 1000 / (share * cores));
+        long priceUs = Math.round(workMs * 1000 / (share() * cores));
         paidUpAtUs.updateAndGet(atUs -> Math.max(atUs, beganAtUs) + priceUs);
         return outsideQuiet(backlogMs());
     }

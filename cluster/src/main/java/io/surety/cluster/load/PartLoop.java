@@ -49,7 +49,7 @@ public final class PartLoop implements Loop {
 
     /** How long the next {@link #executeInBackground} must be put off, at the node's pace for such work. */
     public long restMs() {
-        return Math.max(0, restsUntilMs - platform.clock().monotonicMs());
+        return pace.outsideQuiet(Math.clamp(restsUntilMs - platform.clock().monotonicMs(), 0, pace.backlogMs()));
     }
 
     /** Runs a slice that no result waits for, last of all. Called on this loop. */

@@ -38,6 +38,8 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
     /** A restart then replays about a twentieth of what a load would read. */
     private static final int CHECKPOINTS_PER_WINDOW = 24;
 
+    private static final long LONGEST_REST_MS = 2_000;
+
     private final NodeServices services;
     private final PartLoop loop;
     private final Partition partition;
@@ -241,14 +243,24 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         boolean spare = isSpare();
         // Only the window's load is paced. The slides that follow must be taken faster than they come.
         if (spare && run.position == run.from) {
-            resting = new Resting(slice, loop.schedule(loop.restMs(), () -> {
-                resting = null;
-                loop.executeInBackground(slice);
-            }));
+            rest(slice);
             return;
         }
         Urgency urgency = spare || !run.caughtUp ? Urgency.LOADING : standsBy() ? Urgency.STANDBY : Urgency.AWAITED;
         loop.executeSlice(task.id(), spare ? Integer.MIN_VALUE : priority, urgency, slice);
+    }
+
+    /** A long rest is taken in parts, since it shrinks when the node has room again. */
+    private void rest(Runnable slice) {
+        long restMs = loop.restMs();
+        resting = new Resting(slice, loop.schedule(Math.min(restMs, LONGEST_REST_MS), () -> {
+            resting = null;
+            if (restMs > LONGEST_REST_MS) {
+                queue(slice);
+            } else {
+                loop.executeInBackground(slice);
+            }
+        }));
     }
 
     /** Readers wait at a partition's first replica, and not for a base. The rest gives way, but not so far as to fall behind. */

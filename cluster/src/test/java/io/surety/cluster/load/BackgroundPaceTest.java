@@ -53,6 +53,14 @@ class BackgroundPaceTest {
     }
 
     @Test
+    void aRestThatAFullNodeOwedShrinksOnceItIsIdle() {
+        pace.measured(2 * SURVEY_MS, SURVEY_MS, 0);
+        assertThat(pace.restAfterComputing(6_000)).isGreaterThan(50_000);
+        pace.measured(0, SURVEY_MS, 1);
+        assertThat(pace.backlogMs()).isBetween(4_000L, 5_000L);
+    }
+
+    @Test
     void copiesAndComputingShareTheAllowance() {
         long computingMs = pace.restAfterComputing(60);
         assertThat(computingMs).isPositive();
