@@ -80,6 +80,22 @@ A force that grows its file must also commit the file system's journal. The log 
 but needs a new format to tell old frames from new. In one run of each, on a busy machine, the forcing threads went from 0.092 cores and 1,565 context switches a second to 0.076 and 1,310.
 The gain in delay was not measured apart from the quick beats'.
 
+## Against the release
+
+`7152a46` and `77dac5e` took turns three times on one machine of 32 cores, both with an AOT cache, a 300 s window and the aimed faults. Three clusters ran side by side. The candidate also has the
+[catalog's lease](catalog-lease.md), the [heap budget](heap-budget.md), the record and held seconds. No answer was wrong.
+
+| | `7152a46` | `77dac5e` |
+| --- | --- | --- |
+| `faults --faults 12`: worst delay, ms | 493, 333, 411 | 214, 167, 169 |
+| acknowledgement p99, ms | 268, 250, 263 | 167, 154, 135 |
+| `steady --seconds 100`: delay p99, ms | 44, 41, 46 | 49, 62, 57 |
+| cores | 0.65, 0.71, 0.64 | 0.72, 0.75, 0.69 |
+| `flat-out --seconds 600`: million per CPU-second | 2.10, 2.30, 2.01 | 1.96, 2.31, 2.31 |
+
+**A healthy cluster got worse**, by about 8% in CPU and 13 ms at the p99. I did not find out which change costs that. The quick beats add about 135 wake-ups a second, so they are part of it.
+With all three nodes on one core and 5,000 plugs, one run of each gave a worst delay of 2.0 s before and 3.5 s after, with 84 and 89 leader changes.
+
 ## What I looked at and left
 
 The live profile is still hops: 5,200 context switches a second, and a third of the CPU on the main loop. Sending commit notices lazily, or writing the log on its forcing thread, would each save about 4%, by the count of switches.
