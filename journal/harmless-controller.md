@@ -62,4 +62,44 @@ A rest that began at `Long.MIN_VALUE` overflowed into a wait of years, and no mo
 
 ## What was measured
 
-MEASURED
+Each run had ten two-core virtual machines and 4 million plugs (`bench-shard --plugs 4000000 --day 86400 --connections 2 --check-every 20`). Every global median was checked, and one home in 20. No answer was wrong.
+Delays include the error of the sender's clock, which was 100 ms or more in either direction by the end of some runs. The labels `delayed` and `degraded` use the cluster's own time, so they are the better evidence.
+
+**The first design was not enough** (`82593f7`, the true hour, 80 minutes). Nothing moved in the steady hour, and no reading was refused at any time. But:
+
+| event | worst delay | |
+| --- | --- | --- |
+| a restart, and 70 s later a machine lost | 199 ms | |
+| its rebuild, which took 3.7 minutes | 1,071 ms | Past the ceiling. |
+| ten nodes join | 1,335 ms | A split of all 20 partitions began after 25 s, before any move, and the old nodes were declared overloaded. |
+
+In all, 10 results were delayed and 55 degraded. I had taken a node's own CPU for its machine's. The process used 20%, but the machines were 35% to 65% busy, with the network's tunnels and up to 25% steal.
+So the allowance added 40% to that, and left some 11% idle. Three changes followed, and they were not measured apart:
+
+- The pace goes by the busier of the process and the whole machine, steal included (`77dac5e`). On Linux that needs `/proc/stat`.
+- No step begins from 80 ms before a close until 300 ms after it.
+- A split for load waits by the same rule as a move, 3 minutes for an hour of history, so moves spread the parents first (`041b855`).
+
+**The second run with the true hour** lasted 82 minutes, on `61fca0f` with an AOT cache and a rise of 120 s. From minute 45 to 57 every node was killed in turn, and restarted with the first two changes added.
+After 70 minutes at the full rate one more was restarted, and 70 s later a machine with a control replica was destroyed.
+
+| | |
+| --- | --- |
+| moves for balance, in the whole run | 0 |
+| readings refused | 0 |
+| timed results delayed, or not exact | 0 of the last 1,200 slides |
+| worst delay in the ten restarts | 996 ms. That result used its fallback, and was the only one of the exact tasks to do so. |
+| worst delay from the last restart on | 688 ms, in the first minute of the rebuild. The median was 221 ms, much of it the clock's error. |
+| the rebuild | Five of six partitions took 5 to 7 minutes. The last had not finished when the run ended. |
+
+So rebuilds now take about twice as long, and the cluster is one fault nearer to stopping for that time. That is the price of keeping the ceilings.
+
+**Doubling** was run again only with a 900 s window (`77dac5e`): a machine was lost, and ten joined. Moves went first, and the split began after 8 minutes. No reading was refused, no overload was declared and no result was delayed.
+One was degraded, at 780 ms, as the split began. It had not finished 9 minutes later.
+
+**A cold start can still fail.** One run with a 300 s window, no AOT cache and a rise of 30 s refused 988,000 readings in its first minute. One of its machines was losing 40% of its time to steal.
+
+Left undone:
+
+- Value ranges have no weight for their history, and their loading is not paced. While nodes joined, some moved between old nodes for little gain. A destination should have to be under the mean.
+- Splitting an hour of history has not been timed to its end.
