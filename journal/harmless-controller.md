@@ -94,7 +94,7 @@ After 70 minutes at the full rate one more was restarted, and 70 s later a machi
 
 So rebuilds now take about twice as long, and the cluster is one fault nearer to stopping for that time. That is the price of keeping the ceilings.
 
-**Doubling** was run again only with a 900 s window (`77dac5e`): a machine was lost, and ten joined. Moves went first, and the split began after 8 minutes. No reading was refused, no overload was declared and no result was delayed.
+**Doubling** was run again only with a 900 s window (`77dac5e`): a machine was lost, and ten joined. Moves went first, and the split began after 8 minutes. No reading was refused, and no result was delayed.
 One was degraded, at 780 ms, as the split began. It had not finished 9 minutes later.
 
 **A cold start can still fail.** One run with a 300 s window, no AOT cache and a rise of 30 s refused 988,000 readings in its first minute. One of its machines was losing 40% of its time to steal.
