@@ -145,9 +145,10 @@ final class Lane {
     }
 
     void failAll(SuretyException failure) {
+        // First, so that a caller who hears of a flight's failure and sends again does not have that fail too.
+        outbox.failUnsent(partition, failure);
         flights.forEach(flight -> outbox.fail(flight.batch, failure));
         flights.clear();
-        outbox.failUnsent(partition, failure);
     }
 
     private long waitedNs() {
