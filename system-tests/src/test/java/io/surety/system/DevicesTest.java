@@ -43,7 +43,7 @@ class DevicesTest {
     static void start(@TempDir Path dir) throws Exception {
         List<String> command = new ArrayList<>(List.of("sh", "-c", "ulimit -n 1024; exec \"$@\"", "sh"));
         command.addAll(ProcessCluster.suretyCommand());
-        site = Site.local(command, dir, 3, RealCluster.freePorts(), 2, true, false);
+        site = Site.local(command, dir, 3, RealCluster.freePorts(), 0, true, false);
         cluster = site.localCluster().orElseThrow();
         for (String name : List.of("tasmota", "shelly", "zigbee2mqtt")) {
             // Only so that results come sooner.
