@@ -17,27 +17,32 @@
   </licenses>
 
   <modules>
-    <module>protocol</module>
-    <module>client</module>
-    <module>platform</module>
-    <module>platform-host</module>
-    <module>platform-sim</module>
+    <module>api/protocol</module>
+    <module>api/client</module>
+    <module>base/platform</module>
+    <module>base/platform-host</module>
+    <module>testing/platform-sim</module>
     <module>storage</module>
     <module>consensus</module>
-    <module>ingest</module>
-    <module>query</module>
-    <module>sql</module>
-    <module>operators</module>
-    <module>cluster</module>
-    <module>server</module>
-    <module>workload</module>
-    <module>reference</module>
-    <module>bench</module>
-    <module>cli</module>
-    <module>kafka</module>
-    <module>simulation</module>
-    <module>fuzz</module>
-    <module>system-tests</module>
+    <module>query/plan</module>
+    <module>query/sql</module>
+    <module>operators/ingest</module>
+    <module>operators/kernels</module>
+    <module>api/node</module>
+    <module>mesh</module>
+    <module>dataflow</module>
+    <module>control</module>
+    <module>operators/stages</module>
+    <module>node/cluster</module>
+    <module>node/server</module>
+    <module>testing/workload</module>
+    <module>testing/reference</module>
+    <module>testing/bench</module>
+    <module>node/cli</module>
+    <module>api/kafka</module>
+    <module>testing/simulation</module>
+    <module>testing/fuzz</module>
+    <module>testing/system-tests</module>
   </modules>
 
   <properties>
@@ -102,6 +107,31 @@
       <dependency>
         <groupId>io.surety</groupId>
         <artifactId>surety-operators</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.surety</groupId>
+        <artifactId>surety-api</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.surety</groupId>
+        <artifactId>surety-mesh</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.surety</groupId>
+        <artifactId>surety-dataflow</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.surety</groupId>
+        <artifactId>surety-control</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.surety</groupId>
+        <artifactId>surety-stages</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -186,11 +216,6 @@
         <groupId>it.unimi.dsi</groupId>
         <artifactId>fastutil-core</artifactId>
         <version>8.5.18</version>
-      </dependency>
-      <dependency>
-        <groupId>io.microraft</groupId>
-        <artifactId>microraft</artifactId>
-        <version>0.9</version>
       </dependency>
       <dependency>
         <groupId>org.apache.calcite</groupId>

@@ -75,3 +75,17 @@ Starvation was ruled out for the first by the cores, which were a third idle, an
 
 The wide audit drove five four-core machines at 400,000 readings/s, through 11 faults: pauses, cuts of one node and of two, kills, and power loss on one and on all.
 It passed all 43 checks on `e4dd4fc` and on `8cf2f1a`. It does not add a machine, or steer into an overload. A run before those failed `bulk_readings_count_once`, rightly: the generator had not been built there, and never started.
+
+## What each script requires
+
+This left the manual when that was shortened, and describes the build at `2007bac9`.
+
+A script waits for states and not for times. It fails if its record lacks a path that it set out to reach.
+
+| script | what it does | what must also hold |
+| --- | --- | --- |
+| `scaling` | A wide run, with skew, pauses, cuts and a replaced node. | A paused node delays no result. |
+| `overload` | Adds plugs until tasks give way, and injects faults meanwhile. | The lowest priority gives way first, nothing flaps, and all return to exact. |
+| `growth` | Doubles a cluster of three zones, and takes each zone away. | Replicas span the zones. |
+| `catalog` | Re-creates a stream, lowers a `max_rate` and deletes a task, just as links are cut. Then all nodes lose power for longer than a task's `retain`. | An answered change holds at every node. Owed results, kept messages and a query's failure outlast the outage. |
+| `steady` | Runs a steady load on uneven and noisy machines, with windows longer than the run. Then one node is emptied and another joins. | No replica moves while the load is steady, and the long windows stay exact. |

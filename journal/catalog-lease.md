@@ -50,7 +50,7 @@ A minority can commit a change that is never answered. The majority rightly goes
 | Commit a hold on the slides from F, wait out the lease, then commit the limit | If the control group fails between the two, ingest stops. And that no stale leader has reached F still rests on its clock. |
 | **Each partition commits the limit, and reports the newest slide that it has used** | Chosen. Nothing waits, and no clock is involved. |
 
-The controller records the slide past all those reports, and the reply names it. Until then bounds use the higher limit. A loan counts as use of a slide: `LOANS_ARE_NOT_REPORTED` shows why.
+The controller records the slide past all those reports, and the reply names it. Until then bounds allow for both limits. A loan counts as use of a slide: `LOANS_ARE_NOT_REPORTED` shows why.
 The price is that after a fault there are slides, before the named one, in which some partitions have the old limit and some the new. The simulation's check was widened to allow that,
 and a directed test holds the exact slide when nothing fails.
 
@@ -59,6 +59,18 @@ reply need no change. A partition must then begin the new terms no earlier than 
 
 A contract had a smaller hole of the same kind. Its first slide is chosen when the change is drafted, but results went on being decided while the commit was prepared. With the controller's loop held for 2.9 s,
 the first two results under an exact contract were approximate. The roots now decide nothing between the draft and the commit of a changed definition.
+
+## A mix of two limits can pass the higher
+
+Seed 9301673 halted a root with `no bound for 43 present and -2 missing`. We suspected a double count or a stale map, but the slide really held 7 readings while `max_rate` went from 4 to 5.
+Shares are rounded by position in the hash range, so a partition's share can fall when the limit rises. Over ten partitions, the larger shares under 4 and 5 sum to 7.
+A mix can pass the higher limit by up to one reading a partition. The model missed it because its two partitions have equal shares.
+
+Bounds now use the sum of the limits that may be in use in a slide. That is loose, but holds for any partitions, including those of a split that the root has not heard of.
+It costs nothing when a change is adopted before its first slide.
+
+Ingest still passes the limit, and that seed now fails `LateReadingsAreRefused`. Shares that never fall as the limit rises would mend it, but stored logs must replay under the old shares
+to give the same verdicts. That is not built.
 
 ## Copies of a request
 
@@ -99,3 +111,16 @@ Changing `max_rate` over HTTP, on five local nodes just after their start. The m
 | --- | --- | --- |
 | all nodes up | 0.10 to 0.15 s (3 calls) | 0.19 to 0.35 s (5 calls), with one more commit |
 | one node dead | 0.09 s (2 calls) | 1.6 s (2 calls) |
+
+## The rule in full
+
+This left the manual when that was shortened, and describes the build at `2007bac9`.
+
+Each answer to a ping carries the newest catalog version that its sender has heard of. A node gives verdicts and results only while it has that version, and has heard
+in the last 1.2 s from a majority of nodes that have joined since they last started. A change is answered once every node has it, or 1.3 s after so many have it that every
+majority includes one of them. By then, any node that still serves has heard of it. This assumes only that no node's timer runs a tenth slow, and that a removed node has stopped.
+
+A new `max_rate` or `lateness` begins a few slides ahead. Each partition commits it to its own log, and the controller then records the slide from which all of them hold to it.
+The reply names that slide. For the slides in between, rank bounds use the higher limit.
+
+The controller remembers the outcomes of the last 64 manifests and stream deletions, so a repeated copy of one changes nothing and gets the same reply.

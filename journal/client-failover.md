@@ -45,3 +45,11 @@ Results are the same on every node, so `connections(2)` listens to two and takes
 
 A stale copy of a batch can be judged after its resend was. `saved`, `duplicate`, `conflict` and `late` cannot change, but a row that was told `future` could be saved by the stale copy
 once the clock has moved on. Closing that gap takes a deadline or an identity for each batch in the partition's log.
+
+## The client's rules
+
+This left the manual when that was shortened, and describes the build at `2007bac9`.
+
+Batches go to their partition's leader, but any node takes them. The client resends a batch to another node when the connection breaks, when pings go unanswered for
+`silence`, when the leader has changed, or when the reply is `unavailable`. After `overloaded` it backs off for up to 500 ms, and longer for a large batch.
+A slow answer alone never causes a resend. After a resend, the client limits what it has in flight to that partition, and raises the limit as verdicts come.

@@ -95,3 +95,17 @@ A header names its withheld rows by key range too. By number, a withheld partiti
 - A combiner whose worker is slow, while its node answers pings, is waited for up to 1.3 s, as a partition's replica always was. The range's other owners usually ask other combiners.
 - Under overload the extra hop shows. With the fan-in forced to 4, the split, scaling, contract and moving-range tests pass, but two of `OverloadTest`'s five do not:
   the top task has a few delayed results, and a held median changes three times. We suppose that the combiner waits behind one more slice of a saturated worker, and have not confirmed it.
+
+## The three kinds of intermediary
+
+This left the manual when that was shortened, and describes the build at `2007bac9`.
+
+No node talks to every other. Three kinds of traffic go through intermediaries, and a silent one is replaced by the next.
+
+| traffic | its way |
+| --- | --- |
+| counts, globals, rows and progress | Past 24 partitions, neighbouring ones form a **branch**. A replica of one of them, the **combiner**, merges or bundles the branch's answers. It is only a cache, so nodes need not agree on who combines. |
+| the control state, joins and the status | The nodes form a tree of groups of three, with the control nodes at the top. Changes flow down it, and requests up. |
+| a question for every node, such as the controller's survey | A node cuts its list into six runs, and hands each run to one node in it, which does the same. |
+
+From 128 nodes, the control nodes hold no partitions or ranges.

@@ -7,7 +7,7 @@ readings first ends up more than the lateness behind. From then on it gets back 
 
 ## Method
 
-`GoodputBenchmark`, in the `bench` tests, is such a sender, with 400,000 plugs. Three nodes shared **one core**, with `-Xmx4g` and Voltline's three exact tasks, without `max_rate`. Results were not checked.
+`GoodputBenchmark`, which [`surety bench overload`](pushing-back.md) has since replaced, was such a sender, with 400,000 plugs. Three nodes shared **one core**, with `-Xmx4g` and Voltline's three exact tasks, without `max_rate`. Results were not checked.
 The machine's other 28 cores were busy, and capacity moved between about 1.2 and 4.5 million/s from run to run. So builds were compared side by side, on two cores that swapped at each run.
 
 ```sh

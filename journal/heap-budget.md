@@ -99,3 +99,16 @@ keyed window, and an hour at most. Following each replica's true lag would be ti
 
 It grew from 8 to 123 MB in 50 minutes, with windows of a minute or two. That is no leak. Feeds are trimmed a file at a time, and a slow one starts a new file every 4,096 slides, which is 68 minutes.
 Over 16,000 slides of a manual clock, one node's feeds went up and down between 2.9 and 8.6 MB, with that period. The replication log turned over its own segments during the 50 minutes. I changed nothing.
+
+## A partition's room
+
+This left the manual when that was shortened, and describes the build at `2007bac9`.
+
+A partition may hold four times what is still free for readings in the budget of each of its nodes. It always has an equal share of a tenth of that budget, and all of a node's keys together may take 60%.
+
+A key counts as 48 bytes, and 48 more for each of its stream's first two keyed tasks. Every 120 bytes of its text count as another key. It is freed once no task and no resend
+needs its readings, and half a window more has passed, or an hour if that is less.
+Open readings are charged twice what they take, since snapshots copy them. A partition takes more only while 12 bytes for each, and 18 for each value column, would fit what it may hold.
+
+Each partition has a share of `max_rate`, by the width of its hash range. One that outgrows its share borrows from the others, and gives 503 if it cannot reach
+enough of them. While senders exceed `max_rate`, every partition asks every other once a second. That delays verdicts, and with hundreds of partitions can give 503 in place of `over_rate`.

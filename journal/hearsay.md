@@ -80,3 +80,14 @@ Through the same 40 pauses at 60 nodes, the worst result delay was 333 ms either
 
 - A paused node that nobody here was waiting for counts as reachable for 1.2 s. The first call to it takes 300 ms to fail.
 - Cluster time is the median of seven clocks, and not the same seven everywhere. Nodes differ by as much as the right clocks do.
+
+## The rule in full
+
+This left the manual when that was shortened, and describes the build at `2007bac9`.
+
+Every 75 ms a node pings six neighbours, and half as often any node at which it has a call waiting. Each answer says how long ago the sender heard of every member,
+so news of 1,000 nodes spreads in about 250 ms. Cluster time is the median of a node's clock and its neighbours'.
+
+A node saves, serves and leads only while it has heard of a majority of all nodes in the last 1.2 s. With up to seven nodes it must reach them directly.
+With more, it counts those that it hears of through others, unless most of a sample of 24 answer only others. A node with no path to a majority stops within 2 s.
+A call to a node that does not answer goes through a neighbour that still reaches it.

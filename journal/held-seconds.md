@@ -47,6 +47,8 @@ In 200,000 seconds of normal noise with the variance of a Poisson count, at mean
 
 ## The heap
 
+Slides have since come to [spill](spills.md), which replaces what follows.
+
 | option | |
 | --- | --- |
 | Spill to local files | The real answer for any order and any length. But a snapshot must then name files that a receiver has yet to fetch, and a damaged one would stop a close. That is a second protocol like [the blocks'](snapshots-and-blocks.md). Not built. |
@@ -93,3 +95,21 @@ The last row is a fault that the first run showed. The root settled for approxim
 while more of the key space is held than its fallback may withhold. The runs differ in order too, so `aTaskWhoseRowsMustWaitAnywayIsNotDegraded` is the better evidence.
 
 `fleet_now` was degraded before and after both outages, since a window of a few minutes cannot prove its 0.001.
+
+## The rule in full
+
+This left the manual when that was shortened, and describes the build at `2007bac9`.
+
+If a stream declares `outage`, each partition decides in its own log whether a second that is due to close stays open. A manual clock never holds.
+
+1. The partition's **usual count** is the median of its last 60 closed seconds. There is none until 10 have closed under `outage` and the wall clock.
+2. A second is **short** if it has under `below` of that, less a margin for chance. The margin is three times the count's square root, or about eight times the deviation of those seconds if that is more.
+   However much they vary, a second with well under half of the least of them is short. A partition with under ten readings a second is never short.
+3. A short second is **held**, and so is every second after it. They take readings as any open second does.
+4. Held seconds close in order. One that was short closes when it no longer is, and has gained nothing for the stream's `lateness`. Any closes at `outage.lateness` after its end.
+
+If a fleet has shrunk for good, its seconds close `outage.lateness` late for half a minute. Its new count is then the usual one, and the rest close at once.
+
+Under `outage`, `remember` counts from the latest time at which a second could have closed.
+Held readings spill to disk, so a backlog may come in any order.
+An eighth of a partition's room is kept for its oldest held seconds.

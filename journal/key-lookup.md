@@ -36,6 +36,8 @@ newest slide is at or below the committed floor. There is no free list and no sw
 
 ## Once, at the leader
 
+Senders have since come to [learn the ids](runs.md) themselves.
+
 All three replicas decoded and looked up the same keys, which were also three quarters of the log's bytes. Those bytes were
 paid for again in the network, the disk, the garbage collector's copying and the snapshots, which come by log size. So the leader now
 puts ids in their place (`NumberedBatch`, `6e8c927`).

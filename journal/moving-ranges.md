@@ -133,3 +133,11 @@ requests still outweigh data. Moving cost 4% to 23% more range work, and 18 ms a
 - Measure 12 nodes at millions of plugs, and a replay of large slides, where each further round moves a tree back and forth.
 - Count the fixed cost of a range in the test for a move, so that a small stream stays on the two-round path.
 - Remove ranges when a cluster shrinks.
+
+## When boundaries move
+
+This left the manual when that was shortened, and describes the build at `2007bac9`.
+
+- There is one range for each node that holds a part, up to 16. Ranges are added as the cluster grows, and never removed.
+- Boundaries move when that would spare the busiest range a third of its load, or a fifth twice running. They do not divide values that lie within about 2% of each other.
+- No data moves. A range keeps what it has, and takes other values from then on. While a window spans a move, finding a quantile takes a few more round trips.

@@ -58,3 +58,16 @@ a voter, so a dead member can be replaced without being declared lost.
 
 MicroRaft makes a lone founder with an empty log leader before the guard can ask anyone. A cluster cannot meet that: it is formed of three nodes or more,
 and founds a group on two at least, since with one node left the control group decides nothing.
+
+## The rules for restarts
+
+This left the manual when that was shortened, and describes the build at `2007bac9`.
+
+A restored backup looks like a plain restart. So a starting replica takes no part until every other voter has told it how
+far it has got, and then votes for no log that is behind one of theirs. If a voter is down, the replica waits and its
+status names that node. Start the node again, or declare it lost for good with `surety remove NODE`. Declaring a node
+lost gives up any command that only it still held.
+
+An empty or damaged disk is refilled by the leader in the same way. A group of one has nobody to ask: its node refuses to
+start on damage that leaves a gap, but cannot tell an old disk, or a damaged end of the log, from a crash. A node that
+founded a group alone must not return with an empty disk, even after the group has grown.

@@ -192,3 +192,32 @@ every task was restored. `ReliefTest` shows the last change by itself.
   now counts even if the rest of its answer is late.
 - **"Priority protects the strict task."** Only while it fits alone. In a ramp to 80,000 readings a second, twice the
   capacity, it was late for 40 of 241 results, by up to 5.3 s. The others waited 43 s and 71 s, and all recovered.
+
+## Since then
+
+Option E was replaced by [rounding](rounded-quantiles.md), which also answers F.
+
+## The steps in full
+
+This left the manual when that was shortened, and describes the build at `2007bac9`.
+
+A node works on ingest first, and then on tasks in order of `priority` and nearest ceiling. So when CPU runs short, the lowest priority is the first to be late, and no saved reading is dropped.
+
+The controller declares an overload after about 4 s in which two replicas of one part are on nodes at least 80% busy, and results come near their ceiling.
+It then takes one step about every 4 s, with the task of lowest priority that has one left.
+
+| step | when | what the task gives up | what it saves |
+| --- | --- | --- | --- |
+| 1. One replica of each partition computes the task's rows, and the others copy them. | A task of higher priority is near its ceiling. For a task with a fallback, an equal priority will do, its own included. | Quick failover: the others take over after 3 s, or 9 s for a stuck worker, and must load their windows. Results stay exact. | Two thirds of its keyed work |
+| 2. The task moves to its fallback. | The fallback has a `rank_error`, the task has a quantile to round, a keyed task of this priority or higher stays late, and all lower ones have given way. | Exactness. Results are `degraded`. | About half of the rest, for each key's median over an hour within 0.01 |
+
+In step 2 a quantile is replaced by the value within the fallback's rank error that has the most trailing zero bits, which need not be one of the readings.
+That seldom changes, and so do the rows. Exact counts prove the bound, so this needs no `max_rate`. Two kinds of quantile are rounded:
+
+- A key's own, if its error allows 8 readings or more each way. With a reading a second over an hour, that takes a `rank_error` of 0.0023.
+- A global one that is combined with every row.
+
+A key's quantile that is only compared, as in Voltline's tasks, is never found, so such a task has no step 2.
+
+A task that is still late keeps its contract as it does through a fault, with a `cause` that starts with `overload`.
+Steps are undone, highest priority first, once the task's measured cost would fit. If the overload returns within 2 minutes, the next try waits twice as long and needs more room.

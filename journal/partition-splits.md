@@ -124,3 +124,39 @@ Refusing such input would need a limit on a second's encoded size, which for a s
 simpler. An import stops at about 4 MiB, even inside a slide, which then stays open at the child. The number of readings that it holds there says
 where the next import starts, so a repeated or stale one is ignored and nothing more is stored. A copy sends a value of over 4 MiB in pieces.
 `HugeSecondTest` does both, and with `-Dbatches=150` its block has 70 MB.
+
+## The rules for splits
+
+This left the manual when that was shortened, and describes the build at `2007bac9`.
+
+A partition owns a range of the hash of the first key column. A stream starts with one for each 100,000 of its `max_rate`, from 2 to 8 a node, so
+growth seldom needs more. Otherwise the controller splits partitions while the stream runs, and
+`/v1/status` shows each partition's `state` and the cause of each split.
+
+| cause | what is split |
+| --- | --- |
+| The manifest's `partitions` is more than the stream has. | The widest ranges, at once. |
+| The stream has fewer than 1.5 partitions a node. | The busiest, up to 2 a node, but none into children of under 2,000 readings/s. |
+| One takes over 50,000 readings/s and twice the mean. | That one, unless a single value of the first key column is the cause. |
+
+The load must last for at least 10 s, and for 3 minutes with an hour of history, so moves come first. A split doubles the work for a while, so outside an overload, load splits nothing while replicas are moving or missing, or while
+the nodes that would take the children are over 30% busy. A partition gets at most 16 children at a time.
+
+1. **Preparing.** Each child imports its keys' history from the parent, as background work, and computes rows that nobody reads yet.
+   If that would take longer than the history does to expire, or would hold up a rebuild, the children begin again without it, and wait until it has.
+2. **Handing over.** When the children have caught up, the parent gives up the slides past one that is still about 3 s away.
+   The children are then `current`, and the parent is `retired`. Senders and subscribers notice nothing.
+3. **Deletion.** The parent goes once no window, resend or retained result needs its slides.
+
+Limits:
+
+- Partitions never merge, and a stream has at most 500 current ones.
+- The parent's history is on disk twice until the parent is deleted, which takes the longest window.
+- To call a split off, apply the manifest with fewer `partitions`. A parent that is already handing over goes on.
+- For the first 2 minutes of a split, nothing moves for balance. After that its children can.
+- An import must gain on the live readings, so it takes more than the allowance if it has to. A cluster that has no CPU to spare can miss ceilings meanwhile.
+
+## An import that was given up for no reason
+
+Seed 8100656 at `2007bac9` ended with two children still preparing. Faults had stopped their parent for two minutes, at its fifth slide. The backlog was measured against the clock, so five slides counted as 130,
+and the split began again without history. It then had to wait 70 s for that history to expire. The backlog is now what the parent has closed and the child lacks. A held second did the same, and `SlowSplitTest` uses that.

@@ -41,7 +41,7 @@ These rows are from separate machines.
 
 The peers were measured earlier, on a machine of the same kind, with short failure timeouts: see [their settings](peers.md). Their two
 healthy delays come from an earlier measurement on other hardware. [The profile](cost.md) shows why the cost is missed.
-[Large clusters](../docs/large-clusters.md) has the national fleet, 500 partitions and 1,000 nodes.
+[Large clusters](#large-clusters) has the national fleet, 500 partitions and 1,000 nodes.
 
 `fleet_now` can answer before the close only when the open slides are a small part of its window. With a short or
 filling window it is degraded or delayed, and in a burst it is degraded.
@@ -78,7 +78,7 @@ On a machine that is short of CPU, reconnecting [takes much longer](mqtt.md#back
 
 ## Large clusters
 
-Every figure here is one run of [the distributed benchmark](../docs/large-clusters.md#the-distributed-benchmark), with a new seed and no wrong answer. Nodes were virtual
+Every figure here is one run of [the distributed benchmark](../docs/benchmarks.md#many-machines), with a new seed and no wrong answer. Nodes were virtual
 machines of two AMD EPYC cores and 8 GB, 1 to 2 ms apart, and senders had four cores. Their network runs through tunnels that took 0.3 to 0.5 of a core, which
 `server_cores` leaves out. Their clocks differ by tens of milliseconds.
 

@@ -139,3 +139,12 @@ In a profile of nodes that ran `plug_medians`, three things stood out, and chang
 
 I made an old mistake again: at first every key's eight changes went to its log in the same slide, and p99 rose from 44 ms to 59. Keys now wait for five to eight, and it is 45.
 With the true hour p99 still rose, from 13.5 ms to 15 and 18. The gap to the outliers remains: their operator takes about 10 ns a reading.
+
+## Heap for an hour
+
+This left the manual when that was shortened, and describes the build at `2007bac9`.
+
+A selected per-key quantile, as in `plug_medians`, holds every distinct value of its window on the heap.
+Over an hour, each replica needs about **0.7 bytes a reading** on the `realistic` profile and **1.3** on `moving`, where values repeat
+less. Values that never repeat take more. That includes up to 1.7 kB for each key. A quantile that is only
+compared, as in the outliers, needs far less.

@@ -49,3 +49,42 @@ spanned the drain, the stop and the removal was late; the slowest took 523 ms.
 - **A move counted against a node's health.** A node would have answered 503 while a copy that nothing relied on was filling.
 - **One move took 50 s where the others took under 20**, in a ramp that had gone far past capacity. It finished once the
   old nodes had CPU again. Which of the three replicas was not ready is not known.
+
+## The rules for moves
+
+This left the manual when that was shortened, and describes the build at `2007bac9`.
+
+On a secured cluster, first make its secrets. A node with an empty directory joins the cluster of its seeds, and replicas start moving to it within a minute. Start as many as you like at once.
+They are admitted in waves, at least 2 s apart and each smaller than the cluster, so that the old nodes keep their majority.
+
+Partitions, value ranges and the control group are the cluster's **parts**, and each has three replicas, but for a large control group. A partition's weight is the size of its
+readings in the last minute, and more for each task that computes on them. A node's load is the weight that it holds for each of its cores.
+Measured CPU plays no part, so a steady load moves nothing.
+
+| change | when | limit |
+| --- | --- | --- |
+| Move a replica | One node is over the mean load and one under it, a quarter of the mean apart, for long enough to repay the copying. With an hour of history, that is from 40 s to 6 minutes. | A node fills one new copy at a time. A part does not return to a node for 10 minutes. |
+| Move a leader | The weights that two nodes lead differ in the same way. | One a minute for each partition. |
+| Rebuild a replica | Its node has been unreachable for 2 minutes, or was removed. | As for a move, but none after a removal. |
+
+Nothing moves for balance while a node is away or a replica is catching up. In an overload, partitions move only to nodes with under three quarters of the
+mean load.
+
+New parts go on three neighbours in a ring of the nodes, so a node shares all its parts with four peers. Moves prefer nodes that are peers already.
+A lost node's replicas are spread over enough others to leave none a tenth over the mean, and not over those that must send the history.
+A busy node sends each partition's history once, and the new replica passes it on to the next.
+
+In a move, the new node first copies the part's history and loads its operators. It then takes the old node's vote, and the old copy is deleted once the other
+three are whole. A failure makes the move wait. If the new node stays away for 2 minutes, the move is given up.
+
+Copying, a split's imports and the loading of a new replica take half of the time that the node's machine has idle, but always get 5% of its cores.
+They pause for 0.4 s around each close, and drop to that 5% for up to 30 s when results come near their ceilings.
+A node copies at most 125 MiB a second. So a rebuild or a move with an hour of history takes minutes.
+
+`--zone` names what a node may fail together with. Each part is kept in as many zones as there are, up to three. So with
+three zones no two replicas share one, and with two they are never all in one. A node with no zone counts as a zone of
+its own.
+
+- Zones come before balance. A zone of one node, among three, holds a replica of everything.
+- If a zone is away for 2 minutes, its replicas are rebuilt in the others. They move back when it returns.
+- A node serves only while it reaches a majority of all nodes. To survive the loss of a zone, keep under half of the nodes in each.

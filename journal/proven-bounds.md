@@ -50,3 +50,18 @@ Degrading too early is allowed by the contract but wasteful. With 1 s between cl
 650 ms, after a failover's 300-400 ms. Two rules stop needless degrading: only the oldest undecided result is ever
 estimated, so a task that must wait for rows anyway degrades one result and not all; and input that moved in the last 100 ms
 is waited for, so a backlog that is draining comes out exact.
+
+## When a task estimates
+
+This left the manual when that was shortened, and describes the build at `2007bac9`.
+
+If the exact answer would miss the ceiling, the root asks the owners for an estimate: the tree, less what has expired, plus whatever the partitions have saved so far.
+The estimate is then thrown away, since only complete slides enter a tree. From what it saw and the stream's `max_rate`, `ContractKeeper` proves a
+rank error, and decides whether to emit, withhold rows or wait. If a range has no owner left, the last known rank is carried over, at a wider bound.
+The controller can also move a task to its fallback under overload.
+
+A task waits for its best answer as long as it safely can. Its **slack** is the time from the close to the ceiling, up to 1 s.
+With 35% of the slack left, it tries for an estimate within its declared rank error, and then within its fallback's. With 10% left, it withholds rows if it may.
+
+For an answer before the close, the slack is the whole ceiling, up to 1 s. The task tries for its declared rank error every 100 ms from when 70% is left,
+and accepts its fallback's when 15% is.

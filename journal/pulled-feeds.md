@@ -52,3 +52,21 @@ years) passed in the simulation at the first run. journal/simulation.md has what
 
 All three replicas count every block, and all three keep the keyed operators loaded. That buys a result path with no
 election on it but the partition's and the controller's, which happen at the same time.
+
+## The rules for feeds
+
+This left the manual when that was shortened, and describes the build at `2007bac9`.
+
+A consumer asks "what follows slide s?", and the request waits at the replica until there is an answer. That one rule gives
+order, once-only delivery, back-pressure and recovery. A consumer turns to another replica when one fails, is silent for 300 ms, or is slow.
+A rows feed holds changes, but every 300th slide also has every row, so that a new reader can start there.
+
+Every two seconds the controller has the nodes force their feeds to disk, and commits two marks for each:
+
+| mark | meaning |
+| --- | --- |
+| safe | Slides up to here are on two disks. A replica that lacks them copies them from a peer, and computes later ones itself. |
+| floor | Nothing needs the slides up to here, so they are deleted. |
+
+Floors follow from the graph's edges, so a task that is held up keeps its history for as long as it takes. An empty disk, a damaged file and
+a new replica are all just holes in a feed.

@@ -115,3 +115,56 @@ Failed seeds of 200, by `simulation/remove-safeguards`:
 | the majority check | 71 | 0 |
 | the old-disk guard | 15 | 10 |
 | the once-only rule | 69 | 0 |
+
+## What a seed chooses, and the checks
+
+This left the manual when that was shortened, and describes the build at `2007bac9`.
+
+| part | what a seed chooses |
+| --- | --- |
+| cluster | 3 to 7 nodes, and more that join. Files and fan-outs are often tiny, so that a small cluster takes the paths of a large one. |
+| job | A wall clock, a manual one, or a backfill that goes live. Voltline's queries, with varied contracts. One seed in ten has windows of an hour, and builds up history before its first fault. |
+| clients | Senders add duplicate, conflicting, late and future rows, and meters fall silent and catch up. Subscribers lag, vanish and resume. An operator changes tasks and streams, often just after a cut, and drains nodes. |
+| faults | Kills, pauses and power loss. Uneven, noisy and overloaded CPUs. Full, partial, one-way and bridged cuts. Lost, delayed and repeated messages, and a controller whose calls for ranks are lost. One wrong clock. Slow, full, empty, old and corrupted disks. |
+
+Faults overlap freely, except that data is destroyed on one node at a time. Memory, threads, TLS and the client protocols are not simulated.
+
+The checks see only what clients sent and got, and when each node was cut off. True answers come from the `reference` module.
+
+| check | what it requires |
+| --- | --- |
+| `AcknowledgedReadingsCountOnce` | The results hold the acknowledged readings, and no others but those whose sender never learnt their fate. |
+| `ResultsAreInOrderAndTrue` | No gap or repeat, the same result for every subscriber, and the true answer within the label's error. |
+| `LabelsKeepTheContract` | Each label is true, and within the contract or its fallback. |
+| `ResultsAreCountedOnce` | The status counts each result once, under its label. |
+| `LateReadingsAreRefused` | Nothing counts that came late or over the rate, and every refusal has its cause. |
+| `ShortSecondsAreHeld` | On a stream with `outage`, a second that lacks readings stays open for them. |
+| `CutOffNodesFallSilent` | After 2 s without a majority, a node gives no verdict or result. |
+| `AnsweredDeletionsHold` | Once a deletion is answered, no node serves what was deleted. |
+| `EverythingRecovers` | After the faults, every request is answered, every result arrives and every node serves. |
+| `NoUnexpectedHalt`, `NoUnexpectedError` | Only a full disk halts a node, and a valid request is only ever told to try again. |
+
+## Safeguards that the seeds do not catch
+
+`remove-safeguards` stops at a removal's first failing seed. After the redesign its seven were all caught within 26 seeds, the expiry of key ids last. Three more were tried, and are not in it:
+
+| removal | outcome |
+| --- | --- |
+| Rows made from provisional globals are published though others were decided (`RowOperator.confirm`). | 80 seeds passed. Why was not looked into. |
+| Any half of a swap's four voters is a quorum (`Members.haveQuorum`). | 80 seeds passed. |
+| A leader commits by counting entries of earlier terms (`RaftCore.commitSaved`). | The run was stopped before its end, with no failure by then. |
+
+The Raft model has removals of its own for the last two rules.
+
+## Two rounds of 20,000 seeds after the redesign
+
+| build | seeds | failures |
+| --- | --- | --- |
+| `2007bac9` | 8100000 to 8119999 | Four did not recover. Three were [a snapshot whose spills were gone](spills.md), and one a split that began again needlessly. All are fixed. |
+| `a85f9351` | 9300000 to 9320015 | Three, below. No published result was wrong. |
+
+- 9319819 halted an owner that was asked for [a window that it no longer held](value-range-counts.md). It now refuses. The fix has no directed test.
+- 9301673 halted the controller, since [a mix of two limits passed the higher](catalog-lease.md). Bounds now allow for that. **The seed still fails:** the second holds 7 readings, under a limit of 5.
+- **9319509 still fails**, and its cause is not known. After a node returns with an empty disk, a subscriber waits for a slide that has been decided. The views that subscribers share are the suspects.
+
+No seed in 80 noticed when provisional globals were taken without being confirmed, so the random scenarios do not test that safeguard.

@@ -57,3 +57,13 @@ The cost is that results wait for a third node that fails just after a restart, 
 
 `EMPTY_DISK_BEHIND_LAGGARDS` is the story above among the other faults. Struck in every scenario, it lost blocks in 1 of 258. Most groups
 are too quiet to take two snapshots in time, so it now strikes only where snapshots are frequent.
+
+## When a snapshot may be taken
+
+This left the manual when that was shortened, and describes the build at `2007bac9`.
+
+A replica that is far behind is sent a snapshot, which names blocks or results that it does not hold. It takes the snapshot
+only once both other replicas have said that they hold those, forced, or once it has copied and forced them itself. So
+whatever a replica has acknowledged stays on two disks, in a log or in a feed. While another replica is down, a returning one
+copies what it missed before commits go on. A restarted control group cannot tell a hole in the sender's results from slides that were
+rightly deleted, so the receiver waits for the third replica, unless that was removed or needs the snapshot too.

@@ -80,3 +80,23 @@ Asking for a resend only for rows whose time has come meanwhile is no cure: a fi
 | manual | The node's view may be old, so it never refuses. 503 if the clock has reached the row by now. Otherwise the partition judges it. |
 
 A resend meets neither 503 again, unless the node pauses or the clock is moved again.
+
+## What a sender sees
+
+This left the manual when that was shortened, and describes the build at `2007bac9`.
+
+A `future` verdict stays true even if an earlier attempt is still held up inside the cluster, since an attempt saves no row that was in the future when a node took it in.
+For the same reason, a node that has stood still for over half a second judges by its clock from before that. For 2 s it answers 503 for rows whose time has come since.
+
+## When `ahead` changes
+
+Seed 44 at `c103a234` counted a reading whose sender was only ever told `future`. A copy had been saved under an `ahead` of 3 s and its reply lost. `ahead` fell to 2 s, and the resend was refused before it was looked for.
+Looking first made that seed pass. Reading every path to `future` then gave three more of the kind, and a test failed for each:
+
+| case | cure |
+| --- | --- |
+| A row waits for a loan, `ahead` falls, and a resend is refused. The row's second entry had no horizon, so it was saved once its time came. | It keeps its batch's horizon. |
+| `ahead` is raised twice while an attempt is held up. Only the last raise was remembered. | The least `ahead` that was ever raised applies to it. |
+| `HeldUpBatch` says `future` with no look-up. | Until the clock has caught up with the slide at which the shorter `ahead` was adopted, it leaves that to the partition, as under a manual clock. |
+
+One is left. A raise is dated by the stream's clock, so under a manual clock that has not moved, an attempt from before it looks like a new send. The batch would have to carry the `ahead` that its node knew.

@@ -100,3 +100,21 @@ With all three nodes on one core and 5,000 plugs, one run of each gave a worst d
 
 The live profile is still hops: 5,200 context switches a second, and a third of the CPU on the main loop. Sending commit notices lazily, or writing the log on its forcing thread, would each save about 4%, by the count of switches.
 Neither was built. Reaching 0.2 cores needs one log for each replica set, run to completion.
+
+## The rules for elections
+
+This left the manual when that was shortened, and describes the build at `2007bac9`.
+
+After 180 ms of silence from a leader, or as soon as its port refuses a connection, its
+followers stand for election in turn, 40 ms apart. A node that started less than 25 s ago waits two more turns.
+
+A failure costs most when a slide is closing. So from 50 ms before each close to 100 ms after it, leaders beat every 10 ms, and followers stand as soon as a beat is 20 ms late.
+They allow more to a node that is often late, and up to 600 ms at any time if they often stall themselves, as under overload.
+
+A leader hands over when its disk hangs or its state machine stalls. One whose disk or network stays much slower than both its followers' gives up the lead until it is well.
+If its successor turns slow too, the load is the cause, and the lead then stays put for two minutes.
+A node that returns leads again after it has run for 25 s, loaded its windows and kept up for 3 s.
+
+`FailoverTest` measures the longest gap between commits through each kind of fault, in the simulation:
+
+    ./surety mvn test -pl :surety-consensus -am -Dtest=FailoverTest -Dtrials=300

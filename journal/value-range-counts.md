@@ -133,6 +133,14 @@ slides from six partitions, a median and its two counts take 0.5 ms. Adding and 
 The value at rank K - floor(m/2) has the smallest e, ties or not. The tests try every placing of up to 9 missing readings around up to
 12 present ones, for ten quantiles. The bound always held, and was 0 exactly when no missing reading could change the answer.
 
+## A window that starts too late
+
+An owner that starts without a checkpoint takes the slides up to its ring's floor for empty. That is right for every undecided slide, and we
+took those for the only ones asked. In seed 9319819 a root that lagged asked a restarted owner for a rank at a slide 13 before that floor,
+and the owner halted with "rank 41 is outside 1..0". Asked for totals, it would have given too few readings with no error, and a root hands
+its exact globals out before any commit. An owner now refuses every window that reaches back past its origin, unless the counts start there.
+Another owner answers, or the root catches up and asks for later slides. Catching the bad rank would have left the short totals.
+
 ## What to try next
 
 - `PackedLongs` examines each page to choose among four codings. A variant that always packs plain pages † took a slide from 8.0 ms to
@@ -141,3 +149,5 @@ The value at rank K - floor(m/2) has the smallest e, ties or not. The tests try 
 - Keep fine counts only for the buckets near each rank. That would save most of the windows' time, but a median that jumps would wait for
   86,400 reads of the ring. Not built.
 - Update a sorted leaf by one merge when many of its pairs change at once.
+
+The adaptive tree has since given way to [flat histograms whose slides wait](waiting-slides.md), and a packed tree for sparse buckets.

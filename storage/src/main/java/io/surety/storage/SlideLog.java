@@ -19,6 +19,8 @@ import org.slf4j.LoggerFactory;
 public final class SlideLog implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SlideLog.class);
     private static final int SCRUB_STEP_BYTES = 1 << 20;
+    /** What checking even the smallest value costs, such as a result's header. */
+    private static final int SCRUB_ITEM_BYTES = 1 << 10;
 
     private final String directory;
     private final Segments segments;
@@ -177,9 +179,10 @@ public final class SlideLog implements AutoCloseable {
                 return;
             }
             try {
-                Span span = read(slide - 1, Long.MAX_VALUE, (int) Math.min(budgetBytes, SCRUB_STEP_BYTES));
+                Span span = read(slide - 1, slide + budgetBytes / SCRUB_ITEM_BYTES, (int)
+                        Math.min(budgetBytes, SCRUB_STEP_BYTES));
                 budgetBytes -= span.items().stream()
-                        .mapToLong(item -> item.value().length)
+                        .mapToLong(item -> Math.max(SCRUB_ITEM_BYTES, item.value().length))
                         .sum();
                 scrubbedThrough = span.through();
             } catch (MissingSlidesException nowAHole) {

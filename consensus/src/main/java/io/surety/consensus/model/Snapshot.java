@@ -9,11 +9,16 @@ public record Snapshot(Position position, Members members, byte[] state) {
         ByteWriter out = new ByteWriter(state.length + 1024);
         position.write(out);
         members.write(out);
-        return out.putBytes(state).toBytes();
+        members.writeSwap(out.putBytes(state));
+        return out.toBytes();
     }
 
     public static Snapshot fromBytes(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
-        return new Snapshot(Position.read(in), Members.read(in), in.getBytes());
+        Position position = Position.read(in);
+        Members members = Members.read(in);
+        byte[] state = in.getBytes();
+        // The first format ended here.
+        return new Snapshot(position, in.remaining() == 0 ? members : members.readSwap(in), state);
     }
 }

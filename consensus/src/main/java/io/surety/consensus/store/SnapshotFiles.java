@@ -16,7 +16,8 @@ import java.util.function.Supplier;
 public final class SnapshotFiles {
     private static final String DIRECTORY = "raft/snapshots";
     private static final String SUFFIX = ".snapshot";
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
+    private static final int OLDEST_VERSION = 1;
 
     private final Platform platform;
     private final Map<String, CompletableFuture<?>> lastOperations = new HashMap<>();
@@ -62,7 +63,7 @@ public final class SnapshotFiles {
     }
 
     private Optional<byte[]> readNow(String group) {
-        return Optional.ofNullable(CheckedFile.read(platform.disk(), path(group), FORMAT_VERSION));
+        return Optional.ofNullable(CheckedFile.read(platform.disk(), path(group), OLDEST_VERSION, FORMAT_VERSION));
     }
 
     private <T> void inTurn(String group, Supplier<CompletableFuture<T>> operation, Consumer<T> then) {

@@ -1,7 +1,7 @@
 package io.surety.storage.block;
 
 import io.surety.protocol.StreamSchema;
-import java.util.stream.IntStream;
+import io.surety.protocol.keys.KeyedRows;
 
 /**
  * The columns that a block holds besides key and time.
@@ -10,16 +10,18 @@ import java.util.stream.IntStream;
  */
 record BlockColumns(int timeColumn, int[] stored, int valueCount) {
     static BlockColumns of(StreamSchema schema) {
-        int[] stored = IntStream.concat(
-                        schema.valueColumns().stream().mapToInt(Integer::intValue),
-                        IntStream.of(schema.sequenceColumn()).filter(column -> column >= 0))
-                .toArray();
         return new BlockColumns(
-                schema.timeColumn(), stored, schema.valueColumns().size());
+                schema.timeColumn(),
+                KeyedRows.columnsOf(schema),
+                schema.valueColumns().size());
     }
 
     boolean sequenced() {
         return stored.length > valueCount;
+    }
+
+    long sequenceOf(KeyedRows rows, int row) {
+        return sequenced() ? rows.column(valueCount)[row] : 0;
     }
 
     /** A column's place among the stored ones; the time comes after them. */
@@ -36,6 +38,6 @@ record BlockColumns(int timeColumn, int[] stored, int valueCount) {
     }
 
     static long startMs(long slide) {
-        return (slide - 1) * 1000;
+        return StreamSchema.startMs(slide);
     }
 }

@@ -18,11 +18,9 @@ public interface BlockSource {
     /** The readings of a slide that has some. The newest few are cached. */
     Block read(long slide);
 
-    /** How many readings a slide that has some holds. */
-    default int sizeOf(long slide) {
-        return read(slide).size();
-    }
-
-    /** At least the readings whose first value column lies in [low, high], found without reading the rest. */
-    Block readBetween(long slide, long low, long high);
+    /**
+     * The same readings, for a search that needs little of them. It reads from the disk as it is asked, so its methods may
+     * throw too. It must be used at once, and is not cached.
+     */
+    Block peek(long slide);
 }

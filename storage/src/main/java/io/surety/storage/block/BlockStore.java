@@ -8,19 +8,10 @@ import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.MissingSlidesException;
 import io.surety.storage.SlideLog;
 import io.surety.storage.Span;
-import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,26 +19,14 @@ import org.jspecify.annotations.Nullable;
  * is given; verdicts are the caller's business. To build blocks from readings, {@link #addAll} and {@link #closeThrough}.
  */
 public final class BlockStore implements BlockSource {
-    private static final int CACHED_BLOCKS = 6;
-    private static final int CACHED_SEARCHES = 4;
-    private static final int PICKS_BEFORE_CACHING = 4;
-
-    /** Larger slides are cached fewer at a time, and the newest always. */
-    private static final int CACHED_ROWS = 400_000;
 
     private final StreamSchema schema;
     private final BlockColumns layout;
     private final Supplier<SlideLog> log;
     private final long origin;
     private final long hashSeed;
-    private final SpareColumns spares = new SpareColumns();
-    private final SpareIds spareIds = new SpareIds();
-    private final Long2ObjectSortedMap<SlideReadings> open = new Long2ObjectAVLTreeMap<>();
-    private final Long2ObjectLinkedOpenHashMap<PagedBlock> blocks = new Long2ObjectLinkedOpenHashMap<>();
-    private final Long2ObjectLinkedOpenHashMap<SlideReadings> searches = new Long2ObjectLinkedOpenHashMap<>();
-    /** How often each of the slides that were searched last has had keys picked out of it. */
-    private final Long2IntLinkedOpenHashMap picks = new Long2IntLinkedOpenHashMap();
-
+    private final OpenSlides open;
+    private final ClosedBlocks blocks;
     private HashKeyTable keys;
     private long closedThrough;
     private long floor;
@@ -57,15 +36,30 @@ public final class BlockStore implements BlockSource {
      * @param origin slides up to this one are closed and empty
      * @param hashSeed any number; it changes no id and no byte
      */
-    public BlockStore(StreamSchema schema, Supplier<SlideLog> log, long origin, long hashSeed) {
+    public BlockStore(
+            StreamSchema schema, Supplier<SlideLog> log, Supplier<SlideLog> spills, long origin, long hashSeed) {
         this.schema = schema;
         this.log = log;
         this.origin = origin;
         this.hashSeed = hashSeed;
         layout = BlockColumns.of(schema);
+        blocks = new ClosedBlocks(layout, log, origin);
         keys = new HashKeyTable(schema, hashSeed);
+        open = new OpenSlides(layout, spills, this::buffers);
         closedThrough = origin;
         floor = origin;
+    }
+
+    /** For slides that are never held. */
+    public BlockStore(StreamSchema schema, Supplier<SlideLog> log, long origin, long hashSeed) {
+        this(
+                schema,
+                log,
+                () -> {
+                    throw new IllegalStateException("this store has nowhere to spill");
+                },
+                origin,
+                hashSeed);
     }
 
     @Override
@@ -98,103 +92,37 @@ public final class BlockStore implements BlockSource {
 
     /** Adds every row to its open slide, with no check of identity. */
     public void addAll(ReadingBatch batch) {
+        RowBuffers rowBuffers = RowBuffers.of(buffers());
         for (int row = 0; row < batch.size(); row++) {
             long timeMs = batch.longs(schema.timeColumn())[row];
-            SlideReadings readings = openOrStart(StreamSchema.slideOf(timeMs));
+            long slide = StreamSchema.slideOf(timeMs);
+            if (slide <= closedThrough) {
+                throw new IllegalArgumentException("slide " + slide + " is closed");
+            }
             int id = keys.find(batch, row);
             id = id == HashKeyTable.ABSENT ? keys.add(batch, row, floor) : id;
             keys.noteReading(id, timeMs, batch.sequenceOf(row));
+            SlideReadings readings = open.start(slide);
             readings.add(id, batch, row);
+            readings.tidy(rowBuffers);
         }
     }
 
-    /** An open slide, or null if it has no readings. */
-    public @Nullable SlideReadings open(long slide) {
-        return open.get(slide);
-    }
-
-    /** An open slide, to which the caller is about to add a reading. */
-    public SlideReadings openOrStart(long slide) {
-        if (slide <= closedThrough) {
-            throw new IllegalArgumentException("slide " + slide + " is closed");
-        }
-        return open.computeIfAbsent(slide, _ -> new SlideReadings(layout, slide, spares));
+    public OpenSlides open() {
+        return open;
     }
 
     public int rowsIn(long openSlide) {
-        SlideReadings readings = open.get(openSlide);
-        return readings == null ? 0 : readings.size();
-    }
-
-    /** The newest slide that is closed or holds a reading. */
-    public long newestSlide() {
-        return open.isEmpty() ? closedThrough : open.lastLongKey();
-    }
-
-    /** The oldest open slide that has readings, or Long.MAX_VALUE. */
-    public long oldestOpen() {
-        return open.isEmpty() ? Long.MAX_VALUE : open.firstLongKey();
-    }
-
-    /** Visits the open slides in (after, through] that have readings. */
-    public void forEachOpen(long after, long through, ObjLongConsumer<SlideReadings> visitor) {
-        if (after < through && oldestOpen() <= through) {
-            open.subMap(after + 1, through + 1).forEach((slide, readings) -> visitor.accept(readings, slide));
-        }
-    }
-
-    /** Makes the open slides up to this one smaller, and slower to search and close. Says whether any has changed. */
-    public boolean packThrough(long slide) {
-        boolean changed = false;
-        for (SlideReadings readings : open.headMap(slide + 1).values()) {
-            changed |= readings.pack();
-        }
-        return changed;
-    }
-
-    /** The oldest slide that has packed readings, or {@code limit} if that comes first. */
-    public long oldestPacked(long limit) {
-        return open.headMap(limit).long2ObjectEntrySet().stream()
-                .filter(entry -> entry.getValue().packedRows() > 0)
-                .mapToLong(Long2ObjectMap.Entry::getLongKey)
-                .findFirst()
-                .orElse(limit);
-    }
-
-    public int packedRowsIn(long openSlide) {
-        SlideReadings readings = open.get(openSlide);
-        return readings == null ? 0 : readings.packedRows();
-    }
-
-    /** The open slides' readings that are not packed. Visits each of those slides. */
-    public long looseRows() {
-        return open.values().stream().mapToLong(SlideReadings::looseRows).sum();
-    }
-
-    /** The heap that the packed ones take, which is the same at every replica. Visits each open slide. */
-    public long packedBytes() {
-        return open.values().stream().mapToLong(SlideReadings::packedBytes).sum();
-    }
-
-    /** The heap that the open slides take. Visits each of them. */
-    public long openBytes() {
-        return open.values().stream().mapToLong(SlideReadings::heapBytes).sum();
+        return open.rowsIn(openSlide);
     }
 
     /** The heap that remembered blocks and spare arrays take. */
     public long cachedBytes() {
-        return blocks.values().stream().mapToLong(PagedBlock::heapBytes).sum()
-                + searches.values().stream().mapToLong(SlideReadings::heapBytes).sum()
-                + spares.heapBytes()
-                + spareIds.heapBytes();
+        return blocks.heapBytes();
     }
 
     public void dropCaches() {
-        blocks.values().forEach(PagedBlock::leaveCache);
-        blocks.clear();
-        searches.clear();
-        spares.clear();
-        spareIds.clear();
+        blocks.forget();
     }
 
     /** The size of the last slide with readings that this process closed: a hint, which replicas may not share. */
@@ -205,7 +133,7 @@ public final class BlockStore implements BlockSource {
     /** What an open slide would be if it closed now, or null if it has no readings. */
     public @Nullable Block preview(long slide) {
         SlideReadings readings = open.get(slide);
-        return readings == null ? null : readings.seal(buffers());
+        return readings == null ? null : BlockFormat.decode(layout, slide, open.seal(readings));
     }
 
     /** Seals the open slides up to this one and logs them, with the empty ones between. */
@@ -215,17 +143,22 @@ public final class BlockStore implements BlockSource {
         }
         long held = log.get().heldThrough(closedThrough);
         List<Span.Item> items = new ArrayList<>();
-        while (!open.isEmpty() && open.firstLongKey() <= slide) {
-            long closing = open.firstLongKey();
-            SlideReadings readings = open.remove(closing).unpacked();
+        for (SlideReadings readings; (readings = open.removeOldestThrough(slide)) != null; ) {
+            long closing = readings.slide();
             lastClosedRows = readings.size();
-            // A replay after a restart finds most of its blocks already there.
-            if (closing > held) {
-                PagedBlock block = readings.seal(buffers());
-                items.add(new Span.Item(closing, block.bytes()));
-                cache(closing, block);
+            try {
+                // A replay after a restart finds most of its blocks already there.
+                if (closing > held) {
+                    byte[] block = open.seal(readings);
+                    items.add(new Span.Item(closing, block));
+                    var _ = blocks.remember(closing, block);
+                }
+            } catch (MissingSlidesException _) {
+                // A spill is lost here, so the block is left as a hole, which another replica's will fill.
+                log.get().append(new Span(held, closing - 1, items));
+                items = new ArrayList<>();
+                held = closing;
             }
-            readings.retire();
         }
         if (held < slide) {
             log.get().append(new Span(held, slide, items));
@@ -250,80 +183,33 @@ public final class BlockStore implements BlockSource {
     @Override
     public Block read(long slide) {
         requireClosed(slide);
-        PagedBlock block = blocks.getAndMoveToLast(slide);
-        if (block != null) {
-            return block;
-        }
-        block = load(slide);
-        return block.size() == 0 ? block : cache(slide, block);
-    }
-
-    private PagedBlock load(long slide) {
-        byte[] bytes = slide <= origin ? null : log.get().get(slide);
-        return bytes == null ? PagedBlock.empty(layout, slide) : BlockFormat.decode(layout, slide, bytes);
+        return blocks.read(slide);
     }
 
     @Override
-    public int sizeOf(long slide) {
+    public Block peek(long slide) {
         requireClosed(slide);
-        return BlockFormat.rowsIn((offset, length) -> log.get().getPart(slide, offset, length));
+        return blocks.peek(slide);
     }
 
-    @Override
-    public Block readBetween(long slide, long low, long high) {
-        requireClosed(slide);
-        if (layout.valueCount() == 0 || nextBlock(slide - 1) != slide) {
-            return read(slide);
-        }
-        PagedBlock cached = blocks.get(slide);
-        BlockFormat.Parts parts = cached == null
-                ? (offset, length) -> log.get().getPart(slide, offset, length)
-                : (offset, length) ->
-                        Arrays.copyOfRange(cached.bytes(), offset, Math.min(offset + length, cached.bytes().length));
-        return BlockFormat.decodeBetween(layout, slide, parts, low, high);
-    }
-
-    /**
-     * A closed slide's readings of these keys at least, for looking up identities. They are picked out of its block, unless
-     * it is searched so often that it is worth decoding and caching whole.
-     */
-    public SlideReadings search(long slide, BitSet keyIds) {
-        requireClosed(slide);
-        SlideReadings readings = searches.getAndMoveToLast(slide);
-        if (readings != null) {
-            return readings;
-        }
-        PagedBlock block = blocks.containsKey(slide) ? blocks.get(slide) : load(slide);
-        int picked = picks.remove(slide);
-        if (picked == PICKS_BEFORE_CACHING) {
-            SlideReadings whole = SlideReadings.of(layout, slide, block, _ -> true);
-            return keep(searches, slide, whole, CACHED_SEARCHES, SlideReadings::size, _ -> {});
-        }
-        picks.put(slide, picked + 1);
-        if (picks.size() > CACHED_SEARCHES) {
-            picks.removeFirstInt();
-        }
-        return SlideReadings.of(layout, slide, block, keyIds::get);
+    /** A closed slide's readings of these keys, for looking up identities. */
+    public RowSet search(long slide, BitSet keyIds) {
+        return RowSet.of(layout, slide, peek(slide).ofKeys(keyIds));
     }
 
     /** Writes everything but the blocks. */
     public void write(ByteWriter out) {
         out.putSigned(closedThrough).putSigned(floor);
         keys.write(out);
-        out.putVarint(open.size());
-        open.forEach((slide, readings) -> readings.write(out.putSigned(slide)));
+        open.write(out);
     }
 
-    /** Replaces everything but the blocks with what {@link #write} wrote, or wrote before slides could be packed. */
-    public void restore(ByteReader in, boolean hasPacked) {
+    /** Replaces everything but the blocks with what {@link #write} wrote, or wrote before slides kept runs. */
+    public void restore(ByteReader in, boolean hasRuns) {
         closedThrough = in.getSigned();
         floor = in.getSigned();
         keys = HashKeyTable.read(schema, hashSeed, in);
-        open.clear();
-        for (int left = in.getCount(in.remaining()); left > 0; left--) {
-            long slide = in.getSigned();
-            open.put(slide, SlideReadings.read(layout, slide, spares, in, hasPacked));
-        }
+        open.restore(in, hasRuns);
     }
 
     /** After a restart the log may hold later blocks, whose key ids this replica does not know yet. */
@@ -331,25 +217,5 @@ public final class BlockStore implements BlockSource {
         if (slide > closedThrough) {
             throw new MissingSlidesException("slide " + slide + " has not closed at this replica");
         }
-    }
-
-    private PagedBlock cache(long slide, PagedBlock block) {
-        block.enterCache(spareIds);
-        return keep(blocks, slide, block, CACHED_BLOCKS, Block::size, PagedBlock::leaveCache);
-    }
-
-    private static <T> T keep(
-            Long2ObjectLinkedOpenHashMap<T> cache,
-            long slide,
-            T value,
-            int limit,
-            ToIntFunction<T> rows,
-            Consumer<T> dropped) {
-        cache.putAndMoveToLast(slide, value);
-        while (cache.size() > limit
-                || (cache.size() > 1 && cache.values().stream().mapToInt(rows).sum() > CACHED_ROWS)) {
-            dropped.accept(cache.removeFirst());
-        }
-        return value;
     }
 }

@@ -2,353 +2,288 @@ package io.surety.storage.block;
 
 import io.surety.platform.Buffers;
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
+import io.surety.protocol.keys.KeyedRows;
+import io.surety.protocol.keys.Run;
 import io.surety.storage.HeapSize;
-import java.util.Arrays;
-import java.util.function.IntPredicate;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One slide's readings in the order that they were saved, searchable by identity. */
+/**
+ * An open slide: a bitmap of the keys that have readings, and those readings as the {@link Run runs} that they came in.
+ * Readings that are saved one by one are loose until there are enough for a run.
+ */
 public final class SlideReadings {
-    /** A stamp is a key id and a millisecond in one int. */
-    static final int MILLISECOND_BITS = 10;
+    /** A stamp, in a snapshot, is a key id and a millisecond in one int. */
+    private static final int MILLISECOND_BITS = 10;
 
-    static final int MILLISECOND_MASK = (1 << MILLISECOND_BITS) - 1;
+    private static final int MILLISECOND_MASK = (1 << MILLISECOND_BITS) - 1;
 
-    /** Most slides are searched seldom or never, and this many scans cost less than building an index. */
-    private static final int SCANS_BEFORE_INDEXING = 16;
-
-    private static final int FEWEST_TO_PACK = 32;
-    private static final int OBJECT_BYTES = 176;
-
-    private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+    private static final int MOST_LOOSE_ROWS = 256;
+    private static final int OBJECT_BYTES = 320;
 
     private final BlockColumns layout;
     private final long slide;
-    private final SpareColumns spares;
-    private final long[][] columns;
-    private int[] stamps = new int[0];
+    private final Presence presence = new Presence();
+
+    /** A key's readings are in the order that they were saved, through the spills, these and the loose ones. */
+    private List<Run> runs = new ArrayList<>();
+
+    private RowSet loose;
     private int size;
+    private long runBytes;
+    private final LongArrayList spills = new LongArrayList(0);
+    private int spilledRows;
+    private byte @Nullable [] sealed;
+    private int sealedRows;
 
-    /** A bit for each key id, less its high bits, of the first {@link #markedRows} rows. */
-    private long[] keyMarks = {};
-
-    private int markedRows;
-
-    private int scans;
-    /** Linear probing over row + 1, for the first {@link #indexedRows} rows. */
-    private int[] index = new int[0];
-
-    private int indexedRows;
-
-    private byte @Nullable [] encoded;
-    private int encodedRows;
-
-    /** The readings that came before those in the arrays. */
-    private final PackedRows packed = new PackedRows();
-
-    SlideReadings(BlockColumns layout, long slide, SpareColumns spares) {
+    SlideReadings(BlockColumns layout, long slide) {
         this.layout = layout;
         this.slide = slide;
-        this.spares = spares;
-        columns = new long[layout.stored().length][0];
-    }
-
-    /** Makes some keys' readings in a closed slide searchable. Only the pages that hold them are decoded whole. */
-    static SlideReadings of(BlockColumns layout, long slide, PagedBlock block, IntPredicate wantsKey) {
-        SlideReadings readings = new SlideReadings(layout, slide, new SpareColumns());
-        int stored = layout.stored().length;
-        long[] page = new long[BlockFormat.PAGE_ROWS];
-        int[] wanted = new int[BlockFormat.PAGE_ROWS];
-        for (int from = 0; from < block.size(); from += BlockFormat.PAGE_ROWS) {
-            int rows = block.readChunk(from, 0, page, 0);
-            int count = 0;
-            for (int row = 0; row < rows; row++) {
-                if (wantsKey.test((int) page[row])) {
-                    wanted[count++] = row;
-                }
-            }
-            int first = readings.size;
-            if (first + count > readings.stamps.length) {
-                readings.resize(Math.min(block.size(), 2 * (first + count)));
-            }
-            for (int i = 0; i < count; i++) {
-                readings.stamps[first + i] = (int) page[wanted[i]] << MILLISECOND_BITS;
-            }
-            for (int position = 0; count > 0 && position <= stored; position++) {
-                block.readChunk(from, 1 + position, page, 0);
-                for (int i = 0; i < count; i++) {
-                    if (position < stored) {
-                        readings.columns[position][first + i] = page[wanted[i]];
-                    } else {
-                        readings.stamps[first + i] |= (int) page[wanted[i]];
-                    }
-                }
-            }
-            readings.size += count;
-        }
-        return readings;
+        loose = new RowSet(layout, slide);
     }
 
     public int size() {
-        return packed.rows() + size;
-    }
-
-    int looseRows() {
         return size;
     }
 
-    int packedRows() {
-        return packed.rows();
+    public long slide() {
+        return slide;
     }
 
-    long packedBytes() {
-        return packed.heapBytes();
+    public int spilledRows() {
+        return spilledRows;
+    }
+
+    /** The number of its newest spill, or 0. */
+    public long lastSpill() {
+        return spills.isEmpty() ? 0 : spills.getLong(spills.size() - 1);
+    }
+
+    LongList spills() {
+        return spills;
     }
 
     long heapBytes() {
         return OBJECT_BYTES
-                + packed.heapBytes()
-                + HeapSize.of(stamps)
-                + HeapSize.of(columns)
-                + HeapSize.of(keyMarks)
-                + HeapSize.of(index)
-                + HeapSize.of(encoded);
+                + presence.heapBytes()
+                + runBytes
+                + loose.heapBytes()
+                + HeapSize.of(spills)
+                + HeapSize.of(sealed);
+    }
+
+    public boolean hasKey(int keyId) {
+        return presence.has(keyId);
     }
 
     /** Adds a row of this slide whose identity is new. */
     public void add(int keyId, ReadingBatch batch, int row) {
-        if (size == stamps.length) {
-            grow();
-        }
-        stamps[size] = stampOf(keyId, batch.longs(layout.timeColumn())[row]);
-        int[] stored = layout.stored();
-        for (int position = 0; position < stored.length; position++) {
-            columns[position][size] = batch.longs(stored[position])[row];
-        }
+        loose.add(keyId, batch, row);
+        presence.add(keyId >>> 6, 1L << keyId);
         size++;
     }
 
-    /** Like {@link #add}, for rows [from, to). */
-    public void addAll(ReadingBatch batch, int from, int to, int[] keyIds) {
-        while (size + to - from > stamps.length) {
-            grow();
-        }
-        long[] timesMs = batch.longs(layout.timeColumn());
-        for (int row = from; row < to; row++) {
-            stamps[size + row - from] = stampOf(keyIds[row], timesMs[row]);
-        }
-        for (int position = 0; position < columns.length; position++) {
-            System.arraycopy(batch.longs(layout.stored()[position]), from, columns[position], size, to - from);
-        }
-        size += to - from;
-    }
-
-    /** DUPLICATE or CONFLICT if the slide holds the identity of a row, otherwise null. */
-    public @Nullable Verdict compare(int keyId, ReadingBatch batch, int row) {
-        Verdict verdict = compareLoose(keyId, batch, row);
-        return verdict != null || packed.rows() == 0
-                ? verdict
-                : packed.search(
-                        keyId, page -> spares.decoded(page, this::decode).compareLoose(keyId, batch, row));
-    }
-
-    /** Packs the rows that are loose, once there are enough for that to pay. Says whether it did. */
-    boolean pack() {
-        if (size < Math.clamp(packed.rows(), FEWEST_TO_PACK, PackedRows.PAGE_ROWS)) {
+    /**
+     * Takes a run whole and notes its readings, if each is plainly new: the first of its key here, or later than all that its
+     * key has. Otherwise nothing changes.
+     */
+    public boolean addIfNew(Run run, HashKeyTable keys, RowBuffers buffers) {
+        int before = presence.size();
+        boolean byWords = run.isBitmap() && run.commonMs() != Run.NO_COMMON_MS && !layout.sequenced();
+        if (!(byWords ? noteByWords(run, keys) : noteByRows(run, keys, buffers))) {
             return false;
         }
-        packed.addAll(stamps, columns, size);
-        size = 0;
-        resize(0);
-        keyMarks = new long[0];
-        markedRows = 0;
-        scans = 0;
-        index = new int[0];
-        indexedRows = 0;
-        encoded = null;
+        if (presence.size() - before < run.rows()) {
+            packLoose(buffers);
+        }
+        keep(run);
+        size += run.rows();
         return true;
     }
 
-    /** The same readings with none packed: this, or else a copy. */
-    SlideReadings unpacked() {
-        if (packed.rows() == 0) {
-            return this;
-        }
-        SlideReadings all = ofSize(size());
-        packed.decode(all.stamps, all.columns);
-        System.arraycopy(stamps, 0, all.stamps, packed.rows(), size);
-        for (int position = 0; position < columns.length; position++) {
-            System.arraycopy(columns[position], 0, all.columns[position], packed.rows(), size);
-        }
-        return all;
+    /** Whether it has taken this very run, and still has it on the heap. */
+    public boolean hasCopyOf(Run run) {
+        return presence.has(run.firstId()) && runs.stream().anyMatch(run::isCopyOf);
     }
 
-    private SlideReadings decode(PackedRows.Page page) {
-        SlideReadings readings = ofSize(page.rows());
-        page.decode(readings.stamps, readings.columns, 0);
-        return readings;
+    /** DUPLICATE or CONFLICT if a loose reading has the identity of a row, otherwise null. */
+    public @Nullable Verdict compareLoose(int keyId, ReadingBatch batch, int row) {
+        return loose.compare(keyId, batch, row);
     }
 
-    private SlideReadings ofSize(int rows) {
-        SlideReadings readings = new SlideReadings(layout, slide, spares);
-        readings.resize(rows);
-        readings.size = rows;
-        return readings;
+    /** The readings that some keys have in the runs on the heap. */
+    public RowSet pick(BitSet keyIds, RowBuffers buffers) {
+        RowSet picked = new RowSet(layout, slide);
+        picked.addWanted(runs, keyIds, buffers);
+        return picked;
     }
 
-    private @Nullable Verdict compareLoose(int keyId, ReadingBatch batch, int row) {
-        if (!mayHoldKey(keyId)) {
-            return null;
+    /** Call it after adding rows. */
+    public void tidy(RowBuffers buffers) {
+        if (loose.size() >= MOST_LOOSE_ROWS) {
+            packLoose(buffers);
         }
-        int stamp = stampOf(keyId, batch.longs(layout.timeColumn())[row]);
-        long sequence = batch.sequenceOf(row);
-        int saved = scans < SCANS_BEFORE_INDEXING ? scan(stamp, sequence) : lookUp(stamp, sequence);
-        if (saved < 0) {
-            return null;
-        }
-        for (int position = 0; position < layout.valueCount(); position++) {
-            if (columns[position][saved] != batch.longs(layout.stored()[position])[row]) {
-                return Verdict.CONFLICT;
-            }
-        }
-        return Verdict.DUPLICATE;
     }
 
-    /** The readings so far as a block. Sealing again with nothing added reuses the bytes. */
-    PagedBlock seal(Buffers buffers) {
-        if (packed.rows() > 0) {
-            return unpacked().seal(buffers);
-        }
-        if (encoded == null || encodedRows != size) {
-            SortedRows sorted = RowSorter.of(buffers).sort(stamps, columns, layout.valueCount() > 0, size);
-            encoded = BlockFormat.encode(sorted, size, buffers);
-            encodedRows = size;
-        }
-        return BlockFormat.decode(layout, slide, encoded);
+    /** Returns what it had on the heap, as runs end to end, for the caller to store under a number. */
+    byte[] spill(long number, RowBuffers buffers) {
+        packLoose(buffers);
+        ByteWriter out = new ByteWriter(Math.toIntExact(runBytes));
+        runs.forEach(run -> run.write(out));
+        runs = new ArrayList<>();
+        runBytes = 0;
+        spills.add(number);
+        spilledRows = size;
+        sealed = null;
+        return out.toBytes();
     }
 
-    /** Hands the arrays on to a later slide. Nothing may use this one afterwards. */
-    void retire() {
-        spares.give(new SpareColumns.Columns(stamps, columns), size);
+    /** See {@link OpenSlides#seal}. */
+    byte[] seal(Supplier<List<Run>> spilled, Buffers buffers) {
+        if (sealed != null && sealedRows == size) {
+            return sealed;
+        }
+        RowBuffers rowBuffers = RowBuffers.of(buffers);
+        List<Run> all = spilled.get();
+        all.addAll(runs);
+        all.addAll(loose.pack(rowBuffers));
+        SlideRows rows = RunCollector.collect(layout.stored().length, presence, all, rowBuffers);
+        byte[] bytes = BlockFormat.encode(layout, slide, rows, buffers);
+        sealed = spills.isEmpty() ? bytes : null;
+        sealedRows = size;
+        return bytes;
     }
 
+    /** The release wrote the loose readings alone. */
     void write(ByteWriter out) {
-        out.putVarint(size);
-        long[] field = new long[size];
+        KeyedRows rows = loose.rows();
+        long[] stamps = new long[rows.size()];
+        for (int row = 0; row < stamps.length; row++) {
+            int stamp = rows.ids()[row] << MILLISECOND_BITS | (int) rows.milliseconds()[row];
+            stamps[row] = stamp;
+        }
+        PackedLongs.write(out.putVarint(stamps.length), stamps, 0, stamps.length);
+        for (int position = 0; position < rows.columnCount(); position++) {
+            PackedLongs.write(out, rows.column(position), 0, stamps.length);
+        }
+        presence.write(out.putVarint(size).putVarint(spilledRows));
+        PackedLongs.write(out.putVarint(spills.size()), spills.elements(), 0, spills.size());
+        out.putVarint(runs.size());
+        runs.forEach(run -> run.write(out));
+    }
+
+    void restore(ByteReader in, boolean hasRuns) {
+        size = PackedLongs.readCount(in);
+        KeyedRows rows = loose.rows().resize(size);
+        PackedLongs.read(in, rows.milliseconds(), 0, size);
         for (int row = 0; row < size; row++) {
-            field[row] = stamps[row];
+            int id = (int) rows.milliseconds()[row] >>> MILLISECOND_BITS;
+            rows.ids()[row] = id;
+            rows.milliseconds()[row] &= MILLISECOND_MASK;
+            presence.add(id >>> 6, 1L << id);
         }
-        PackedLongs.write(out, field, 0, size);
-        for (long[] column : columns) {
-            PackedLongs.write(out, column, 0, size);
+        for (int position = 0; position < rows.columnCount(); position++) {
+            PackedLongs.read(in, rows.column(position), 0, size);
         }
-        packed.write(out);
-    }
-
-    static SlideReadings read(BlockColumns layout, long slide, SpareColumns spares, ByteReader in, boolean hasPacked) {
-        SlideReadings readings = new SlideReadings(layout, slide, spares);
-        int size = PackedLongs.readCount(in);
-        readings.resize(size);
-        readings.size = size;
-        long[] field = new long[size];
-        PackedLongs.read(in, field, 0, size);
-        Arrays.setAll(readings.stamps, row -> (int) field[row]);
-        for (long[] column : readings.columns) {
-            PackedLongs.read(in, column, 0, size);
-        }
-        if (hasPacked) {
-            readings.packed.restore(in);
-        }
-        return readings;
-    }
-
-    private int stampOf(int keyId, long timeMs) {
-        return keyId << MILLISECOND_BITS | (int) (timeMs - BlockColumns.startMs(slide));
-    }
-
-    private long sequenceAt(int row) {
-        return layout.sequenced() ? columns[layout.valueCount()][row] : 0;
-    }
-
-    /** When seconds overtake each other, the earlier one's keys are new to it. Marks show that for less than an index. */
-    private boolean mayHoldKey(int keyId) {
-        int words = Integer.highestOneBit(stamps.length / Byte.SIZE | 1);
-        if (keyMarks.length != words) {
-            keyMarks = new long[words];
-            markedRows = 0;
-        }
-        for (; markedRows < size; markedRows++) {
-            int id = stamps[markedRows] >>> MILLISECOND_BITS;
-            keyMarks[(id / Long.SIZE) & (words - 1)] |= 1L << id;
-        }
-        return (keyMarks[(keyId / Long.SIZE) & (words - 1)] & (1L << keyId)) != 0;
-    }
-
-    private int scan(int stamp, long sequence) {
-        scans++;
-        for (int row = size - 1; row >= 0; row--) {
-            if (stamps[row] == stamp && sequenceAt(row) == sequence) {
-                return row;
+        if (hasRuns) {
+            size = in.getCount(Integer.MAX_VALUE);
+            spilledRows = in.getCount(size);
+            presence.restore(in);
+            spills.size(PackedLongs.readCount(in));
+            PackedLongs.read(in, spills.elements(), 0, spills.size());
+            for (int left = in.getCount(in.remaining()); left > 0; left--) {
+                keep(Run.read(in));
             }
         }
-        return -1;
     }
 
-    private int lookUp(int stamp, long sequence) {
-        if (index.length <= size + size / 2) {
-            index = new int[stamps.length + stamps.length / 2 + 1];
-            indexedRows = 0;
-        }
-        for (; indexedRows < size; indexedRows++) {
-            int slot = firstSlot(stamps[indexedRows], sequenceAt(indexedRows));
-            while (index[slot] != 0) {
-                slot = nextSlot(slot);
-            }
-            index[slot] = indexedRows + 1;
-        }
-        for (int slot = firstSlot(stamp, sequence); index[slot] != 0; slot = nextSlot(slot)) {
-            int row = index[slot] - 1;
-            if (stamps[row] == stamp && sequenceAt(row) == sequence) {
-                return row;
+    private boolean noteByWords(Run run, HashKeyTable keys) {
+        long timeMs = StreamSchema.startMs(slide) + run.commonMs();
+        int firstWord = run.firstId() >>> 6;
+        int lastWord = run.lastId() >>> 6;
+        for (int word = firstWord; word <= lastWord; word++) {
+            long present = run.word(word) & presence.word(word);
+            if (present != 0 && keys.reaching(word, present, timeMs) != 0) {
+                return false;
             }
         }
-        return -1;
+        for (int word = firstWord; word <= lastWord; word++) {
+            long ids = run.word(word);
+            if (ids != 0) {
+                presence.add(word, ids);
+                keys.noteReadings(word, ids, timeMs);
+            }
+        }
+        return true;
     }
 
-    private int firstSlot(int stamp, long sequence) {
-        long hash = (sequence * MULTIPLIER + stamp) * MULTIPLIER;
-        return (int) Math.unsignedMultiplyHigh((hash ^ (hash >>> 32)) * MULTIPLIER, index.length);
-    }
-
-    private int nextSlot(int slot) {
-        return slot + 1 == index.length ? 0 : slot + 1;
-    }
-
-    /** Jumps to the expected size only once a 16th of it has come, so memory stays in proportion to readings. */
-    private void grow() {
-        int capacity = stamps.length;
-        int expectedRows = spares.expectedRows();
-        if (capacity >= expectedRows || packed.rows() > 0) {
-            resize(capacity + capacity / 2 + 4);
-        } else if (capacity < expectedRows / 16) {
-            resize(capacity * 4 + 16);
+    private boolean noteByRows(Run run, HashKeyTable keys, RowBuffers buffers) {
+        KeyedRows rows = buffers.forRun(layout.stored().length);
+        var _ = layout.sequenced() ? run.decode(rows) : run.decodeStamps(rows);
+        int[] ids = rows.ids();
+        long[] milliseconds = rows.milliseconds();
+        long startMs = StreamSchema.startMs(slide);
+        boolean mayRepeat = mayRepeatAKey(run, ids);
+        for (int row = 0; mayRepeat && row < run.rows(); row++) {
+            boolean isNew = (row > 0 && ids[row] == ids[row - 1])
+                    ? followsLast(rows, row)
+                    : !presence.has(ids[row])
+                            || keys.isAfterNewest(ids[row], startMs + milliseconds[row], layout.sequenceOf(rows, row));
+            if (!isNew) {
+                return false;
+            }
+        }
+        if (run.isBitmap()) {
+            for (int word = run.firstId() >>> 6; word <= run.lastId() >>> 6; word++) {
+                presence.add(word, run.word(word));
+            }
         } else {
-            SpareColumns.Columns larger = spares.take(columns.length);
-            System.arraycopy(stamps, 0, larger.stamps(), 0, size);
-            stamps = larger.stamps();
-            for (int position = 0; position < columns.length; position++) {
-                System.arraycopy(columns[position], 0, larger.values()[position], 0, size);
-                columns[position] = larger.values()[position];
+            presence.addAll(ids, run.rows());
+        }
+        for (int row = 0; row < run.rows(); row++) {
+            keys.noteReading(ids[row], startMs + milliseconds[row], layout.sequenceOf(rows, row));
+        }
+        return true;
+    }
+
+    private boolean mayRepeatAKey(Run run, int[] ids) {
+        long repeats = 0;
+        if (run.isBitmap()) {
+            for (int word = run.firstId() >>> 6; word <= run.lastId() >>> 6; word++) {
+                repeats |= run.word(word) & presence.word(word);
             }
+        } else {
+            for (int row = 0, last = -1; row < run.rows(); last = ids[row++]) {
+                repeats |= (presence.word(ids[row] >>> 6) & 1L << ids[row]) | (ids[row] == last ? 1 : 0);
+            }
+        }
+        return repeats != 0;
+    }
+
+    private boolean followsLast(KeyedRows rows, int row) {
+        long step = rows.milliseconds()[row] - rows.milliseconds()[row - 1];
+        return step > 0 || (step == 0 && layout.sequenceOf(rows, row) > layout.sequenceOf(rows, row - 1));
+    }
+
+    private void packLoose(RowBuffers buffers) {
+        if (loose.size() > 0) {
+            loose.pack(buffers).forEach(this::keep);
+            loose = new RowSet(layout, slide);
         }
     }
 
-    private void resize(int rows) {
-        stamps = Arrays.copyOf(stamps, rows);
-        Arrays.setAll(columns, position -> Arrays.copyOf(columns[position], rows));
+    private void keep(Run run) {
+        runs.add(run.copy());
+        runBytes += run.heapBytes();
     }
 }

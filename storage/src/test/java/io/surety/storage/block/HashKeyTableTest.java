@@ -79,7 +79,7 @@ class HashKeyTableTest {
         HashKeyTable keys = new HashKeyTable(SCHEMA, hashSeed);
         Map<Long, Seen> model = new HashMap<>();
         List<Integer> ids = new ArrayList<>();
-        int[] found = new int[HashKeyTable.LOOKUP_ROWS];
+        int[] found = new int[256];
         for (long slide = 1; slide <= 300; slide++) {
             ReadingBatch batch = new ReadingBatch(SCHEMA, found.length);
             while (batch.size() < found.length) {
@@ -88,7 +88,7 @@ class HashKeyTableTest {
                 batch.strings(1)[row] = "site number " + key % 37;
                 batch.longs(2)[row] = key << 40;
             }
-            keys.findAll(batch, 0, found.length, found);
+            keys.findAll(batch, found);
             for (int row = 0; row < found.length; row++) {
                 assertThat(found[row]).isEqualTo(keys.find(batch, row));
             }

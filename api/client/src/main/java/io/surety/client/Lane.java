@@ -1,0 +1,256 @@
+package io.surety.client;
+
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.StreamRoute;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.Ticks;
+import io.surety.protocol.keys.Answer;
+import io.surety.protocol.keys.KnownKeys;
+import io.surety.protocol.merge.MergedBatch;
+import io.surety.protocol.wire.Message;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition's batches in flight. A batch is sent again for three reasons only: its node said so, its node stopped
+ * answering pings, or the partition has a new leader. Owned by the client's loop.
+ */
+final class Lane {
+    private static final long SLOW_NS = Duration.ofMillis(150).toNanos();
+    private static final long FIRST_BACKOFF_NS = Duration.ofMillis(5).toNanos();
+    private static final long UNAVAILABLE_BACKOFF_NS = Duration.ofMillis(100).toNanos();
+    private static final long OVERLOADED_BACKOFF_NS = Duration.ofMillis(500).toNanos();
+    private static final long AVOID_NS = Duration.ofSeconds(1).toNanos();
+
+    // Carrying large batches again and again would keep a struggling cluster from ever answering one.
+    private static final long BACKOFF_NS_A_ROW = 2000;
+    private static final int LEAST_WINDOW_ROWS = 1 << 15;
+
+    /** A batch with no verdicts yet. The first answer counts, whichever attempt it belongs to. */
+    private static final class Flight {
+        final MergedBatch batch;
+        KnownKeys.Sent sent;
+        final long startedNs;
+
+        @Nullable
+        NodeLink node;
+
+        int attempt;
+
+        /** Attempts that could still be judged: all but those that were turned away as overload or for stale ids. */
+        int atLarge;
+
+        Flight(MergedBatch batch, KnownKeys.Sent sent, long startedNs) {
+            this.batch = batch;
+            this.sent = sent;
+            this.startedNs = startedNs;
+        }
+
+        /** Whether a node has it, and may be expected to answer. */
+        boolean isOut() {
+            return node != null && node.alive();
+        }
+    }
+
+    private final long streamId;
+    private final int partition;
+    private final Outbox outbox;
+    private final Nodes nodes;
+    private final ClientOptions options;
+    private final KnownKeys keys;
+    private final List<Flight> flights = new ArrayList<>();
+    private String leader;
+    private @Nullable NodeLink avoided;
+    private long avoidedUntilNs;
+    /** No batch leaves while this many rows are out. It grows with every verdict, and starts afresh at a resend. */
+    private long windowRows = LEAST_WINDOW_ROWS;
+
+    private long nextBatchNs;
+    private long aimOfLastBatch;
+    private long backoffNs;
+    private long backoffUntilNs;
+    private String lastFailure = "no node answered";
+
+    Lane(long streamId, StreamRoute.Target target, Outbox outbox, Nodes nodes, ClientOptions options, KnownKeys keys) {
+        this.keys = keys;
+        this.streamId = streamId;
+        this.partition = target.number();
+        this.outbox = outbox;
+        this.nodes = nodes;
+        this.options = options;
+        this.leader = target.leader();
+    }
+
+    void dispatch() {
+        long nowNs = nodes.nowNs();
+        if (waitedNs() >= options.giveUpAfter().toNanos()) {
+            failAll(SuretyException.unavailable("no verdict from partition " + partition + " in "
+                    + options.giveUpAfter().toSeconds() + " s, so its readings may or may not be saved: "
+                    + lastFailure));
+        }
+        if (nowNs < backoffUntilNs) {
+            return;
+        }
+        for (Flight flight : flights) {
+            if (!flight.isOut()) {
+                windowRows = LEAST_WINDOW_ROWS;
+                if (rowsOut() < windowRows) {
+                    send(flight);
+                }
+            }
+        }
+        while (flights.size() < options.batchesInFlight() && rowsOut() < windowRows) {
+            MergedBatch batch = outbox.take(partition, isDue(nowNs), flights.isEmpty());
+            if (batch == null) {
+                break;
+            }
+            flights.add(new Flight(batch, keys.encode(batch.readings), nowNs));
+            nextBatchNs = nowNs + options.batchInterval().toNanos();
+            aimOfLastBatch = nodes.aim().passed();
+            send(flights.getLast());
+        }
+    }
+
+    /** At the cluster's own pace, batches also keep in step with it, so that they wait here and not there too. */
+    private boolean isDue(long nowNs) {
+        return options.batchInterval().toMillis() == Ticks.PERIOD_MS
+                ? nodes.aim().passed() > aimOfLastBatch
+                : nowNs >= nextBatchNs;
+    }
+
+    private long rowsOut() {
+        long rows = 0;
+        for (Flight flight : flights) {
+            rows += flight.isOut() ? flight.batch.size() : 0;
+        }
+        return rows;
+    }
+
+    long keyBytes() {
+        return keys.heapBytes();
+    }
+
+    boolean busy() {
+        return !flights.isEmpty();
+    }
+
+    /** Whether it has nothing in flight and nothing queued. */
+    boolean drained() {
+        return !busy() && !outbox.hasUnsent(partition);
+    }
+
+    /** The node that holds the oldest batch, if that has waited longer than a healthy cluster takes. */
+    @Nullable
+    NodeLink slowNode() {
+        return waitedNs() >= SLOW_NS ? flights.getFirst().node : null;
+    }
+
+    void follow(String newLeader) {
+        if (newLeader.equals(leader)) {
+            return;
+        }
+        leader = newLeader;
+        NodeLink node = nodes.alive(newLeader);
+        if (node != null) {
+            avoided = null;
+            backoffUntilNs = 0;
+            flights.stream().filter(flight -> flight.node != node).forEach(flight -> flight.node = null);
+            dispatch();
+        }
+    }
+
+    void failAll(SuretyException failure) {
+        // First, so that a caller who hears of a flight's failure and sends again does not have that fail too.
+        outbox.failUnsent(partition, failure);
+        flights.forEach(flight -> outbox.fail(flight.batch, failure));
+        flights.clear();
+    }
+
+    private long waitedNs() {
+        return flights.isEmpty() ? 0 : nodes.nowNs() - flights.getFirst().startedNs;
+    }
+
+    private @Nullable NodeLink chooseNode() {
+        NodeLink avoid = nodes.nowNs() < avoidedUntilNs ? avoided : null;
+        NodeLink node = nodes.alive(leader);
+        if (node == null || node == avoid) {
+            node = nodes.best(avoid);
+        }
+        return node == null ? nodes.best(null) : node;
+    }
+
+    private void send(Flight flight) {
+        NodeLink node = chooseNode();
+        if (node != null) {
+            flight.node = node;
+            int attempt = ++flight.attempt;
+            flight.atLarge++;
+            KnownKeys.Sent sent = flight.sent;
+            node.request(
+                    new Message.Ingest(streamId, partition, sent.bytes()),
+                    reply -> receive(flight, sent, attempt, reply));
+        }
+    }
+
+    private void receive(Flight flight, KnownKeys.Sent sent, int attempt, Message reply) {
+        if (!flights.contains(flight)) {
+            return;
+        }
+        if (reply instanceof Message.Failure failure
+                && (failure.code() == ErrorCode.OVERLOADED || failure.code() == ErrorCode.STALE_KEY_IDS)) {
+            flight.atLarge--;
+        }
+        if (reply instanceof Message.Judged judged && judged.verdicts().rows() == flight.batch.size()) {
+            flights.remove(flight);
+            backoffNs = 0;
+            windowRows += flight.batch.size();
+            Answer answer = new Answer(judged.verdicts(), judged.keyIds());
+            sent.learnFrom(answer);
+            if (flight.atLarge > 1) {
+                outbox.completeAfterResend(flight.batch, sent.verdictsOf(answer));
+            } else {
+                outbox.complete(flight.batch, sent.verdictsOf(answer));
+            }
+            dispatch();
+        } else if (attempt == flight.attempt) {
+            failed(
+                    flight,
+                    reply instanceof Message.Failure failure
+                            ? failure.toException()
+                            : new SuretyException(ErrorCode.INTERNAL, "a node's reply does not match the batch"));
+        }
+    }
+
+    private void failed(Flight flight, SuretyException failure) {
+        if (failure.code() == ErrorCode.STALE_KEY_IDS && flight.sent.hasIds()) {
+            flight.sent = flight.sent.withoutIds();
+            flight.node = null;
+            dispatch();
+            return;
+        }
+        if (!failure.code().retryable()) {
+            flights.remove(flight);
+            outbox.fail(flight.batch, failure);
+            return;
+        }
+        long nowNs = nodes.nowNs();
+        boolean overloaded = failure.code() == ErrorCode.OVERLOADED;
+        if (!overloaded) {
+            avoided = flight.node;
+            avoidedUntilNs = nowNs + AVOID_NS;
+        }
+        // Batches that fail together are one signal, not several.
+        if (nowNs >= backoffUntilNs) {
+            backoffNs = Math.clamp(
+                    2 * backoffNs, FIRST_BACKOFF_NS, overloaded ? OVERLOADED_BACKOFF_NS : UNAVAILABLE_BACKOFF_NS);
+            backoffUntilNs = nowNs
+                    + ThreadLocalRandom.current().nextLong(backoffNs / 2, backoffNs)
+                    + BACKOFF_NS_A_ROW * flight.batch.size();
+        }
+        lastFailure = failure.detail();
+        flight.node = null;
+    }
+}

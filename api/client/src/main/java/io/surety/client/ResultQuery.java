@@ -1,0 +1,37 @@
+package io.surety.client;
+
+import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The parts of a subscription that are the same on every connection. */
+record ResultQuery(
+        String task,
+        long until,
+        long limit,
+        long step,
+        Results.RowMode rows,
+        List<String> key,
+        boolean skipEmpty,
+        String share,
+        Credentials credentials) {
+
+    /** With {@code resumes}, the rows of the result at {@code from} are had already. */
+    URI uri(URI node, @Nullable Long from, boolean resumes) {
+        StringBuilder path = new StringBuilder("/v1/tasks/" + encode(task) + "/results?step=" + step);
+        path.append("&rows=").append(resumes ? "resume" : rows.name().toLowerCase(Locale.ROOT));
+        path.append(from == null ? "" : "&from=" + from);
+        path.append(until == Long.MAX_VALUE ? "" : "&until=" + until);
+        path.append(skipEmpty ? "&empty=skip" : "");
+        path.append(share.isEmpty() ? "" : "&share=" + share);
+        key.forEach(value -> path.append("&key=").append(encode(value)));
+        return node.resolve(path.toString());
+    }
+
+    private static String encode(String text) {
+        return URLEncoder.encode(text, StandardCharsets.UTF_8);
+    }
+}

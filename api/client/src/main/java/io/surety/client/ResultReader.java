@@ -1,0 +1,169 @@
+package io.surety.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.net.ssl.HttpsURLConnection;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one connection to some node open, and feeds its lines to the sequence. */
+final class ResultReader implements Runnable {
+    // A node writes at least an empty line every second.
+    private static final int SILENCE_MS = 2500;
+    // Another connection covers for this one meanwhile. A node that was only paused still has the rows at hand, and the
+    // next would take seconds to load them.
+    private static final int COVERED_SILENCE_MS = 5000;
+    private static final int CONNECT_MS = 1000;
+    private static final long MOST_PAUSE_MS = 250;
+    private static final long MOST_DOUBLINGS = 6;
+    // Only the task's name comes before window_end.
+    private static final int OPENING_BYTES = 4_096;
+    // The client depends on no JSON library. The pattern cannot match inside a string, where quotes are escaped.
+    private static final Pattern WINDOW_END = Pattern.compile("\"window_end\":\\s*(-?\\d+)");
+
+    private final ResultQuery query;
+    private final ResultSequence sequence;
+    private final Duration overdue;
+    private final Duration giveUpAfter;
+    private final boolean spare;
+    private final int silenceMs;
+    private long fruitlessWaits;
+    private long pauseMs;
+
+    ResultReader(
+            ResultQuery query,
+            ResultSequence sequence,
+            Duration overdue,
+            Duration giveUpAfter,
+            int index,
+            int connections) {
+        this.query = query;
+        this.sequence = sequence;
+        this.overdue = overdue;
+        this.giveUpAfter = giveUpAfter;
+        this.spare = index > 0;
+        this.silenceMs = connections > 1 ? COVERED_SILENCE_MS : SILENCE_MS;
+    }
+
+    @Override
+    public void run() {
+        try {
+            if (spare) {
+                sequence.awaitStart();
+            }
+            for (URI node = sequence.swapNode(null); !sequence.ended(); node = sequence.swapNode(node)) {
+                try {
+                    resume(node);
+                } catch (IOException e) {
+                    failed(HttpFailures.unreachable(node, e));
+                } catch (SuretyException e) {
+                    failed(e);
+                }
+            }
+        } catch (InterruptedException | RuntimeException e) {
+            sequence.end(new SuretyException(ErrorCode.INTERNAL, "the subscriber stopped: " + e));
+        }
+    }
+
+    private void failed(SuretyException failure) throws InterruptedException {
+        if (!failure.code().retryable() || sequence.unservedNs() > giveUpAfter.toNanos()) {
+            sequence.end(failure);
+            return;
+        }
+        Thread.sleep(pauseMs);
+        pauseMs = Math.clamp(2 * pauseMs, 10, MOST_PAUSE_MS);
+    }
+
+    /** Changes go on from the last result that was had, whose line is dropped. Only then can a node say what it withholds. */
+    private void resume(URI node) throws IOException, InterruptedException {
+        Long last = query.rows() == Results.RowMode.CHANGES ? sequence.last() : null;
+        if (last != null) {
+            try {
+                follow(node, last, true);
+                return;
+            } catch (SuretyException e) {
+                if (e.code() != ErrorCode.GONE) {
+                    throw e;
+                }
+            }
+        }
+        follow(node, sequence.next(), false);
+    }
+
+    private void follow(URI node, @Nullable Long from, boolean resumes) throws IOException, InterruptedException {
+        HttpURLConnection http =
+                (HttpURLConnection) query.uri(node, from, resumes).toURL().openConnection(Proxy.NO_PROXY);
+        if (http instanceof HttpsURLConnection https) {
+            query.credentials().tls().ifPresent(tls -> {
+                https.setSSLSocketFactory(tls.getSocketFactory());
+                https.setRequestProperty(
+                        "Authorization", "Bearer " + query.credentials().token());
+            });
+        }
+        http.setConnectTimeout(CONNECT_MS);
+        http.setReadTimeout((int) Math.min(silenceMs, patience().toMillis()));
+        try {
+            if (http.getResponseCode() != HttpURLConnection.HTTP_OK) {
+                InputStream body = Objects.requireNonNullElseGet(http.getErrorStream(), InputStream::nullInputStream);
+                throw HttpFailures.ofReply(new String(body.readNBytes(1 << 16), UTF_8));
+            }
+            readLines(new LineReader(http.getInputStream()));
+        } catch (SocketTimeoutException e) {
+            fruitlessWaits++;
+            throw e;
+        } finally {
+            http.disconnect();
+        }
+    }
+
+    /** Returns when the subscription is over or a result is overdue. A reply that is cut short throws. */
+    private void readLines(LineReader lines) throws IOException, InterruptedException {
+        boolean first = true;
+        long deadlineNs = System.nanoTime() + patience().toNanos();
+        while (!sequence.ended()) {
+            if (!lines.next()) {
+                sequence.end(null);
+            } else if (!lines.isEmpty()) {
+                Instant received = Instant.now();
+                Matcher result = WINDOW_END.matcher(lines.text(OPENING_BYTES));
+                if (!result.find()) {
+                    throw HttpFailures.ofReply(lines.text(Integer.MAX_VALUE));
+                }
+                boolean whole =
+                        query.rows() == Results.RowMode.ALL || (first && query.rows() == Results.RowMode.CHANGES);
+                long windowEnd = Long.parseLong(result.group(1));
+                boolean isNew = !Objects.equals(sequence.last(), windowEnd);
+                if (sequence.wants(windowEnd)) {
+                    sequence.offer(new Results.Line(windowEnd, lines.text(Integer.MAX_VALUE), whole, received));
+                }
+                // The line that a connection goes on from shows no progress.
+                if (!first || isNew) {
+                    fruitlessWaits = 0;
+                    pauseMs = 0;
+                }
+                first = false;
+                deadlineNs = System.nanoTime() + patience().toNanos();
+            } else if (System.nanoTime() - deadlineNs > 0) {
+                fruitlessWaits++;
+                return;
+            }
+            sequence.noteServed();
+        }
+    }
+
+    private Duration patience() {
+        return overdue.multipliedBy(1L << Math.min(fruitlessWaits, MOST_DOUBLINGS));
+    }
+}

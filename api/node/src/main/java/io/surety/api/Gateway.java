@@ -1,0 +1,69 @@
+package io.surety.api;
+
+import io.surety.platform.HeapBudget;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamRoute;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdicts;
+import io.surety.protocol.keys.Answer;
+import io.surety.query.manifest.Manifest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What a node offers its clients, whatever their protocol. Any thread may call it. Futures complete on the node's loops,
+ * within seconds, and fail with {@link SuretyException}.
+ */
+public interface Gateway {
+    /** Forms a cluster of these nodes, this one among them. Refused if any of them already belongs to one. */
+    CompletableFuture<Void> form(List<NodeAddress> nodes, boolean singleMachine);
+
+    /** Declares that a node will never return, so that the others stop waiting for it and rebuild its copies. */
+    CompletableFuture<Void> removeNode(String id);
+
+    /** Starts moving everything off a node, or with false calls that off. The status shows when it is drained. */
+    CompletableFuture<Void> drainNode(String id, boolean drain);
+
+    CompletableFuture<Manifest> manifest();
+
+    CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun);
+
+    CompletableFuture<Void> deleteTask(String name);
+
+    CompletableFuture<Void> deleteStream(String name);
+
+    /** Starts or advances a manual clock. Completes once every partition would judge by it. */
+    CompletableFuture<Void> advanceClock(String stream, long nowMs);
+
+    /** Costs next to nothing, and is always answered. */
+    StreamsView streams();
+
+    /** Completes once {@link #streams} has every change that was answered before this call. */
+    CompletableFuture<Void> updateStreams();
+
+    KeptBatches kept();
+
+    CompletableFuture<StreamRoute> route(String stream);
+
+    /** Saves one partition's encoded {@link ReadingBatch}, finding its leader and riding out a short failover. */
+    default CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] batch) {
+        return submit(streamId, partition, batch).thenApply(Answer::verdicts);
+    }
+
+    /** Like {@link #ingest}, and also takes a batch with key ids. */
+    CompletableFuture<Answer> submit(long streamId, int partition, byte[] batch);
+
+    CompletableFuture<Subscription> subscribe(String task, ResultQuery query);
+
+    /** The budget to which requests and replies are charged. */
+    HeapBudget heap();
+
+    /** Where servers count what they refuse to save. */
+    Refusals refusals();
+
+    /** The record of the whole periods in which these two times fall, in epoch milliseconds, and of those between. */
+    CompletableFuture<RecordReport> record(long firstMs, long lastMs);
+
+    /** Never fails. */
+    CompletableFuture<ClusterStatus> status();
+}

@@ -1,0 +1,50 @@
+package io.surety.api;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * Where a node listens.
+ *
+ * @param url its HTTP base, such as http://127.0.0.1:7400
+ * @param ingest host:port of the binary protocol
+ * @param peer host:port for other nodes
+ * @param zone empty if it declares none
+ */
+public record NodeAddress(String id, String url, String ingest, String peer, String zone) {
+    private static final int MAX_NODES_NAMED = 5;
+
+    public NodeAddress {
+        // Its JSON may leave the zone out.
+        zone = Objects.requireNonNullElse(zone, "");
+    }
+
+    public NodeAddress(String id, String url, String ingest, String peer) {
+        this(id, url, ingest, peer, "");
+    }
+
+    public NodeAddress inZone(String newZone) {
+        return new NodeAddress(id, url, ingest, peer, newZone);
+    }
+
+    /** What fails together: its zone, or else this node alone. */
+    public String failureDomain() {
+        return zone.isEmpty() ? "node " + id : "zone " + zone;
+    }
+
+    /** The machine, as other nodes name it. */
+    public String host() {
+        int colon = peer.lastIndexOf(':');
+        return colon < 0 ? peer : peer.substring(0, colon);
+    }
+
+    /** The first few of some nodes' ids, in order, for a sentence. */
+    public static String named(Stream<String> nodes) {
+        List<String> all = nodes.distinct().sorted().toList();
+        return all.size() <= MAX_NODES_NAMED
+                ? String.join(", ", all)
+                : String.join(", ", all.subList(0, MAX_NODES_NAMED)) + " and " + (all.size() - MAX_NODES_NAMED)
+                        + " more";
+    }
+}

@@ -1,0 +1,54 @@
+package io.surety.protocol;
+
+import java.util.Locale;
+
+/** Why a request failed. The lower-case name is the {@code error} field that clients see. */
+public enum ErrorCode {
+    BAD_REQUEST(400),
+    INVALID_MANIFEST(400),
+    UNSUPPORTED_QUERY(400),
+    UNAUTHORIZED(401),
+    FORBIDDEN(403),
+    NOT_FOUND(404),
+    METHOD_NOT_ALLOWED(405),
+    CONFLICT(409),
+    /** Only in the binary protocol: the batch changed nothing, and must be sent with its keys. */
+    STALE_KEY_IDS(409),
+    GONE(410),
+    TOO_LARGE(413),
+    UNSUPPORTED_MEDIA_TYPE(415),
+    /** A task's query failed on its data, as an overflow or a division by zero does. */
+    QUERY_FAILED(422),
+    OVERLOADED(429),
+    INTERNAL(500),
+    UNAVAILABLE(503);
+
+    private final int httpStatus;
+
+    ErrorCode(int httpStatus) {
+        this.httpStatus = httpStatus;
+    }
+
+    public int httpStatus() {
+        return httpStatus;
+    }
+
+    /** Whether the outcome is unknown, so that the caller should send the request again. */
+    public boolean retryable() {
+        return this == OVERLOADED || this == UNAVAILABLE;
+    }
+
+    public String wireName() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    /** The code with this wire name; {@link #INTERNAL} for one that a newer node invented. */
+    public static ErrorCode ofWireName(String name) {
+        for (ErrorCode code : values()) {
+            if (code.wireName().equals(name)) {
+                return code;
+            }
+        }
+        return INTERNAL;
+    }
+}

@@ -1,0 +1,277 @@
+package io.surety.protocol;
+
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.MalformedBytesException;
+import io.surety.protocol.bytes.PackedLongs;
+import io.surety.protocol.bytes.PackedStrings;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Readings of one stream, column by column. Not thread-safe. */
+public final class ReadingBatch {
+    /** The most readings in one encoded batch. */
+    public static final int MAX_ROWS = 1 << 17;
+
+    /** The longest VARCHAR key, in UTF-8 bytes. */
+    public static final int MAX_TEXT_BYTES = 256;
+
+    /** Starts a batch that has key ids. The row count follows, as it does here. */
+    public static final int NUMBERED_VERSION = 2;
+
+    private static final int FORMAT_VERSION = 1;
+
+    /** One partition's share of a batch: its row i is row {@code sourceRows[i]} of the whole. */
+    public record Part(int partition, ReadingBatch readings, int[] sourceRows) {}
+
+    private final StreamSchema schema;
+    private final int routingColumn;
+    private final boolean[] isText;
+    private final long[][] longs;
+    private final String[][] strings;
+    private int capacity;
+    private int size;
+
+    public ReadingBatch(StreamSchema schema, int expectedRows) {
+        this.schema = schema;
+        routingColumn = schema.keyColumns().getFirst();
+        int columns = schema.columns().size();
+        isText = new boolean[columns];
+        for (int column = 0; column < columns; column++) {
+            isText[column] = schema.columns().get(column).type().kind() == ColumnType.Kind.VARCHAR;
+        }
+        longs = new long[columns][0];
+        strings = new String[columns][0];
+        grow(expectedRows);
+    }
+
+    /** Why a batch cannot carry a text, completing a sentence that starts with it; null if it can. */
+    public static @Nullable String problemWithText(String text) {
+        if (text.length() > MAX_TEXT_BYTES / 3 && text.getBytes(StandardCharsets.UTF_8).length > MAX_TEXT_BYTES) {
+            return "is longer than " + MAX_TEXT_BYTES + " bytes";
+        }
+        // UTF-8 would hold a question mark for it, which would merge different keys.
+        for (int at = 0, code; at < text.length(); at += Character.charCount(code)) {
+            code = text.codePointAt(at);
+            if (code >= Character.MIN_SURROGATE && code <= Character.MAX_SURROGATE) {
+                return "has half of a surrogate pair, which is not text";
+            }
+        }
+        return null;
+    }
+
+    public StreamSchema schema() {
+        return schema;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** Adds a row, whose every column the caller then sets, and returns its index. */
+    public int addRow() {
+        if (size == capacity) {
+            grow(Math.max(16, Math.multiplyExact(capacity, 2)));
+        }
+        return size++;
+    }
+
+    /** Adds a copy of another batch's row. */
+    public void addRow(ReadingBatch from, int row) {
+        int added = addRow();
+        for (int column = 0; column < isText.length; column++) {
+            copyCell(added, column, from, row);
+        }
+    }
+
+    /** Sets one value to that of another batch's row. */
+    public void copyCell(int row, int column, ReadingBatch from, int fromRow) {
+        if (isText[column]) {
+            strings[column][row] = from.strings[column][fromRow];
+        } else {
+            longs[column][row] = from.longs[column][fromRow];
+        }
+    }
+
+    /** Sets the number of rows, whose columns the caller then sets or reads. */
+    public void resize(int rows) {
+        if (rows > capacity) {
+            grow(Math.max(rows, Math.min(MAX_ROWS, capacity * 2)));
+        }
+        size = Objects.checkIndex(rows, capacity + 1);
+    }
+
+    /** Drops the rows from {@code size} on. */
+    public void truncate(int size) {
+        this.size = Objects.checkIndex(size, this.size + 1);
+    }
+
+    /** The live array behind a column that is not VARCHAR. It may be longer than the batch; adding a row may replace it. */
+    public long[] longs(int column) {
+        return longs[column];
+    }
+
+    /** The live array behind a VARCHAR column. */
+    public String[] strings(int column) {
+        return strings[column];
+    }
+
+    /** A row's sequence, or 0 if the stream has none. */
+    public long sequenceOf(int row) {
+        return schema.sequenceColumn() < 0 ? 0 : longs[schema.sequenceColumn()][row];
+    }
+
+    /** The hash that decides a row's partition. */
+    public long hashOf(int row) {
+        return isText[routingColumn]
+                ? Routing.hashOf(strings[routingColumn][row])
+                : Routing.hashOf(longs[routingColumn][row]);
+    }
+
+    /** The partition that a row belongs to, of so many equal ones. */
+    public int partitionOf(int row, int partitionCount) {
+        return Routing.equalRangeOf(hashOf(row), partitionCount);
+    }
+
+    /** Shares out the rows among so many equal partitions. */
+    public List<Part> split(int partitionCount) {
+        return split(IntStream.range(0, partitionCount).boxed().toList(), row -> partitionOf(row, partitionCount));
+    }
+
+    /**
+     * Shares out the rows, in order, among the partitions that have any. See {@link Verdicts.Builder#scatter}.
+     *
+     * @param indexOfRow gives the index in {@code numbers} of a row's partition
+     */
+    public List<Part> split(List<Integer> numbers, IntUnaryOperator indexOfRow) {
+        int partitionCount = numbers.size();
+        int[] partitions = new int[size];
+        int[] counts = new int[partitionCount];
+        for (int row = 0; row < size; row++) {
+            partitions[row] = indexOfRow.applyAsInt(row);
+            counts[partitions[row]]++;
+        }
+        int[][] rows = new int[partitionCount][];
+        Arrays.setAll(rows, partition -> new int[counts[partition]]);
+        for (int row = size - 1; row >= 0; row--) {
+            rows[partitions[row]][--counts[partitions[row]]] = row;
+        }
+        List<Part> parts = new ArrayList<>();
+        for (int partition = 0; partition < partitionCount; partition++) {
+            if (rows[partition].length > 0) {
+                parts.add(new Part(numbers.get(partition), select(rows[partition]), rows[partition]));
+            }
+        }
+        return parts;
+    }
+
+    /** A copy of some rows. */
+    public ReadingBatch select(int[] rows) {
+        ReadingBatch selected = new ReadingBatch(schema, rows.length);
+        selected.addRows(this, rows, 0, rows.length);
+        return selected;
+    }
+
+    /** Adds copies of the rows {@code rows[from, to)} of another batch. */
+    public void addRows(ReadingBatch source, int[] rows, int from, int to) {
+        int shift = size - from;
+        resize(to + shift);
+        for (int column = 0; column < isText.length; column++) {
+            if (isText[column]) {
+                for (int i = from; i < to; i++) {
+                    strings[column][i + shift] = source.strings[column][rows[i]];
+                }
+            } else {
+                long[] values = source.longs[column];
+                long[] target = longs[column];
+                for (int i = from; i < to; i++) {
+                    target[i + shift] = values[rows[i]];
+                }
+            }
+        }
+    }
+
+    /** The form in which readings travel to their partition. */
+    public byte[] encode() {
+        if (size > MAX_ROWS) {
+            throw new IllegalStateException("a batch holds at most " + MAX_ROWS + " readings, not " + size);
+        }
+        ByteWriter out = new ByteWriter(64 + size * 5);
+        out.putByte(FORMAT_VERSION).putVarint(size).putVarint(isText.length);
+        for (int column = 0; column < isText.length; column++) {
+            writeColumn(out, column);
+        }
+        return out.toBytes();
+    }
+
+    public void writeColumn(ByteWriter out, int column) {
+        if (isText[column]) {
+            PackedStrings.write(out, strings[column], size);
+        } else {
+            PackedLongs.write(out, longs[column], 0, size);
+        }
+    }
+
+    /** Replaces a column by the next one of an encoded batch of this size. */
+    public void readColumn(ByteReader in, int column) {
+        if (isText[column]) {
+            PackedStrings.read(in, strings[column], size);
+        } else {
+            PackedLongs.read(in, longs[column], 0, size);
+        }
+    }
+
+    /** Throws {@link MalformedBytesException} unless the bytes are a batch of this schema. Values are not checked. */
+    public static ReadingBatch decode(StreamSchema schema, byte[] encoded) {
+        ReadingBatch batch = new ReadingBatch(schema, 0);
+        batch.load(encoded);
+        return batch;
+    }
+
+    /** Like {@link #decode}, but replaces this batch's rows and reuses its arrays. They mean nothing if it throws. */
+    public void load(byte[] encoded) {
+        ByteReader in = new ByteReader(encoded);
+        int rows = readRowCount(in, FORMAT_VERSION);
+        long columns = in.getVarint();
+        if (columns != isText.length) {
+            throw new MalformedBytesException("it has " + columns + " columns, but the stream has " + isText.length);
+        }
+        resize(rows);
+        for (int column = 0; column < isText.length; column++) {
+            readColumn(in, column);
+        }
+        if (in.remaining() > 0) {
+            throw new MalformedBytesException(in.remaining() + " bytes follow its last column");
+        }
+    }
+
+    /** How many readings an encoded batch declares, numbered or not, without decoding them. */
+    public static int rowCount(byte[] encoded) {
+        return readRowCount(new ByteReader(encoded), NUMBERED_VERSION);
+    }
+
+    private static int readRowCount(ByteReader in, int otherVersion) {
+        int version = in.getByte();
+        if (version != FORMAT_VERSION && version != otherVersion) {
+            throw new MalformedBytesException("its format version is " + version + ", not " + FORMAT_VERSION);
+        }
+        return in.getCount(MAX_ROWS);
+    }
+
+    private void grow(int newCapacity) {
+        for (int column = 0; column < isText.length; column++) {
+            if (isText[column]) {
+                strings[column] = Arrays.copyOf(strings[column], newCapacity);
+            } else {
+                longs[column] = Arrays.copyOf(longs[column], newCapacity);
+            }
+        }
+        capacity = newCapacity;
+    }
+}

@@ -1,0 +1,64 @@
+package io.surety.protocol;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What senders know of a stream. Only its last three fields ever change. Columns are named by their index. Slide E is the second [E-1, E).
+ *
+ * @param keyColumns coarse to fine; the first one picks the partition
+ * @param sequenceColumn -1 if there is none
+ * @param timeUnitNanos the unit of times that are sent as numbers in text
+ * @param timeZone for times that are sent as text with no offset
+ */
+public record StreamSchema(
+        List<Column> columns,
+        int timeColumn,
+        List<Integer> keyColumns,
+        int sequenceColumn,
+        long timeUnitNanos,
+        @Nullable String timeZone,
+        long latenessMs,
+        long aheadMs,
+        long rememberMs) {
+
+    /** The columns that are no part of a reading's identity, in order. */
+    public List<Integer> valueColumns() {
+        return IntStream.range(0, columns.size())
+                .filter(column -> column != timeColumn && column != sequenceColumn && !keyColumns.contains(column))
+                .boxed()
+                .toList();
+    }
+
+    public StreamSchema withTimes(long newLatenessMs, long newAheadMs, long newRememberMs) {
+        return new StreamSchema(
+                columns,
+                timeColumn,
+                keyColumns,
+                sequenceColumn,
+                timeUnitNanos,
+                timeZone,
+                newLatenessMs,
+                newAheadMs,
+                newRememberMs);
+    }
+
+    /** Whether the two differ at most in lateness, ahead and remember. */
+    public boolean hasShapeOf(StreamSchema other) {
+        return withTimes(other.latenessMs, other.aheadMs, other.rememberMs).equals(other);
+    }
+
+    public static long slideOf(long timeMs) {
+        return Math.floorDiv(timeMs, 1000) + 1;
+    }
+
+    public static long startMs(long slide) {
+        return (slide - 1) * 1000;
+    }
+
+    /** The newest slide that is closed when the stream's clock shows {@code clockMs}. */
+    public long closedThrough(long clockMs) {
+        return Math.floorDiv(clockMs - latenessMs, 1000);
+    }
+}

@@ -1,0 +1,48 @@
+package io.surety.protocol.wire;
+
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.StreamRoute;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdicts;
+import io.surety.protocol.keys.KeyIds;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link Frame} carries. Each request gets one reply, in any order. */
+public sealed interface Message {
+    /** Asks for a {@link Pong}. */
+    record Ping() implements Message {}
+
+    /** Shows that the node is running and hears the sender. Also sent unasked while a long frame arrives. */
+    record Pong() implements Message {}
+
+    /** A sender's first message to a node that wants tokens. The reply is a {@link Pong}, whatever the token. */
+    record Hello(String token) implements Message {
+        @Override
+        public String toString() {
+            return "Hello";
+        }
+    }
+
+    /** Asks for a {@link Route}. */
+    record FindRoute(String stream) implements Message {}
+
+    /** Where a stream's partitions are, and the node's time in epoch milliseconds when it was asked, or 0. */
+    record Route(StreamRoute route, long askedAtMs) implements Message {}
+
+    /** Asks a node to save one partition's encoded batch. The reply is {@link Judged}. */
+    record Ingest(long streamId, int partition, byte[] batch) implements Message {}
+
+    /** The verdicts of an {@link Ingest}, and perhaps key ids for a sender that uses them. */
+    record Judged(Verdicts verdicts, @Nullable KeyIds keyIds) implements Message {
+        public Judged(Verdicts verdicts) {
+            this(verdicts, null);
+        }
+    }
+
+    /** The reply to any request that failed. */
+    record Failure(ErrorCode code, String detail) implements Message {
+        public SuretyException toException() {
+            return new SuretyException(code, detail);
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package io.surety.platform.host;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.surety.platform.Cpu;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** The JVM's own accounts of CPU time, and the kernel's. */
+final class HostCpu implements Cpu {
+    private static final Path KERNEL_TIMES = Path.of("/proc/stat");
+
+    private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    private long allTicks;
+    private long idleTicks;
+
+    @Override
+    public int cores() {
+        return Runtime.getRuntime().availableProcessors();
+    }
+
+    @Override
+    public long processNanos() {
+        return system.getProcessCpuTime();
+    }
+
+    /** On Linux the JVM's own figure would take the time that the host has stolen for idle. */
+    @Override
+    public double idleShare() {
+        if (!Files.isReadable(KERNEL_TIMES)) {
+            return 1 - Math.max(0, system.getCpuLoad());
+        }
+        // User, nice, system, idle, waiting for a disk, interrupts of two kinds, and stolen.
+        long[] ticks = Io.get("read", KERNEL_TIMES, () -> {
+            try (Stream<String> lines = Files.lines(KERNEL_TIMES)) {
+                return Stream.of(lines.findFirst().orElseThrow().split(" +", -1))
+                        .skip(1)
+                        .limit(8)
+                        .mapToLong(Long::parseLong)
+                        .toArray();
+            }
+        });
+        long all = LongStream.of(ticks).sum() - allTicks;
+        long idle = ticks[3] + ticks[4] - idleTicks;
+        allTicks += all;
+        idleTicks += idle;
+        return all <= 0 ? 1 : (double) idle / (double) all;
+    }
+
+    @Override
+    public long timeNanos(Runnable task, boolean heavy) {
+        long startNanos = System.nanoTime();
+        task.run();
+        return System.nanoTime() - startNanos;
+    }
+
+    @Override
+    public long threadNanos() {
+        return threads.getCurrentThreadCpuTime();
+    }
+}

@@ -1,0 +1,154 @@
+package io.surety.platform.host;
+
+import io.surety.platform.DiskFile;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** An open file. At most one force runs and one waits, so a hung disk cannot pile up threads. */
+final class HostFile implements DiskFile {
+    /** The JDK copies through a native buffer as large as the call, and each thread keeps its largest. */
+    private static final int MAX_CALL_BYTES = 256 << 10;
+
+    private final Path path;
+    private final FileChannel channel;
+    private final Executor forceThreads;
+    private final Runnable forceName;
+    private @Nullable CompletableFuture<Void> nextForce;
+    private boolean forcing;
+    private boolean closed;
+
+    // Used only by the one force that is running.
+    private boolean nameForced;
+    private @Nullable UncheckedIOException forceFailure;
+
+    HostFile(Path path, FileChannel channel, Executor forceThreads, Runnable forceName) {
+        this.path = path;
+        this.channel = channel;
+        this.forceThreads = forceThreads;
+        this.forceName = forceName;
+    }
+
+    @Override
+    public long size() {
+        return Io.get("measure", path, channel::size);
+    }
+
+    @Override
+    public void read(long position, byte[] into, int offset, int length) {
+        Io.run("read", path, () -> {
+            int done = 0;
+            while (done < length) {
+                int count = channel.read(slice(into, offset + done, length - done), position + done);
+                if (count < 0) {
+                    throw new EOFException("it ends before byte " + (position + length));
+                }
+                done += count;
+            }
+        });
+    }
+
+    @Override
+    public void write(long position, byte[] from, int offset, int length) {
+        Io.run("write", path, () -> write(channel, position, from, offset, length));
+    }
+
+    static void write(FileChannel channel, long position, byte[] from, int offset, int length) throws IOException {
+        int done = 0;
+        while (done < length) {
+            done += channel.write(slice(from, offset + done, length - done), position + done);
+        }
+    }
+
+    private static ByteBuffer slice(byte[] bytes, int offset, int length) {
+        return ByteBuffer.wrap(bytes, offset, Math.min(length, MAX_CALL_BYTES));
+    }
+
+    @Override
+    public void truncate(long size) {
+        Io.run("truncate", path, () -> channel.truncate(size));
+    }
+
+    @Override
+    public CompletableFuture<Void> force() {
+        return forceOn(forceThreads);
+    }
+
+    @Override
+    public CompletableFuture<Void> forceHere() {
+        return forceOn(Runnable::run);
+    }
+
+    private CompletableFuture<Void> forceOn(Executor thread) {
+        CompletableFuture<Void> force;
+        boolean idle;
+        synchronized (this) {
+            force = Objects.requireNonNullElseGet(nextForce, CompletableFuture::new);
+            nextForce = force;
+            idle = !forcing;
+            forcing = true;
+        }
+        if (idle) {
+            thread.execute(this::runForces);
+        }
+        return force;
+    }
+
+    private void runForces() {
+        for (CompletableFuture<Void> force = takeForce(); force != null; force = takeForce()) {
+            // The kernel reports a lost write once and then calls the pages clean, so a failure must stick.
+            if (forceFailure == null) {
+                forceNow();
+            }
+            if (forceFailure == null) {
+                force.complete(null);
+            } else {
+                force.completeExceptionally(forceFailure);
+            }
+        }
+    }
+
+    private void forceNow() {
+        try {
+            Io.run("force", path, () -> channel.force(false));
+            if (!nameForced) {
+                forceName.run();
+                nameForced = true;
+            }
+        } catch (UncheckedIOException e) {
+            forceFailure = e;
+            try {
+                PageCache.evict(path);
+            } catch (IOException alsoFailed) {
+                e.addSuppressed(alsoFailed);
+            }
+        }
+    }
+
+    private synchronized @Nullable CompletableFuture<Void> takeForce() {
+        CompletableFuture<Void> force = nextForce;
+        nextForce = null;
+        forcing = force != null;
+        closeIfDone();
+        return force;
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        closeIfDone();
+    }
+
+    private void closeIfDone() {
+        if (closed && !forcing) {
+            Io.run("close", path, channel::close);
+        }
+    }
+}

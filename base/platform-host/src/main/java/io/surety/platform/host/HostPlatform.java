@@ -1,0 +1,180 @@
+package io.surety.platform.host;
+
+import io.netty.channel.SingleThreadEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.surety.platform.Clock;
+import io.surety.platform.Cpu;
+import io.surety.platform.Disk;
+import io.surety.platform.HeapBudget;
+import io.surety.platform.Loop;
+import io.surety.platform.Network;
+import io.surety.platform.Platform;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's platform on this machine. Its threads are daemons, and sleep when they have nothing to do. */
+public final class HostPlatform implements Platform, AutoCloseable {
+    /** The exit status of a process that halted itself. */
+    public static final int HALT_STATUS = 70;
+
+    private static final Logger LOG = LoggerFactory.getLogger(HostPlatform.class);
+    private static final int MAX_WORKERS = 8;
+
+    private final Clock clock = new HostClock();
+    private final Cpu cpu = new HostCpu();
+    private final long heapBytes = Runtime.getRuntime().maxMemory();
+    private final HeapBudget heap = new HeapBudget(heapBytes);
+    private final RandomGenerator random = new SecureRandom();
+    private final ExecutorService blockingCalls = Executors.newCachedThreadPool(threads("blocking"));
+    private final Consumer<Throwable> halt;
+    private final HostDisk disk;
+    private final HostLoop mainLoop;
+    private final HostLoop diskLoop;
+    private final HostLoop decisionLoop;
+    private final HostLoop controllerLoop;
+    private final List<HostLoop> workers;
+    private final List<HostLoop> subscriberLoops;
+    private final HostNetwork network;
+
+    /** Locks the data directory, creating it if needed, and listens for peers. Throws if either is in use. */
+    public HostPlatform(Path dataDirectory, InetSocketAddress peerBindAddress) {
+        this(dataDirectory, peerBindAddress, null);
+    }
+
+    /** The same, with TLS between peers unless it is null. */
+    public HostPlatform(Path dataDirectory, InetSocketAddress peerBindAddress, @Nullable PeerTls tls) {
+        this(dataDirectory, peerBindAddress, tls, HostPlatform::haltProcess);
+    }
+
+    HostPlatform(
+            Path dataDirectory, InetSocketAddress peerBindAddress, @Nullable PeerTls tls, Consumer<Throwable> halt) {
+        this.halt = halt;
+        this.disk = new HostDisk(dataDirectory, blockingCalls);
+        SingleThreadEventLoop eventLoop = Transport.newEventLoop(threads("main"));
+        this.mainLoop = new HostLoop(eventLoop, halt);
+        this.diskLoop = new HostLoop(new ParkingExecutor(threads("disk")), halt);
+        this.decisionLoop = new HostLoop(new ParkingExecutor(threads("decisions")), halt);
+        this.controllerLoop = new HostLoop(new ParkingExecutor(threads("controller")), halt);
+        this.workers = loopPerCore("worker");
+        this.subscriberLoops = loopPerCore("results");
+        this.network = new HostNetwork(eventLoop, mainLoop, blockingCalls, tls, halt);
+        try {
+            network.bind(peerBindAddress);
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    private List<HostLoop> loopPerCore(String name) {
+        DefaultThreadFactory factory = threads(name);
+        return IntStream.range(0, Math.min(MAX_WORKERS, Runtime.getRuntime().availableProcessors()))
+                .mapToObj(_ -> new HostLoop(new ParkingExecutor(factory), halt))
+                .toList();
+    }
+
+    private static DefaultThreadFactory threads(String name) {
+        return new DefaultThreadFactory("surety-" + name, true);
+    }
+
+    private static void haltProcess(Throwable cause) {
+        try {
+            LOG.error("Halting, because this node's state can no longer be trusted: {}", cause.toString(), cause);
+        } finally {
+            Runtime.getRuntime().halt(HALT_STATUS);
+        }
+    }
+
+    @Override
+    public Clock clock() {
+        return clock;
+    }
+
+    @Override
+    public Cpu cpu() {
+        return cpu;
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    @Override
+    public Loop mainLoop() {
+        return mainLoop;
+    }
+
+    @Override
+    public Loop workerLoop(int number) {
+        return workers.get(Math.floorMod(number, workers.size()));
+    }
+
+    @Override
+    public Loop subscriberLoop(int number) {
+        return subscriberLoops.get(Math.floorMod(number, subscriberLoops.size()));
+    }
+
+    @Override
+    public long heapBytes() {
+        return heapBytes;
+    }
+
+    @Override
+    public HeapBudget heap() {
+        return heap;
+    }
+
+    @Override
+    public Loop diskLoop() {
+        return diskLoop;
+    }
+
+    @Override
+    public Loop decisionLoop() {
+        return decisionLoop;
+    }
+
+    @Override
+    public Loop controllerLoop() {
+        return controllerLoop;
+    }
+
+    @Override
+    public Disk disk() {
+        return disk;
+    }
+
+    @Override
+    public Network network() {
+        return network;
+    }
+
+    @Override
+    public void halt(Throwable cause) {
+        halt.accept(cause);
+    }
+
+    /** Frees the threads, the port and the lock of an idle platform. A node has no need of this: it just exits. */
+    @Override
+    public void close() {
+        mainLoop.stop();
+        diskLoop.stop();
+        decisionLoop.stop();
+        controllerLoop.stop();
+        workers.forEach(HostLoop::stop);
+        subscriberLoops.forEach(HostLoop::stop);
+        blockingCalls.close();
+        disk.close();
+    }
+}

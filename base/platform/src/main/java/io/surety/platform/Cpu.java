@@ -1,0 +1,26 @@
+package io.surety.platform;
+
+/** How much computing this node does, and could do. Safe on any loop. */
+public interface Cpu {
+    int cores();
+
+    /** The CPU time that the whole process has used. */
+    long processNanos();
+
+    /** The share of the machine's time since the last call that nobody used, its host's other guests included. Called on the main loop. */
+    default double idleShare() {
+        return 1;
+    }
+
+    /** The CPU time that the calling thread has used. It costs a system call, and a simulation takes none. */
+    default long threadNanos() {
+        return 0;
+    }
+
+    /**
+     * Runs a task here and now, and returns how long it held its thread, waiting for a core or the disk included.
+     *
+     * @param heavy whether it is a slice of computing, which a simulation may make slow, or only bookkeeping
+     */
+    long timeNanos(Runnable task, boolean heavy);
+}

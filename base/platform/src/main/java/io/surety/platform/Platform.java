@@ -1,0 +1,47 @@
+package io.surety.platform;
+
+import java.util.random.RandomGenerator;
+
+/** Everything that a node may touch outside its own memory. Core code reaches the world only through this. */
+public interface Platform {
+    Clock clock();
+
+    Cpu cpu();
+
+    /** Safe to use from any loop. */
+    RandomGenerator random();
+
+    /** Runs networking, consensus and coordination. Its tasks never block, and never touch the disk after start-up. */
+    Loop mainLoop();
+
+    /** One of a fixed set of loops for computing and file access. Equal numbers give the same loop. */
+    Loop workerLoop(int number);
+
+    /** A loop of its own for the write-ahead log, which waits there for the disk. */
+    Loop diskLoop();
+
+    /** A loop of its own for the control group's log, so that operators never delay a decision. */
+    Loop decisionLoop();
+
+    /** A loop of its own for the controller's plans, since every result waits for its commits. */
+    Loop controllerLoop();
+
+    /** One of a fixed set of loops for writing results, so that a subscriber's first 60,000 rows delay no partition. */
+    Loop subscriberLoop(int number);
+
+    /** The most heap that the process may use. */
+    long heapBytes();
+
+    /** What that heap is held for. */
+    HeapBudget heap();
+
+    Disk disk();
+
+    Network network();
+
+    /** Hears of a defect that has stopped one task, and that the node outlives. A simulation must not overlook it. */
+    default void contained(Throwable cause) {}
+
+    /** Stops the node at once, as a crash would. Damaged state must never carry on. */
+    void halt(Throwable cause);
+}

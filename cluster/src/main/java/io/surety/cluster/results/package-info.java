@@ -1,2 +1,0 @@
-/** Joins headers, globals and rows into the lines that subscribers get. */
-package io.surety.cluster.results;

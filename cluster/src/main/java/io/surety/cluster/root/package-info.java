@@ -1,2 +1,0 @@
-/** Finds global ranks, and decides and labels results. */
-package io.surety.cluster.root;

@@ -1,0 +1,230 @@
+package io.surety.control;
+
+import io.surety.api.ClusterStatus;
+import io.surety.consensus.Group;
+import io.surety.consensus.GroupSpec;
+import io.surety.control.catalog.CatalogEdits;
+import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.Draft;
+import io.surety.control.catalog.KeptEntry;
+import io.surety.control.catalog.NodeEdits;
+import io.surety.control.catalog.Partitioning;
+import io.surety.control.history.History;
+import io.surety.dataflow.feed.Feed;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.dataflow.feed.FeedStore;
+import io.surety.mesh.Async;
+import io.surety.mesh.Identity;
+import io.surety.mesh.Leaders;
+import io.surety.mesh.Links;
+import io.surety.mesh.Waiters;
+import io.surety.platform.Loop;
+import io.surety.platform.Timings;
+import io.surety.protocol.SuretyException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** This node's replica of the control group. While it leads, it runs a {@link Controller}. Used on its own loop. */
+public final class ControlReplica {
+    private final Links links;
+    private final Loop loop;
+    private final Waiters watchers;
+    private final HeldSlides held;
+    private final ControlMachine machine;
+    private final Group<Boolean> group;
+    private final TaskRoots roots;
+    private @Nullable Controller controller;
+    private long ledTerm;
+    private long ledSinceMs;
+    private boolean deleted;
+
+    /** The roots of all tasks. They run beside every replica, and decide through the one that leads. */
+    public interface TaskRoots {
+        void stateChanged();
+
+        void decided();
+
+        void lead();
+
+        void standBy();
+
+        List<ClusterStatus.TaskStatus> status();
+
+        List<ControlCalls.RangeLoad> rangeLoads();
+
+        void stop();
+    }
+
+    /** Called on the main loop. */
+    public ControlReplica(
+            Links links, Identity identity, FeedStore store, Function<ControlReplica, TaskRoots> rootsFactory) {
+        this.links = links;
+        // Deciding is brief and on every result's path, so it must not queue behind the operators.
+        this.loop = links.platform().decisionLoop();
+
+        this.watchers = new Waiters(loop);
+        this.held = new HeldSlides(links.platform().clock());
+        this.roots = rootsFactory.apply(this);
+        this.machine =
+                new ControlMachine(ControlState.founding(identity), loop, store, this::stateChanged, roots::decided);
+        this.group = links.consensus()
+                .open(
+                        new GroupSpec(
+                                ControlCalls.GROUP, identity.foundingControllers(), false, identity.controllers()),
+                        machine,
+                        loop);
+        group.onLeaderChange(this::leaderChanged);
+        links.rpc()
+                .serve(
+                        ControlCalls.WATCH,
+                        version -> Async.call(
+                                loop,
+                                () -> watchers.await(
+                                        2 * Timings.LONG_POLL_MS,
+                                        "a change",
+                                        () -> state().version() > version ? state().since(version) : null)));
+        serve(links.leaders().open(ControlCalls.GROUP, group, loop));
+    }
+
+    public Loop loop() {
+        return loop;
+    }
+
+    public ControlMachine machine() {
+        return machine;
+    }
+
+    public HeldSlides held() {
+        return held;
+    }
+
+    public ControlState state() {
+        return machine.state();
+    }
+
+    /** How long ago this node last became the controller. Cluster time may not have been known then. */
+    public long ledForMs() {
+        return links.platform().clock().monotonicMs() - ledSinceMs;
+    }
+
+    /** Safe on any loop. */
+    public Group<Boolean> group() {
+        return group;
+    }
+
+    /** Commits the decisions unless others were taken first. Only a node in the majority may publish. */
+    public CompletableFuture<Boolean> decide(List<ControlMachine.Decision> decisions) {
+        if (controller != null && controller.isRedefining()) {
+            return Async.unavailable("a stream or task is being changed");
+        }
+        return links.peers().hasMajority()
+                ? group.propose(ControlMachine.decide(decisions))
+                : CompletableFuture.failedFuture(links.peers().cutOffError());
+    }
+
+    /** Commits a change to the control state, if this node leads. */
+    public CompletableFuture<Long> edit(Consumer<Draft> change) {
+        return Async.call(loop, () -> controller().edit(change));
+    }
+
+    public List<String> waitingFor() {
+        return Stream.concat(
+                        Stream.of(state().map().control().waitingFor(links.self(), group.status()))
+                                .filter(Objects::nonNull)
+                                .map(reason -> "control group: " + reason),
+                        machine.feeds().stream().map(Feed::waitingFor))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** Called on the main loop. */
+    public void delete() {
+        links.leaders().close(ControlCalls.GROUP);
+        group.delete();
+        loop.execute(() -> {
+            deleted = true;
+            leaderChanged();
+            roots.stop();
+            machine.deleteFeeds();
+        });
+    }
+
+    private void serve(Leaders.Office office) {
+        office.serve(ControlCalls.BARRIER, _ -> controller().barrier());
+        office.serve(ControlCalls.PLACE_KEPT, _ -> controller().edit(KeptEntry::create));
+        office.serve(ControlCalls.JOIN, node -> controller().join(node));
+        office.serve(ControlCalls.REMOVE_NODE, node -> controller().removeNode(node));
+        office.serve(
+                ControlCalls.DRAIN,
+                request -> controller().edit(draft -> NodeEdits.drain(draft, request.node(), request.drain())));
+        office.serve(ControlCalls.DELETE_TASK, id -> controller().edit(draft -> CatalogEdits.deleteTask(draft, id)));
+        office.serve(ControlCalls.DELETE_STREAM, order -> controller().deleteStream(order));
+        office.serve(
+                ControlCalls.SET_CLOCK,
+                clock -> controller().edit(draft -> CatalogEdits.advanceClock(draft, clock.streamId(), clock.nowMs())));
+        office.serve(
+                ControlCalls.FENCED,
+                fenced -> controller()
+                        .edit(draft -> Partitioning.recordFence(
+                                draft, fenced.streamId(), fenced.partition(), fenced.slide())));
+        office.serve(ControlCalls.HISTORY, _ -> {
+            History history = machine.history();
+            return Async.call(
+                    links.platform().subscriberLoop(0),
+                    () -> CompletableFuture.completedFuture(History.CODEC.encode(history)));
+        });
+        office.serve(HeldSlides.NOTICE, notice -> {
+            held.hear(notice);
+            return CompletableFuture.completedFuture(true);
+        });
+        office.serve(ControlCalls.APPLY, request -> controller().apply(request));
+        office.serve(
+                ControlCalls.REPORT,
+                _ -> CompletableFuture.completedFuture(controller().report()));
+        office.serve(ControlCalls.DECIDED, this::decided);
+        links.rpc().serve(ControlCalls.DECIDED, id -> Async.call(loop, () -> decided(id)));
+    }
+
+    private CompletableFuture<Long> decided(long taskId) {
+        return CompletableFuture.completedFuture(state().map()
+                .task(taskId)
+                .filter(task -> task.first() != null)
+                .map(_ -> machine.decidedThrough(FeedId.results(taskId)))
+                .orElse(Long.MIN_VALUE));
+    }
+
+    private Controller controller() {
+        if (controller == null) {
+            throw SuretyException.unavailable("the controller is changing over");
+        }
+        return controller;
+    }
+
+    private void leaderChanged() {
+        boolean leads = !deleted && group.leads();
+        long term = group.status().term();
+        if (controller != null && (!leads || term != ledTerm)) {
+            controller.stop();
+            controller = null;
+        }
+        if (leads && controller == null) {
+            ledTerm = term;
+            ledSinceMs = links.platform().clock().monotonicMs();
+            controller = new Controller(links, this, roots);
+            controller.start();
+        }
+    }
+
+    private void stateChanged() {
+        watchers.wake();
+        roots.stateChanged();
+        if (controller != null) {
+            controller.stateChanged();
+        }
+    }
+}

@@ -1,0 +1,324 @@
+package io.surety.control;
+
+import io.surety.api.NodeAddress;
+import io.surety.control.catalog.ClusterMap;
+import io.surety.control.catalog.ControlState;
+import io.surety.dataflow.feed.FeedDirectory;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.dataflow.feed.Mark;
+import io.surety.mesh.Async;
+import io.surety.mesh.CatalogLease;
+import io.surety.mesh.Formation;
+import io.surety.mesh.Identity;
+import io.surety.mesh.Links;
+import io.surety.mesh.Method;
+import io.surety.mesh.Waiters;
+import io.surety.platform.Loop;
+import io.surety.platform.Timings;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's copy of the control state, and its line to the controller. Any loop may call. */
+public final class ControlView implements FeedDirectory {
+    private static final Logger LOG = LoggerFactory.getLogger(ControlView.class);
+    private static final long CURRENT_PATIENCE_MS = 1_000;
+
+    /** How long the tree has to bring a state that a neighbour holds, before that neighbour is asked. */
+    private static final long TREE_PATIENCE_MS = 150;
+
+    private static final long PEEK_PERIOD_MS = 1_000;
+    private static final long PEEK_GAP_PER_NODE_MS = 50;
+    private static final long JOIN_GAP_PER_NODE_MS = 3;
+
+    private final Links links;
+    private final Loop loop;
+    private final Formation formation;
+    private final Waiters waiters;
+    private final Waiters awaitingLease;
+    private final CatalogLease lease;
+    private final StateTree tree;
+    private final Uplink uplink;
+    private final List<Runnable> listeners = new ArrayList<>();
+    private long heardAtMs;
+    private boolean catchingUp;
+    private volatile ControlState state;
+    private volatile List<String> controllers;
+    private volatile long joinVersion = Long.MAX_VALUE;
+    private volatile String joinObstacle = "waiting for the controller";
+
+    /** Called on the main loop. */
+    public ControlView(Links links, Formation formation) {
+        this.links = links;
+        this.loop = links.platform().mainLoop();
+        this.formation = formation;
+        this.waiters = new Waiters(loop);
+        this.awaitingLease = new Waiters(loop);
+        this.lease = links.peers().catalogLease();
+        this.state = ControlState.founding(formation.identity());
+        this.tree = new StateTree(links, state);
+        this.controllers = formation.identity().controllers();
+        this.uplink = new Uplink(
+                links,
+                this::toAsk,
+                () -> tree.parents(toAsk(), formation.identity().nodes()));
+        lease.onAnswer(this::compareWith);
+        links.rpc().serve(ControlCalls.CATCH_UP, version -> reached(version).thenApply(_ -> true));
+        links.rpc().serve(ControlCalls.PEEK, version -> CompletableFuture.completedFuture(state.since(version)));
+        links.rpc().serve(ControlCalls.DECLARE_LOST, node -> {
+            Identity identity = formation.identity();
+            return formation.update(identity.with(identity.nodes(), identity.controllers(), List.of(node)));
+        });
+    }
+
+    /** The listener runs on the main loop, at every new state from the one that this run joined at. */
+    public void onChange(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    public void start(NodeAddress self) {
+        loop.schedule(links.platform().random().nextLong(joinGapMs()), () -> join(self));
+        watch();
+        heardAtMs = links.platform().clock().monotonicMs();
+        peekIfUnheard();
+    }
+
+    public ControlState state() {
+        return state;
+    }
+
+    public ClusterMap map() {
+        return state.map();
+    }
+
+    /** The nodes that host the control group, as last heard. */
+    public List<String> controllers() {
+        return controllers;
+    }
+
+    /** Whether the state is at least as new as anything that an earlier run of this node can have seen. */
+    public boolean joined() {
+        return state.version() >= joinVersion;
+    }
+
+    /** Whether a version was committed during this run, so that no earlier run can have acted on it. */
+    public boolean newToThisRun(long version) {
+        return version > joinVersion;
+    }
+
+    public @Nullable String waitingFor() {
+        return joined() ? null : joinObstacle;
+    }
+
+    @Override
+    public List<String> replicas(FeedId feed) {
+        return map().replicasOf(feed);
+    }
+
+    @Override
+    public List<String> hosts(FeedId feed) {
+        return map().hostsOf(feed);
+    }
+
+    @Override
+    public boolean taskWasDeleted(FeedId feed) {
+        return (feed.kind() == FeedId.Kind.GLOBALS || feed.kind() == FeedId.Kind.RESULTS)
+                && map().taskWasDeleted(feed.owner());
+    }
+
+    @Override
+    public boolean nodeWasRemoved(String node) {
+        return formation.identity().removed().contains(node);
+    }
+
+    @Override
+    public @Nullable Mark mark(FeedId feed) {
+        return joined() ? state.markOfPart(feed) : null;
+    }
+
+    public <Q, A> CompletableFuture<A> ask(Method<Q, A> method, Q request, long patienceMs) {
+        return Async.call(loop, () -> uplink.ask(method, request, map().version(), patienceMs));
+    }
+
+    /** Has the controller commit a change, and completes with a state that includes it. */
+    public <Q> CompletableFuture<ControlState> edit(Method<Q, Long> method, Q request) {
+        return Async.then(loop, ask(method, request, Timings.CONTROL_PATIENCE_MS), this::reached);
+    }
+
+    /** A state that includes every change that was committed before this call. */
+    public CompletableFuture<ControlState> refresh() {
+        return edit(ControlCalls.BARRIER, true);
+    }
+
+    /** The state, if this node may serve and no change to the catalog that it lacks can have been answered. */
+    public @Nullable ControlState currentOrNull() {
+        ControlState known = state;
+        return joined()
+                        && links.peers().hasMajority()
+                        && lease.covers(known.map().history().version())
+                ? known
+                : null;
+    }
+
+    /** Waits briefly for such a state. */
+    public CompletableFuture<ControlState> current() {
+        ControlState known = currentOrNull();
+        return known != null
+                ? CompletableFuture.completedFuture(known)
+                : Async.call(
+                        loop,
+                        () -> awaitingLease.await(
+                                CURRENT_PATIENCE_MS, "proof that this node's catalog is current", () -> {
+                                    links.peers().requireMajority();
+                                    return currentOrNull();
+                                }));
+    }
+
+    /** Waits for a state that passes a test. */
+    public CompletableFuture<ControlState> await(String what, Predicate<ControlState> test) {
+        return Async.call(
+                loop,
+                () -> waiters.await(
+                        Timings.CONTROL_PATIENCE_MS, what, () -> joined() && test.test(state) ? state : null));
+    }
+
+    /** Tells every reachable node that one will never return, and then the controller. Called on the main loop. */
+    public CompletableFuture<ControlState> removeNode(String id) {
+        Identity identity = formation.identity();
+        List<String> others = identity.nodes().stream()
+                .map(NodeAddress::id)
+                .filter(node -> !node.equals(id))
+                .toList();
+        if (!identity.removed().contains(id)) {
+            if (others.size() == identity.nodes().size()) {
+                throw new SuretyException(ErrorCode.NOT_FOUND, "there is no node " + id);
+            }
+            if (links.peers().reachable(id)) {
+                throw new SuretyException(ErrorCode.CONFLICT, "node " + id + " is running; stop it before removing it");
+            }
+            // Only the majority may give a node up, or the two sides of a partition could each remove the other.
+            links.peers().requireMajority();
+        }
+        return Async.then(
+                loop,
+                links.relay().askAll(others, Timings.CONTROL_PATIENCE_MS, ControlCalls.DECLARE_LOST, id),
+                _ -> edit(ControlCalls.REMOVE_NODE, id));
+    }
+
+    public CompletableFuture<ControlState> reached(long version) {
+        return await("the controller's state", current -> current.version() >= version);
+    }
+
+    private void join(NodeAddress self) {
+        long gapMs = joinGapMs();
+        Async.when(
+                loop,
+                ask(ControlCalls.JOIN, self, Timings.CONTROL_PATIENCE_MS),
+                version -> {
+                    joinVersion = version;
+                    changed();
+                },
+                refusal -> {
+                    if (!refusal.code().retryable()) {
+                        LOG.error("cannot join the cluster: {}", refusal.detail());
+                    }
+                    joinObstacle = "waiting for the controller: " + refusal.detail();
+                    loop.schedule(
+                            refusal.code().retryable() ? Math.max(50, gapMs) : Timings.CONTROL_PATIENCE_MS,
+                            () -> join(self));
+                });
+    }
+
+    /** When all nodes start at once, this spreads their attempts. */
+    private long joinGapMs() {
+        return JOIN_GAP_PER_NODE_MS * Math.max(1, formation.identity().nodes().size());
+    }
+
+    private void watch() {
+        Async.insist(
+                loop, () -> true, () -> tree.next(toAsk(), formation.identity().nodes()), update -> {
+                    heardAtMs = links.platform().clock().monotonicMs();
+                    adopt(update);
+                    watch();
+                });
+    }
+
+    /** Until this run has joined, its state may be older or newer than what its disk remembered. */
+    private List<String> toAsk() {
+        List<String> replicas = map().control().replicas();
+        return joined()
+                ? replicas
+                : Stream.concat(controllers.stream(), replicas.stream())
+                        .distinct()
+                        .toList();
+    }
+
+    /** The whole control group may have moved while this node was away. Any node can say where to. */
+    private void peekIfUnheard() {
+        List<NodeAddress> nodes = formation.identity().nodes();
+        if (links.platform().clock().monotonicMs() - heardAtMs > Timings.CONTROL_PATIENCE_MS) {
+            NodeAddress node = nodes.get(links.platform().random().nextInt(nodes.size()));
+            loop.when(links.rpc().call(node.id(), ControlCalls.PEEK, state.version()), this::adopt, Async::expected);
+            // The election may need this node's vote, while its old-disk guard waits for a node that has been removed.
+            formation.consult(node.id(), node.peer());
+        }
+        // While the control group is down all nodes do this, and each look opens a link and fetches the members.
+        loop.schedule(
+                PEEK_PERIOD_MS + links.platform().random().nextLong(PEEK_GAP_PER_NODE_MS * nodes.size()),
+                this::peekIfUnheard);
+    }
+
+    /** So the state reaches every node that is in touch with any that has it, whichever links are cut. */
+    private void compareWith(String neighbour, long version) {
+        awaitingLease.wake();
+        if (version <= state.version() || catchingUp) {
+            return;
+        }
+        catchingUp = true;
+        loop.schedule(TREE_PATIENCE_MS, () -> {
+            if (version <= state.version()) {
+                catchingUp = false;
+                return;
+            }
+            Async.when(
+                    loop,
+                    tree.nextFrom(List.of(neighbour)),
+                    update -> {
+                        catchingUp = false;
+                        adopt(update);
+                    },
+                    _ -> catchingUp = false);
+        });
+    }
+
+    private void adopt(ControlState.Update update) {
+        if (update.version() > state.version()) {
+            state = state.apply(update);
+            tree.publish(state);
+            changed();
+        }
+    }
+
+    private void changed() {
+        if (joined()) {
+            ClusterMap map = map();
+            controllers = map.control().hosts();
+            loop.when(formation.update(formation.identity().with(map.nodes(), controllers, map.removed())), _ -> {});
+            lease.hold(state.version(), map.history().version(), true);
+            listeners.forEach(Runnable::run);
+            waiters.wake();
+            awaitingLease.wake();
+        } else {
+            // A node can call only those that it knows of, and it must call the controller to join.
+            loop.when(formation.update(formation.identity().including(map().nodes(), map().removed())), _ -> {});
+            lease.hold(state.version(), map().history().version(), false);
+        }
+    }
+}

@@ -1,0 +1,292 @@
+package io.surety.control;
+
+import io.surety.api.Applied;
+import io.surety.api.NodeAddress;
+import io.surety.control.catalog.CatalogEdits;
+import io.surety.control.catalog.ClusterMap;
+import io.surety.control.catalog.Draft;
+import io.surety.control.catalog.NodeEdits;
+import io.surety.control.catalog.Placement;
+import io.surety.control.catalog.Request;
+import io.surety.control.planning.Loads;
+import io.surety.control.planning.Shortfall;
+import io.surety.control.planning.Steward;
+import io.surety.mesh.Async;
+import io.surety.mesh.ClusterClock;
+import io.surety.mesh.Links;
+import io.surety.platform.Loop;
+import io.surety.protocol.SuretyException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The control group's leader. It commits users' changes one at a time, and every few seconds surveys the nodes to move
+ * the marks and to place replicas. Readings never pass through it. Used on the control replica's loop.
+ */
+final class Controller {
+    private static final long SURVEY_PERIOD_MS = 2_000;
+    /** Time for the last survey's marks to reach the nodes, however long that survey took. */
+    private static final long LEAST_SURVEY_GAP_MS = 1_000;
+
+    private static final long REBUILD_AFTER_MS = 120_000;
+    private static final long LEAST_LOOK_MS = 15_000;
+
+    private final Links links;
+    private final ControlReplica replica;
+    private final ControlReplica.TaskRoots roots;
+    private final Loop loop;
+    private final Splitter splitter;
+    private final Edits edits;
+    private final Adoptions adoptions;
+    private final Recorder recorder;
+    private final Map<String, Long> unreachableSinceMs = new TreeMap<>();
+    private final Steward steward = new Steward();
+    private final Admissions admissions = new Admissions();
+    private final SharedCommits joins;
+    private final SharedCommits barriers;
+    private @Nullable Survey survey;
+    private long marksVersion;
+
+    /** The version that the last change of a definition was drafted for. */
+    private long redefinedAt = -1;
+
+    private boolean stopped;
+
+    Controller(Links links, ControlReplica replica, ControlReplica.TaskRoots roots) {
+        this.links = links;
+        this.replica = replica;
+        this.roots = roots;
+        this.loop = replica.loop();
+        this.edits = new Edits(replica, links.platform().controllerLoop());
+        this.adoptions = new Adoptions(links, replica);
+        this.recorder = new Recorder(links, replica);
+        this.joins = new SharedCommits(loop, this::editMembers);
+        this.barriers = new SharedCommits(loop, this::edit);
+        this.splitter = new Splitter(links, loop);
+    }
+
+    void start() {
+        marksVersion = replica.state().version();
+        roots.lead();
+        stateChanged();
+        recorder.start();
+        loop.schedule(SURVEY_PERIOD_MS / 4, this::survey);
+    }
+
+    void stateChanged() {
+        steer();
+
+        adoptions.stateChanged();
+    }
+
+    void stop() {
+        stopped = true;
+        roots.standBy();
+        edits.stop();
+        adoptions.stop();
+        recorder.stop();
+    }
+
+    /** A result that was decided now would follow a change in the log, however late, and yet keep to the old terms. */
+    boolean isRedefining() {
+        return replica.state().version() < redefinedAt;
+    }
+
+    /** Commits a change, and completes with its version. */
+    CompletableFuture<Long> edit(Consumer<Draft> change) {
+        return edits.add(this::draft, Edits.Change.of(change));
+    }
+
+    /** Needs no cluster time: where two clocks disagree, only a third node's joining can settle it. */
+    private CompletableFuture<Long> editMembers(Consumer<Draft> change) {
+        return edits.add(
+                () -> {
+                    long nowMs = links.clock().nowMs();
+                    return new Draft(
+                            replica.state(),
+                            nowMs != ClusterClock.UNKNOWN
+                                    ? nowMs
+                                    : links.platform().clock().wallMs());
+                },
+                Edits.Change.of(change));
+    }
+
+    CompletableFuture<ControlCalls.Outcome> apply(ControlCalls.Apply order) {
+        if (order.dryRun()) {
+            return CompletableFuture.completedFuture(new ControlCalls.Outcome(
+                    CatalogEdits.apply(draft(), order.manifest()),
+                    replica.state().version()));
+        }
+        List<Applied> applied = new ArrayList<>();
+        return once(order.request(), draft -> {
+                    if (CatalogEdits.redefines(draft.map(), order.manifest())) {
+                        redefinedAt = draft.version();
+                    }
+                    return () -> applied.add(CatalogEdits.applyOnce(draft, order.manifest(), order.request()));
+                })
+                .thenApply(version -> new ControlCalls.Outcome(applied.getFirst(), version));
+    }
+
+    CompletableFuture<Long> deleteStream(ControlCalls.DeleteStream order) {
+        return once(
+                order.request(),
+                Edits.Change.of(draft -> CatalogEdits.deleteStreamOnce(draft, order.streamId(), order.request())));
+    }
+
+    private CompletableFuture<Long> once(Request request, Edits.Change change) {
+        return Async.recover(loop, edits.add(this::draft, change), refusal -> {
+            if (refusal.code().retryable()) {
+                throw refusal;
+            }
+            return Async.map(loop, edit(draft -> request.keepRefusal(draft, refusal)), _ -> {
+                throw refusal;
+            });
+        });
+    }
+
+    CompletableFuture<Long> join(NodeAddress node) {
+        List<String> members =
+                replica.state().map().nodes().stream().map(NodeAddress::id).toList();
+        if (!admissions.admit(
+                node.id(),
+                members,
+                links.peers()::reachable,
+                links.platform().clock().monotonicMs())) {
+            return Async.unavailable("other nodes have only just joined, and this one is in a later wave");
+        }
+        return joins.add(draft -> NodeEdits.admit(draft, node), members.size());
+    }
+
+    /** Completes with a version that was committed after this call. */
+    CompletableFuture<Long> barrier() {
+        return barriers.add(_ -> {}, replica.state().map().nodes().size());
+    }
+
+    CompletableFuture<Long> removeNode(String id) {
+        return editMembers(draft -> {
+            if (draft.map().node(id).isPresent()) {
+                draft.removeNode(id);
+                draft.record("removed node " + id, "requested");
+            }
+        });
+    }
+
+    ControlCalls.Report report() {
+        return new ControlCalls.Report(
+                links.self(),
+                recorder.withTotals(roots.status().stream()
+                        .map(task -> survey == null ? task : survey.withFailure(task))
+                        .toList()),
+                recorder.refused(),
+                replica.held().status(replica.state().map()),
+                missingReplicas(),
+                roots.rangeLoads(),
+                new TreeMap<>(survey == null ? Map.of() : survey.busy()));
+    }
+
+    /** An operator takes an empty list as leave to retire another node. */
+    private List<String> missingReplicas() {
+        ClusterMap map = replica.state().map();
+        if (survey != null) {
+            return survey.missingReplicas(map);
+        }
+        List<String> missing = new ArrayList<>(Survey.shortOfNodes(map));
+        if (!map.feeds().isEmpty()) {
+            missing.add("not known yet: the controller has only just taken over");
+        }
+        return missing;
+    }
+
+    private Draft draft() {
+        long nowMs = links.clock().nowMs();
+        if (nowMs == ClusterClock.UNKNOWN) {
+            throw SuretyException.unavailable("too few nodes agree on the time");
+        }
+        Draft draft = new Draft(replica.state(), nowMs);
+        draft.setUnreachable(replica.state().map().nodes().stream()
+                .map(NodeAddress::id)
+                .filter(node -> !links.peers().reachable(node))
+                .toList());
+        return draft;
+    }
+
+    private void steer() {
+        Placement control = replica.state().map().control();
+        replica.group()
+                .steer(
+                        control.replicas(),
+                        control.learners(),
+                        control.replicas().contains(links.self())
+                                ? links.self()
+                                : control.replicas().getFirst());
+    }
+
+    private void survey() {
+        if (stopped) {
+            return;
+        }
+        long dueMs = links.platform().clock().monotonicMs() + SURVEY_PERIOD_MS;
+        loop.when(
+                Survey.take(
+                        links,
+                        replica.state().map(),
+                        Strain.nearsCeiling(
+                                replica.state().map(),
+                                replica.machine(),
+                                links.clock().nowMs())),
+                taken -> {
+                    survey = taken;
+                    recorder.surveyed(taken.runs());
+                    Runnable again = () -> loop.schedule(
+                            Math.max(
+                                    LEAST_SURVEY_GAP_MS,
+                                    dueMs - links.platform().clock().monotonicMs()),
+                            this::survey);
+                    Async.when(
+                            loop,
+                            Async.call(loop, () -> edits.add(this::draft, draft -> actOn(taken, draft))),
+                            _ -> {
+                                splitter.committed();
+                                again.run();
+                            },
+                            _ -> again.run());
+                });
+    }
+
+    private Runnable actOn(Survey taken, Draft draft) {
+        long nowMs = links.platform().clock().monotonicMs();
+        draft.noteAcquainted(taken.loadsSince(0).keySet());
+        Retention.advance(draft, taken, replica.machine(), recorder);
+        replica.held().forgetOld();
+        Shortfall shortfall = Strain.of(draft, replica.machine(), replica.held());
+        Set<String> absent = absent(draft, nowMs);
+        splitter.advance(draft, taken, shortfall, absent);
+        // A replica's word that it is whole counts only if it knew the marks that it must be whole up to.
+        Loads loads = new Loads(taken.loadsSince(marksVersion), taken.busy(), absent);
+        marksVersion = draft.version();
+        return () -> steward.plan(draft, loads, shortfall, nowMs);
+    }
+
+    /** A new controller carries on a rebuild. It still looks for a while itself, since the whole cluster may be starting. */
+    private long inheritedSilenceMs(String node, Draft draft) {
+        return Math.min(
+                REBUILD_AFTER_MS - LEAST_LOOK_MS, replica.machine().history().silentForMs(node, draft.clusterTimeMs()));
+    }
+
+    private Set<String> absent(Draft draft, long nowMs) {
+        unreachableSinceMs.keySet().retainAll(draft.unreachable());
+        return draft.unreachable().stream()
+                .filter(node ->
+                        nowMs - unreachableSinceMs.computeIfAbsent(node, _ -> nowMs - inheritedSilenceMs(node, draft))
+                                > REBUILD_AFTER_MS)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+}

@@ -1,0 +1,127 @@
+package io.surety.control;
+
+import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.Draft;
+import io.surety.mesh.Async;
+import io.surety.platform.Loop;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The controller's changes to the control state, committed one at a time. Used on the control replica's loop. */
+final class Edits {
+    private static final int MAX_WAITING = 4_096;
+
+    /**
+     * From this many nodes, a plan and a map's bytes take tens of milliseconds, and hundreds in a cold JVM. The replica's
+     * loop also writes the log, and a leader whose log stalls hands over. So that work goes to another loop.
+     */
+    private static final int NODES_TO_WORK_ASIDE = 24;
+
+    /** A change, made on the replica's loop. It returns the rest of its work, which must use nothing else of that loop's. */
+    interface Change {
+        Runnable begin(Draft draft);
+
+        static Change of(Consumer<Draft> whole) {
+            return draft -> {
+                whole.accept(draft);
+                return () -> {};
+            };
+        }
+    }
+
+    private record Edit(Supplier<Draft> base, Change change, CompletableFuture<Long> version) {}
+
+    private final ControlReplica replica;
+    private final Loop loop;
+    private final Loop aside;
+    private final Deque<Edit> waiting = new ArrayDeque<>();
+    private boolean committing;
+    private boolean stopped;
+
+    Edits(ControlReplica replica, Loop aside) {
+        this.replica = replica;
+        this.loop = replica.loop();
+        this.aside = aside;
+    }
+
+    /** Commits a change, even an empty one, which proves that this node still leads. Completes with its version. */
+    CompletableFuture<Long> add(Supplier<Draft> base, Change change) {
+        if (waiting.size() >= MAX_WAITING) {
+            throw new SuretyException(ErrorCode.OVERLOADED, "the controller has too many changes waiting");
+        }
+        Edit edit = new Edit(base, change, new CompletableFuture<>());
+        waiting.add(edit);
+        commitNext();
+        return edit.version;
+    }
+
+    void stop() {
+        stopped = true;
+        commitNext();
+    }
+
+    private void commitNext() {
+        while (!committing && !waiting.isEmpty()) {
+            Edit edit = waiting.remove();
+            if (stopped) {
+                edit.version.completeExceptionally(SuretyException.unavailable("the controller is changing over"));
+            } else {
+                committing = true;
+                commit(edit, replica.state());
+            }
+        }
+    }
+
+    /** Refusals wait for a commit too: a deposed leader must not refuse from a stale state. */
+    private void commit(Edit edit, ControlState base) {
+        long version = base.version() + 1;
+        loop.when(
+                command(edit, base),
+                command -> propose(command, version, edit.version, null),
+                refusal -> propose(
+                        ControlMachine.update(
+                                new ControlState.Update(version, null, base.clocks(), base.marks(), base.settled())),
+                        version,
+                        edit.version,
+                        Async.expected(refusal)));
+    }
+
+    private CompletableFuture<byte[]> command(Edit edit, ControlState base) {
+        try {
+            Draft draft = edit.base.get();
+            Runnable rest = edit.change.begin(draft);
+            return Async.call(base.map().nodes().size() < NODES_TO_WORK_ASIDE ? loop : aside, () -> {
+                rest.run();
+                return CompletableFuture.completedFuture(
+                        ControlMachine.update(draft.state().since(base.version())));
+            });
+        } catch (SuretyException refusal) {
+            return CompletableFuture.failedFuture(refusal);
+        }
+    }
+
+    private void propose(
+            byte[] command, long version, CompletableFuture<Long> reply, @Nullable SuretyException refusal) {
+        loop.when(
+                replica.group().propose(command),
+                taken -> finish(
+                        version, reply, taken ? refusal : SuretyException.unavailable("another change came first")),
+                failure -> finish(version, reply, failure));
+    }
+
+    private void finish(long version, CompletableFuture<Long> reply, @Nullable Throwable failure) {
+        committing = false;
+        if (failure == null) {
+            reply.complete(version);
+        } else {
+            reply.completeExceptionally(failure);
+        }
+        commitNext();
+    }
+}

@@ -1,0 +1,121 @@
+package io.surety.control;
+
+import io.surety.control.catalog.ClusterMap;
+import io.surety.control.catalog.Draft;
+import io.surety.control.catalog.TaskEntry;
+import io.surety.control.planning.Shortfall;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.mesh.ClusterClock;
+import io.surety.platform.Timings;
+import io.surety.storage.MissingSlidesException;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Finds the live tasks whose results come after their ceiling, or so near it that they are about to degrade. */
+public final class Strain {
+
+    private static final double STRAINED_MARGIN = 0.4;
+    /** Takes in the results that were on time only because rows were withheld. */
+    private static final double LATE_MARGIN = 0.11;
+
+    /** A result that is less overdue than this often comes together with the next, which is then on time. */
+    private static final long BEHIND_MS = 1_000;
+
+    /** Background work stops well before any task would give way. */
+    private static final double NEAR_MARGIN = 0.6;
+
+    /** As many as a survey's period holds, and one more. */
+    private static final int RECENT_RESULTS = 3;
+
+    private Strain() {}
+
+    /**
+     * Whether results are still coming, but late enough that background work should stop. A task that has stalled may
+     * be waiting for that very work, and under an overload it is what brings added nodes into use.
+     */
+    static boolean nearsCeiling(ClusterMap map, ControlMachine machine, long nowMs) {
+        return nowMs != ClusterClock.UNKNOWN
+                && !map.overload().declared()
+                && liveTasks(map).filter(task -> slackMs(map, task) > 0).anyMatch(task -> {
+                    long limitMs = limitMs(NEAR_MARGIN, map, task);
+                    long decided = machine.decidedThrough(FeedId.results(task.id()));
+                    return LongStream.range(0, RECENT_RESULTS)
+                            .map(back -> decided - back)
+                            .anyMatch(slide -> decidedAtMs(machine, task, slide)
+                                    > Math.max(slide * 1000 + limitMs, nowMs - RECENT_RESULTS * 1000L));
+                });
+    }
+
+    static Shortfall of(Draft draft, ControlMachine machine, HeldSlides held) {
+        ClusterMap map = draft.map();
+        long nowMs = draft.clusterTimeMs();
+        int lowest = lowestPriorityServed(map, machine, nowMs);
+        return new Shortfall(
+                tasksWithin(STRAINED_MARGIN, map, machine, held, nowMs),
+                tasksWithin(LATE_MARGIN, map, machine, held, nowMs),
+                liveTasks(map).filter(task -> task.priority() <= lowest).toList());
+    }
+
+    /** Whether a task was moved to its fallback, and every task of lower priority is still giving way. */
+    public static boolean keepsToFallback(ClusterMap map, ControlMachine machine, TaskEntry task, long nowMs) {
+        return map.overload().degrades(task.id()) && task.priority() <= lowestPriorityServed(map, machine, nowMs);
+    }
+
+    /** The lowest priority of a task that has not given way. One with no keyed operators has nothing to give. */
+    private static int lowestPriorityServed(ClusterMap map, ControlMachine machine, long nowMs) {
+        return liveTasks(map)
+                .filter(task -> task.first() != null && task.plan().keyed() != null)
+                .filter(task -> !map.overload().degrades(task.id()))
+                .filter(task -> {
+                    double margin = task.definition().contract().fallback() == null ? 0 : LATE_MARGIN;
+                    return !isWithin(margin, map, task, machine, nowMs - BEHIND_MS);
+                })
+                .mapToInt(TaskEntry::priority)
+                .min()
+                .orElse(Integer.MAX_VALUE);
+    }
+
+    private static Stream<TaskEntry> liveTasks(ClusterMap map) {
+        return map.startedStreams().stream()
+                .filter(stream -> stream.definition().wallClock())
+                .flatMap(stream -> map.tasksOf(stream.id()).stream());
+    }
+
+    private static List<TaskEntry> tasksWithin(
+            double margin, ClusterMap map, ControlMachine machine, HeldSlides held, long nowMs) {
+        return liveTasks(map)
+                .filter(task -> !held.explainsDelay(task.streamId(), machine.decidedThrough(FeedId.results(task.id()))))
+                .filter(task -> isWithin(margin, map, task, machine, nowMs))
+                .toList();
+    }
+
+    private static boolean isWithin(double margin, ClusterMap map, TaskEntry task, ControlMachine machine, long nowMs) {
+        long limitMs = limitMs(margin, map, task);
+        long decided = machine.decidedThrough(FeedId.results(task.id()));
+        return nowMs > task.resultAfter(decided) * 1000 + limitMs
+                || decidedAtMs(machine, task, decided) > decided * 1000 + limitMs;
+    }
+
+    private static long slackMs(ClusterMap map, TaskEntry task) {
+        long latenessMs = map.stream(task.streamId()).orElseThrow().schema().latenessMs();
+        return Math.clamp(task.definition().contract().ceilingMs() - latenessMs, 0, Timings.FULL_SLACK_MS);
+    }
+
+    private static long limitMs(double margin, ClusterMap map, TaskEntry task) {
+        return task.definition().contract().ceilingMs() - Math.round(margin * (double) slackMs(map, task));
+    }
+
+    /** Long.MIN_VALUE if no result's header stands at the slide. A header between two results says nothing of either. */
+    private static long decidedAtMs(ControlMachine machine, TaskEntry task, long slide) {
+        if (task.first() == null || slide <= task.start() || task.resultThrough(slide) != slide) {
+            return Long.MIN_VALUE;
+        }
+        try {
+            byte[] header = machine.feed(FeedId.results(task.id())).log().get(slide);
+            return header == null ? Long.MIN_VALUE : ResultHeader.decode(header).decidedAtMs();
+        } catch (MissingSlidesException underRepair) {
+            return Long.MIN_VALUE;
+        }
+    }
+}

@@ -1,0 +1,268 @@
+package io.surety.control.catalog;
+
+import io.surety.api.Applied;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.ingest.Terms;
+import io.surety.ingest.Timing;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.SuretyException;
+import io.surety.query.manifest.Manifest;
+import io.surety.query.manifest.StreamDefinition;
+import io.surety.query.manifest.TaskDefinition;
+import io.surety.query.plan.Vertex;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What users do to streams and tasks, as changes to a {@link Draft}. A refusal throws, and the draft is dropped. */
+public final class CatalogEdits {
+    /** Time for the partitions to adopt a change. If one takes longer, the change only begins later. */
+    private static final long NOTICE_SLIDES = 3;
+
+    private CatalogEdits() {}
+
+    /** Applies a request's manifest, or if it has been applied already, says again what that did. */
+    public static Applied applyOnce(Draft draft, Manifest manifest, Request request) {
+        Applied changes = request.once(draft, () -> {
+            Applied applied = apply(draft, manifest);
+            return new Applied(changed(applied.streams()), changed(applied.tasks()));
+        });
+        return new Applied(
+                recall(manifest.streams().stream().map(StreamDefinition::name), changes.streams()),
+                recall(manifest.tasks().stream().map(TaskDefinition::name), changes.tasks()));
+    }
+
+    public static void deleteStreamOnce(Draft draft, long streamId, Request request) {
+        request.once(draft, () -> {
+            deleteStream(draft, streamId);
+            return Request.NO_CHANGES;
+        });
+    }
+
+    /** Whether a manifest would give some stream or task another definition. */
+    public static boolean redefines(ClusterMap map, Manifest manifest) {
+        return manifest.streams().stream()
+                        .anyMatch(wanted -> map.stream(wanted.name())
+                                .filter(stream -> !stream.definition().equals(wanted))
+                                .isPresent())
+                || manifest.tasks().stream()
+                        .anyMatch(wanted -> map.task(wanted.name())
+                                .filter(task -> !task.definition().equals(withRunningPlan(wanted, task)))
+                                .isPresent());
+    }
+
+    public static Applied apply(Draft draft, Manifest manifest) {
+        ClusterMap before = draft.map();
+        List<Applied.Change> streams = manifest.streams().stream()
+                .map(stream -> applyStream(draft, stream))
+                .toList();
+        List<Applied.Change> tasks =
+                manifest.tasks().stream().map(task -> applyTask(draft, task)).toList();
+        Capacity.require(before, draft.map());
+        return new Applied(streams, tasks);
+    }
+
+    /** Notes that every partition has committed a stream's first changes, before it used any slide past {@code inUse}. */
+    public static void recordAdoption(Draft draft, long streamId, int changes, long inUse) {
+        draft.map().stream(streamId).ifPresent(stream -> {
+            List<Long> slides = new ArrayList<>(stream.adoptedFrom());
+            while (slides.size() < changes) {
+                slides.add(Math.max(stream.rateLimits().get(slides.size() + 1).fromSlide(), inUse + 1));
+            }
+            draft.put(stream.withAdoptions(slides));
+        });
+    }
+
+    public static void advanceClock(Draft draft, long streamId, long nowMs) {
+        StreamEntry stream = draft.map().stream(streamId)
+                .orElseThrow(() -> new SuretyException(ErrorCode.NOT_FOUND, "the stream was deleted"));
+        if (stream.definition().wallClock()) {
+            throw conflict("stream " + stream.name() + " follows the wall clock");
+        }
+        long shownMs = draft.clockMs(stream);
+        if (nowMs < shownMs) {
+            throw conflict("the clock of " + stream.name() + " shows " + Seconds.of(shownMs) + ", and never goes back");
+        }
+        draft.setClock(streamId, nowMs);
+        if (stream.start() == null) {
+            Starts.startStream(draft, stream);
+        }
+    }
+
+    public static void deleteTask(Draft draft, long taskId) {
+        draft.map().task(taskId).ifPresent(task -> {
+            StreamEntry stream = draft.map().stream(task.streamId()).orElseThrow();
+            draft.removeTask(taskId);
+            StreamGraph without = new StreamGraph(draft.map(), stream);
+            List<CountsEntry> stillUsed = stream.counts().stream()
+                    .filter(counts -> without.vertices().contains(new Vertex.Ring(counts.measure())))
+                    .toList();
+            draft.put(stream.withLayout(stream.partitions(), stillUsed));
+            draft.record("deleted task " + task.name(), "requested");
+        });
+    }
+
+    private static void deleteStream(Draft draft, long streamId) {
+        draft.map().stream(streamId).ifPresent(stream -> {
+            List<String> readers =
+                    draft.map().tasksOf(streamId).stream().map(TaskEntry::name).toList();
+            if (!readers.isEmpty()) {
+                throw conflict("stream " + stream.name() + " is read by " + String.join(", ", readers)
+                        + "; delete those first");
+            }
+            draft.removeStream(streamId);
+            draft.record("deleted stream " + stream.name(), "requested");
+        });
+    }
+
+    private static List<Applied.Change> changed(List<Applied.Change> all) {
+        return all.stream()
+                .filter(change -> !change.equals(unchanged(change.name())))
+                .toList();
+    }
+
+    private static List<Applied.Change> recall(Stream<String> names, List<Applied.Change> changed) {
+        return names.map(name -> changed.stream()
+                        .filter(change -> change.name().equals(name))
+                        .findFirst()
+                        .orElse(unchanged(name)))
+                .toList();
+    }
+
+    private static Applied.Change unchanged(String name) {
+        return new Applied.Change(name, "unchanged", null);
+    }
+
+    private static Applied.Change applyStream(Draft draft, StreamDefinition wanted) {
+        StreamEntry stream = draft.map().stream(wanted.name()).orElse(null);
+        String action = stream == null ? "created" : "updated";
+        Long fromSlide = null;
+        if (stream == null) {
+            stream = new StreamEntry(
+                    draft.newId(),
+                    wanted,
+                    null,
+                    termsFromTheStart(wanted),
+                    List.of(),
+                    Partitioning.initial(draft, Placer.placePartitions(draft, wanted)),
+                    List.of(),
+                    0);
+            draft.record("placed " + stream.partitions().size() + " partitions of " + wanted.name(), "new stream");
+        } else if (stream.definition().equals(wanted)) {
+            return unchanged(wanted.name());
+        } else {
+            checkChange(draft, stream, wanted);
+            if (wanted.partitions() < stream.definition().partitions()) {
+                stream = Partitioning.callOff(draft, stream, _ -> true, "the manifest asks for fewer partitions");
+            }
+            if (stream.start() == null) {
+                stream = stream.withDefinition(wanted, termsFromTheStart(wanted));
+            } else {
+                fromSlide = firstChangedSlide(draft, stream, wanted);
+                stream = stream.withDefinition(wanted, termsWith(stream, wanted, fromSlide));
+            }
+        }
+        draft.put(stream);
+        if (stream.start() == null && wanted.wallClock()) {
+            fromSlide = Starts.startStream(draft, stream);
+        }
+        return new Applied.Change(wanted.name(), action, fromSlide);
+    }
+
+    private static void checkChange(Draft draft, StreamEntry stream, StreamDefinition wanted) {
+        if (!stream.schema().hasShapeOf(wanted.schema())) {
+            throw conflict("the columns, time, key, sequence, time_unit and time_zone of stream " + stream.name()
+                    + " cannot change; create a stream under a new name");
+        }
+        if (stream.definition().wallClock() && !wanted.wallClock()) {
+            throw conflict("stream " + stream.name() + " follows the wall clock, and there is no way back to manual");
+        }
+        if (wanted.wallClock() && draft.clockMs(stream) > draft.clusterTimeMs()) {
+            throw conflict("the clock of " + stream.name() + " shows " + Seconds.of(draft.clockMs(stream))
+                    + ", which is ahead of the wall clock");
+        }
+    }
+
+    /** New terms cannot apply to a slide that may hold readings already, and those run up to {@code ahead}. */
+    private static long firstChangedSlide(Draft draft, StreamEntry stream, StreamDefinition wanted) {
+        if (keepsTerms(stream, wanted)) {
+            return stream.timetable().dueThrough(draft.clockMs(stream)) + 1;
+        }
+        long clockMs = wanted.wallClock() ? draft.clusterTimeMs() : draft.clockMs(stream);
+        long untouched = StreamSchema.slideOf(clockMs + stream.schema().aheadMs())
+                + 1
+                + (wanted.wallClock() ? NOTICE_SLIDES : 0);
+        return Math.max(untouched, stream.rateLimits().getLast().fromSlide() + 1);
+    }
+
+    private static List<Terms> termsFromTheStart(StreamDefinition stream) {
+        return List.of(termsOf(stream, Long.MIN_VALUE));
+    }
+
+    private static Terms termsOf(StreamDefinition stream, long fromSlide) {
+        return new Terms(fromSlide, stream.maxRate(), Timing.of(stream.schema(), stream.outage()));
+    }
+
+    private static boolean keepsTerms(StreamEntry stream, StreamDefinition wanted) {
+        return termsOf(stream.definition(), 0).equals(termsOf(wanted, 0));
+    }
+
+    private static List<Terms> termsWith(StreamEntry stream, StreamDefinition wanted, long fromSlide) {
+        return keepsTerms(stream, wanted)
+                ? stream.rateLimits()
+                : Stream.concat(stream.rateLimits().stream(), Stream.of(termsOf(wanted, fromSlide)))
+                        .toList();
+    }
+
+    /** The plan that a manifest was compiled with may have been upgraded since. */
+    private static TaskDefinition withRunningPlan(TaskDefinition wanted, TaskEntry task) {
+        return task.definition().sql().equals(wanted.sql()) ? wanted.withPlan(task.plan()) : wanted;
+    }
+
+    private static Applied.Change applyTask(Draft draft, TaskDefinition wanted) {
+        StreamEntry stream = draft.map().stream(wanted.stream())
+                .orElseThrow(() -> conflict("stream " + wanted.stream() + " was deleted"));
+        TaskEntry task = draft.map().task(wanted.name()).orElse(null);
+        if (task == null) {
+            task = new TaskEntry(draft.newId(), wanted, stream.id(), null, List.of());
+            draft.put(task);
+            draft.record("added task " + wanted.name(), "requested");
+            return new Applied.Change(
+                    wanted.name(), "created", stream.start() == null ? null : Starts.startTask(draft, task));
+        }
+        return updateTask(draft, stream, task, withRunningPlan(wanted, task));
+    }
+
+    private static Applied.Change updateTask(Draft draft, StreamEntry stream, TaskEntry task, TaskDefinition wanted) {
+        if (task.definition().equals(wanted)) {
+            return unchanged(wanted.name());
+        }
+        if (task.streamId() != stream.id() || !task.plan().equals(wanted.plan())) {
+            throw conflict("the query of task " + wanted.name()
+                    + " cannot change; add a task under a new name, then delete this one");
+        }
+        List<TaskEntry.EarlierContract> earlier = new ArrayList<>(task.earlierContracts());
+        Long fromSlide = null;
+        if (task.first() != null) {
+            long decided = draft.markOf(FeedId.results(task.id())).safe();
+            earlier.removeIf(old -> old.through() <= decided);
+            long clockMs = draft.clockMs(stream);
+            // Under the wall clock a slide may be answered as soon as it ends, before it closes.
+            long through = stream.definition().wallClock()
+                    ? Math.max(StreamSchema.slideOf(clockMs), ExactLease.binds(draft, task, wanted.contract()))
+                    : stream.timetable().dueThrough(clockMs);
+            through = earlier.isEmpty()
+                    ? through
+                    : Math.max(through, earlier.getLast().through());
+            earlier.add(new TaskEntry.EarlierContract(through, task.definition().contract()));
+            fromSlide = Math.max(task.first(), task.resultAfter(through));
+        }
+        draft.put(new TaskEntry(task.id(), wanted, task.streamId(), task.first(), earlier));
+        return new Applied.Change(wanted.name(), "updated", fromSlide);
+    }
+
+    private static SuretyException conflict(String detail) {
+        return new SuretyException(ErrorCode.CONFLICT, detail);
+    }
+}

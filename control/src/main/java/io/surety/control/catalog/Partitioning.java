@@ -1,0 +1,159 @@
+package io.surety.control.catalog;
+
+import io.surety.dataflow.feed.FeedId;
+import io.surety.protocol.HashRange;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** How a stream's keys are divided among partitions, as changes to a {@link Draft}. */
+public final class Partitioning {
+    private Partitioning() {}
+
+    /** The partitions of a new stream: equal ranges, one for each placement. */
+    static List<PartitionEntry> initial(Draft draft, List<Placement> placements) {
+        return IntStream.range(0, placements.size())
+                .mapToObj(number -> new PartitionEntry(
+                        number,
+                        HashRange.ALL.part(number, placements.size()),
+                        placements.get(number),
+                        draft.version(),
+                        null,
+                        Long.MIN_VALUE,
+                        PartitionEntry.UNDECIDED))
+                .toList();
+    }
+
+    /** Adds the children of each partition in a plan, off the crowded nodes. They stay pending until {@link #recordFence}. */
+    public static void split(Draft draft, long streamId, SplitPlan plan, Set<String> crowded) {
+        split(
+                draft,
+                streamId,
+                plan,
+                crowded,
+                draft.markOf(FeedId.blocks(streamId, 0)).floor());
+    }
+
+    /** Begins some splits again, with children that import no history. They take over once it has expired. */
+    public static void splitWithoutHistory(Draft draft, StreamEntry stream, SplitPlan plan, Set<String> crowded) {
+        draft.put(callOff(draft, stream, Set.copyOf(plan.pieces().keySet())::contains, plan.cause()));
+        split(draft, stream.id(), plan, crowded, stream.timetable().dueThrough(draft.clockMs(stream)));
+    }
+
+    /** The stream without the children of the chosen parents, but for those whose parent may have been fenced. */
+    static StreamEntry callOff(Draft draft, StreamEntry stream, IntPredicate parents, String cause) {
+        Predicate<PartitionEntry> goes = child -> child.revocable()
+                && parents.test(Objects.requireNonNull(child.parent()).number());
+        List<Integer> spared = stream.partitions().stream()
+                .filter(goes)
+                .map(child -> Objects.requireNonNull(child.parent()).number())
+                .distinct()
+                .toList();
+        if (!spared.isEmpty()) {
+            draft.record("called off splitting " + named(spared, stream), cause);
+        }
+        return stream.withLayout(
+                stream.partitions().stream().filter(goes.negate()).toList(), stream.counts());
+    }
+
+    /** Once this is committed, a parent may be fenced. The map learns of a fence only later, so it could not tell when it is too late to call off. */
+    public static void makeFinal(Draft draft, long streamId, int parent) {
+        StreamEntry stream = draft.map().stream(streamId).orElseThrow();
+        List<PartitionEntry> children = stream.childrenOf(parent);
+        draft.put(stream.withLayout(
+                stream.partitions().stream()
+                        .map(each -> children.contains(each) ? each.madeFinal() : each)
+                        .toList(),
+                stream.counts()));
+    }
+
+    private static void split(Draft draft, long streamId, SplitPlan plan, Set<String> crowded, long origin) {
+        StreamEntry stream = draft.map().stream(streamId).orElseThrow();
+        long rowsAfter = Math.max(origin, stream.timetable().dueThrough(draft.clockMs(stream)));
+        for (TaskEntry task : keyedTasksOf(draft, streamId)) {
+            // Rows up to the safe mark are expected to exist already, and would never be made.
+            long safe = draft.markOf(FeedId.rows(task.id(), 0)).safe();
+            rowsAfter = safe > task.start() ? Math.max(rowsAfter, safe) : rowsAfter;
+        }
+        List<PartitionEntry> partitions = new ArrayList<>(stream.partitions());
+        List<Placement> placements = Placer.spread(draft, plan.children(), crowded);
+        for (Map.Entry<Integer, Integer> split : plan.pieces().entrySet()) {
+            PartitionEntry parent = stream.partition(split.getKey()).orElseThrow();
+            for (int piece = 0; piece < split.getValue(); piece++) {
+                int child = partitions.size() - stream.partitions().size();
+                partitions.add(new PartitionEntry(
+                        Objects.requireNonNull(stream.numbered()) + child,
+                        parent.keys().part(piece, split.getValue()),
+                        placements.get(child),
+                        draft.version(),
+                        new PartitionEntry.Parent(parent.number(), origin, rowsAfter, true),
+                        PartitionEntry.UNDECIDED,
+                        PartitionEntry.UNDECIDED));
+            }
+        }
+        draft.put(stream.withLayout(partitions, stream.counts()));
+        draft.record(
+                "began to split " + named(plan.pieces().keySet(), stream) + " into " + plan.children(), plan.cause());
+    }
+
+    /** Hands the slides past a parent's fence to its children. */
+    public static void recordFence(Draft draft, long streamId, int number, long slide) {
+        StreamEntry stream = draft.map().stream(streamId).orElse(null);
+        if (stream == null
+                || stream.partition(number).filter(PartitionEntry::current).isEmpty()) {
+            return;
+        }
+        List<PartitionEntry> children = stream.childrenOf(number);
+        draft.put(stream.withLayout(
+                stream.partitions().stream()
+                        .map(partition -> {
+                            if (partition.number() == number) {
+                                return partition.withSlides(partition.after(), slide);
+                            }
+                            return children.contains(partition)
+                                    ? partition.withSlides(slide, partition.through())
+                                    : partition;
+                        })
+                        .toList(),
+                stream.counts()));
+        draft.record(
+                "split " + named(List.of(number), stream) + " into " + children.size() + " after slide " + slide,
+                "its children had caught up");
+    }
+
+    /** Deletes the parents whose slides no window, resend, import or retained result needs any more. */
+    public static void deleteSpent(Draft draft, StreamEntry stream) {
+        long needed = keyedTasksOf(draft, stream.id()).stream()
+                .mapToLong(task -> draft.markOf(FeedId.results(task.id())).floor())
+                .reduce(draft.markOf(FeedId.blocks(stream.id(), 0)).floor(), Math::min);
+        List<Integer> spent = stream.partitions().stream()
+                .filter(partition -> partition.through() <= needed)
+                .map(PartitionEntry::number)
+                .toList();
+        if (!spent.isEmpty()) {
+            draft.put(stream.withLayout(
+                    stream.partitions().stream()
+                            .filter(partition -> partition.through() > needed)
+                            .toList(),
+                    stream.counts()));
+            draft.record("deleted " + named(spent, stream), "split, and now past retention");
+        }
+    }
+
+    private static List<TaskEntry> keyedTasksOf(Draft draft, long streamId) {
+        return draft.map().tasksOf(streamId).stream()
+                .filter(task -> task.plan().keyed() != null)
+                .toList();
+    }
+
+    private static String named(Collection<Integer> numbers, StreamEntry stream) {
+        return (numbers.size() == 1 ? "partition " + numbers.iterator().next() : numbers.size() + " partitions")
+                + " of " + stream.name();
+    }
+}

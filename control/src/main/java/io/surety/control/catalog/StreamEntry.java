@@ -1,0 +1,217 @@
+package io.surety.control.catalog;
+
+import io.surety.ingest.Terms;
+import io.surety.ingest.Timetable;
+import io.surety.ingest.Timing;
+import io.surety.protocol.HashRange;
+import io.surety.protocol.StreamSchema;
+import io.surety.query.manifest.StreamDefinition;
+import io.surety.query.plan.Measure;
+import java.math.BigInteger;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stream in the catalog.
+ *
+ * @param start null until its clock has started; only then do its partitions exist
+ * @param rateLimits its terms: the first, and then one for each change
+ * @param adoptedFrom for each change that every partition has committed, the slide from which all of them hold to it
+ * @param partitions in the order of their numbers, which may have gaps
+ * @param numbered how many partitions it has ever had
+ */
+public record StreamEntry(
+        long id,
+        StreamDefinition definition,
+        @Nullable Start start,
+        List<Terms> rateLimits,
+        List<Long> adoptedFrom,
+        List<PartitionEntry> partitions,
+        List<CountsEntry> counts,
+        @Nullable Integer numbered) {
+    /**
+     * How a stream's clock started.
+     *
+     * @param origin the newest slide that was closed already
+     * @param version the control state's version that started it
+     */
+    public record Start(long origin, long version) {}
+
+    /** A stream that was stored in format 2 has no adoptions, so its partitions are asked. Its timing had never changed. */
+    public StreamEntry {
+        adoptedFrom = Objects.requireNonNullElse(adoptedFrom, List.of());
+        numbered = Math.max(
+                Objects.requireNonNullElse(numbered, 0),
+                partitions.isEmpty() ? 0 : partitions.getLast().number() + 1);
+        Timing only = Timing.of(definition.schema(), null);
+        rateLimits = rateLimits.stream()
+                .map(terms ->
+                        terms.timing() != null ? terms : new Terms(terms.fromSlide(), terms.readingsPerSlide(), only))
+                .toList();
+    }
+
+    public String name() {
+        return definition.name();
+    }
+
+    public StreamSchema schema() {
+        return definition.schema();
+    }
+
+    /** The schema that it started with, by which a partition's log begins. */
+    public StreamSchema firstSchema() {
+        return firstTiming().applyTo(schema());
+    }
+
+    public Timetable timetable() {
+        return new Timetable(firstTiming(), rateLimits, definition.wallClock());
+    }
+
+    /** Readings before this time may have been saved under a longer {@code ahead} than it has now. */
+    public long longerAheadUntilMs() {
+        for (int change = rateLimits.size() - 1; change > 0; change--) {
+            if (Objects.requireNonNull(rateLimits.get(change - 1).timing()).aheadMs() > schema().aheadMs()) {
+                return change > adoptedFrom.size() ? Long.MAX_VALUE : adoptedFrom.get(change - 1) * 1000;
+            }
+        }
+        return Long.MIN_VALUE;
+    }
+
+    private Timing firstTiming() {
+        return Objects.requireNonNull(rateLimits.getFirst().timing());
+    }
+
+    public long origin() {
+        return Objects.requireNonNull(start).origin;
+    }
+
+    public Optional<PartitionEntry> partition(int number) {
+        int low = 0;
+        int high = partitions.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (partitions.get(middle).number() < number) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low < partitions.size() && partitions.get(low).number() == number
+                ? Optional.of(partitions.get(low))
+                : Optional.empty();
+    }
+
+    /** The partitions that take new readings, in the order of their ranges. */
+    public List<PartitionEntry> currentPartitions() {
+        return partitions.stream()
+                .filter(PartitionEntry::current)
+                .sorted(Comparator.comparingLong(partition -> partition.keys().from()))
+                .toList();
+    }
+
+    /** Whether some partition is still being prepared. */
+    public boolean splitting() {
+        return partitions.stream().anyMatch(PartitionEntry::pending);
+    }
+
+    /** The partitions that together hold a slide. Empty if it is so old that some of them have been deleted. */
+    public List<PartitionEntry> ownersOf(long slide) {
+        List<PartitionEntry> owners =
+                partitions.stream().filter(partition -> partition.owns(slide)).toList();
+        return owners.stream().mapToLong(owner -> owner.keys().width()).sum() == HashRange.ALL.width()
+                ? owners
+                : List.of();
+    }
+
+    /** The partitions that one is being, or was, split into. */
+    public List<PartitionEntry> childrenOf(int number) {
+        return partitions.stream()
+                .filter(child -> child.parent() != null && child.parent().number() == number)
+                .toList();
+    }
+
+    /** The slide that a partition's blocks start after. */
+    public long originOf(PartitionEntry partition) {
+        return partition.parent() == null ? origin() : partition.parent().origin();
+    }
+
+    public Optional<CountsEntry> countsOf(Measure measure) {
+        return counts.stream().filter(entry -> entry.measure().equals(measure)).findFirst();
+    }
+
+    /** How many times the terms that its partitions judge by have changed. */
+    public int changes() {
+        return rateLimits.size() - 1;
+    }
+
+    /** How many of those changes every partition has committed. */
+    public int adopted() {
+        return adoptedFrom.size();
+    }
+
+    /** For an adopted change that was meant to begin at a slide, where it did. Any other slide is returned as it is. */
+    public long adoptedSlide(long intended) {
+        return IntStream.range(0, adopted())
+                .filter(change -> rateLimits.get(change + 1).fromSlide() == intended)
+                .mapToLong(adoptedFrom::get)
+                .findFirst()
+                .orElse(intended);
+    }
+
+    /** The most readings that the slides (after, through] can ever hold; empty if ingest enforces no limit on some. */
+    public OptionalLong maxReadings(long after, long through) {
+        BigInteger readings = BigInteger.ZERO;
+        for (long slide = Math.max(after, origin()) + 1; slide <= through; ) {
+            Set<Long> inUse = new HashSet<>();
+            long end = through;
+            // A limit may be in use from its own first slide until the next one is adopted.
+            for (int index = 0; index < rateLimits.size(); index++) {
+                Terms limit = rateLimits.get(index);
+                long last = index < adopted() ? adoptedFrom.get(index) - 1 : Long.MAX_VALUE;
+                if (slide < limit.fromSlide()) {
+                    end = Math.min(end, limit.fromSlide() - 1);
+                } else if (slide <= last) {
+                    if (limit.readingsPerSlide() == 0) {
+                        return OptionalLong.empty();
+                    }
+                    inUse.add(limit.readingsPerSlide());
+                    end = Math.min(end, last);
+                }
+            }
+            // Shares are rounded, so one can be larger under the lower limit, and a mix can pass the higher.
+            long most = inUse.stream().mapToLong(Long::longValue).sum();
+            readings = readings.add(BigInteger.valueOf(end - slide + 1).multiply(BigInteger.valueOf(most)));
+            slide = end + 1;
+        }
+        // Far beyond any useful bound, and small enough to add to.
+        return readings.bitLength() < 60 ? OptionalLong.of(readings.longValue()) : OptionalLong.empty();
+    }
+
+    /** The name of a partition's consensus group. */
+    public String groupOf(int partition) {
+        return "partition-" + id + "-" + partition;
+    }
+
+    public StreamEntry withDefinition(StreamDefinition newDefinition, List<Terms> newLimits) {
+        return new StreamEntry(id, newDefinition, start, newLimits, adoptedFrom, partitions, counts, numbered);
+    }
+
+    StreamEntry withAdoptions(List<Long> slides) {
+        return new StreamEntry(id, definition, start, rateLimits, slides, partitions, counts, numbered);
+    }
+
+    public StreamEntry withStart(Start newStart) {
+        return new StreamEntry(id, definition, newStart, rateLimits, adoptedFrom, partitions, counts, numbered);
+    }
+
+    public StreamEntry withLayout(List<PartitionEntry> newPartitions, List<CountsEntry> newCounts) {
+        return new StreamEntry(id, definition, start, rateLimits, adoptedFrom, newPartitions, newCounts, numbered);
+    }
+}

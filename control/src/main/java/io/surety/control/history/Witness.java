@@ -1,0 +1,69 @@
+package io.surety.control.history;
+
+import io.surety.api.NodeAddress;
+import io.surety.api.RecordReport.NodeEvent;
+import io.surety.api.Refusals;
+import io.surety.mesh.ClusterClock;
+import io.surety.mesh.Links;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Keeps what only this node can tell the record, since without a majority no controller sees it. Used on the main loop. */
+public final class Witness {
+    private static final long LOOK_PERIOD_MS = 250;
+    private static final int MAX_EVENTS = 8;
+
+    private final Links links;
+    private final Refusals refusals;
+    private final Supplier<List<NodeAddress>> members;
+    private final long startedAtMs;
+    private final List<NodeEvent> events = new ArrayList<>();
+    private boolean hadMajority;
+    private long lostAtMs;
+    private int looksWithout;
+    private String silent = "";
+
+    public Witness(Links links, Refusals refusals, Supplier<List<NodeAddress>> members) {
+        this.links = links;
+        this.refusals = refusals;
+        this.members = members;
+        this.startedAtMs = links.platform().clock().wallMs();
+        links.platform().mainLoop().schedule(LOOK_PERIOD_MS, this::look);
+    }
+
+    public NodeRun report() {
+        return new NodeRun(startedAtMs, refusals.counts(), List.copyOf(events));
+    }
+
+    private void look() {
+        links.platform().mainLoop().schedule(LOOK_PERIOD_MS, this::look);
+        long monotonicMs = links.platform().clock().monotonicMs();
+        long nowMs = links.clock().nowMs();
+        if (!links.peers().hasMajority()) {
+            if (looksWithout++ == 0) {
+                lostAtMs = monotonicMs;
+                silent = NodeAddress.named(members.get().stream()
+                        .map(NodeAddress::id)
+                        .filter(node -> !links.peers().reachable(node)));
+            }
+        } else if (nowMs != ClusterClock.UNKNOWN) {
+            // A node that starts, or wakes from a pause, is without a majority for a moment.
+            if (hadMajority && looksWithout > 1) {
+                add(
+                        nowMs - (monotonicMs - lostAtMs),
+                        "lost the majority" + (silent.isEmpty() ? "" : ": " + silent + " did not answer"));
+                add(nowMs, "regained the majority");
+            }
+            hadMajority = true;
+            looksWithout = 0;
+        }
+    }
+
+    private void add(long atMs, String event) {
+        events.add(new NodeEvent(atMs, links.self(), event));
+        if (events.size() > MAX_EVENTS) {
+            events.removeFirst();
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package io.surety.dataflow;
+
+import io.surety.platform.Timings;
+
+/**
+ * Judges the replica that rows are copied from, by the reads that brought none. Taking over from it costs CPU that is
+ * already short, so a source that is merely slow, or whose task is starved, must not pass for one that has failed.
+ */
+final class SourceWatch {
+    private static final long PAUSE_MS = 3_000;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
+    enum Verdict {
+        /** It waited for rows, and then said that it had none. */
+        WORKING,
+        FAILED,
+        UNKNOWN
+    }
+
+    private long unreachableSinceMs = NEVER;
+
+    void sentRows() {
+        unreachableSinceMs = NEVER;
+    }
+
+    Verdict sentNone(long askedAtMs, long nowMs, boolean reachable) {
+        unreachableSinceMs = reachable ? NEVER : Math.min(unreachableSinceMs, nowMs);
+        if (nowMs - askedAtMs >= Timings.SOURCE_STUCK_MS || unreachableSinceMs < nowMs - PAUSE_MS) {
+            return Verdict.FAILED;
+        }
+        return reachable && nowMs - askedAtMs >= Timings.LONG_POLL_MS ? Verdict.WORKING : Verdict.UNKNOWN;
+    }
+}

@@ -1,0 +1,193 @@
+package io.surety.dataflow.feed;
+
+import io.surety.dataflow.load.BackgroundPace;
+import io.surety.mesh.Async;
+import io.surety.mesh.Links;
+import io.surety.platform.Disk;
+import io.surety.platform.Loop;
+import io.surety.platform.Platform;
+import io.surety.storage.SegmentLimits;
+import io.surety.storage.SlideLog;
+import io.surety.storage.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** All of this node's feeds. Any loop may call. */
+public final class FeedStore {
+    private static final String DIRECTORY = "feeds";
+    private static final long MAINTENANCE_PERIOD_MS = 500;
+    private static final long FORCE_PERIOD_MS = 10_000;
+
+    /** Feeds take turns to be read for damage, so that costs the same however many there are. */
+    private static final int SCRUBS_PER_PERIOD = 16;
+
+    /** An asker turns to another replica soon after this, so a later reply would be wasted. */
+    private static final long MAX_COPY_BACKLOG_MS = 1_000;
+
+    private final Links links;
+    private final BackgroundPace pace;
+    private final Platform platform;
+    private final FeedDirectory directory;
+    private final SegmentLimits limits;
+    private final FeedReader reader;
+    private final Map<String, Feed> feeds = new ConcurrentHashMap<>();
+    private final Set<String> awaitingMaintenance = ConcurrentHashMap.newKeySet();
+    private long scrubbed;
+
+    public FeedStore(Links links, FeedDirectory directory, SegmentLimits limits, BackgroundPace pace) {
+        this.pace = pace;
+        this.limits = limits;
+        this.links = links;
+        this.platform = links.platform();
+        this.directory = directory;
+        this.reader = new FeedReader(links, directory, pace);
+        links.rpc().serve(FeedReader.READ, request -> read(request));
+        links.rpc().serve(Copying.FIRST, this::copyFirst);
+        links.rpc().serve(Copying.REST, this::copyRest);
+
+        links.rpc()
+                .serve(
+                        Skip.STOCK,
+                        question -> directory.taskWasDeleted(question.feed())
+                                ? CompletableFuture.completedFuture(Skip.Stock.DELETED)
+                                : onFeed(question.feed(), feed -> feed.stock(question.after())));
+        platform.mainLoop().schedule(MAINTENANCE_PERIOD_MS, this::maintain);
+    }
+
+    public FeedReader reader() {
+        return reader;
+    }
+
+    /** Opens this node's copy. From then on it is used only on the given loop. */
+    public Feed open(FeedId id, Loop loop, Feed.Owner owner) {
+        Feed feed = new Feed(id, loop, owner, this);
+        feeds.put(id.toString(), feed);
+        return feed;
+    }
+
+    /** Deletes what an earlier run left of feeds that are neither wanted nor open. Spills go with their blocks. */
+    public void deleteAllBut(List<FeedId> wanted) {
+        Set<String> keep = wanted.stream()
+                .flatMap(feed -> feed.kind() == FeedId.Kind.BLOCKS
+                        ? Stream.of(feed, FeedId.spills(feed.owner(), feed.part()))
+                        : Stream.of(feed))
+                .map(FeedId::toString)
+                .collect(Collectors.toSet());
+        for (String name : disk().list(DIRECTORY)) {
+            if (!keep.contains(name) && !feeds.containsKey(name)) {
+                disk().delete(DIRECTORY + "/" + name);
+            }
+        }
+    }
+
+    static String directoryOf(FeedId id) {
+        return sideDirectoryOf(id) + "/log";
+    }
+
+    static String sideDirectoryOf(FeedId id) {
+        return DIRECTORY + "/" + id;
+    }
+
+    SlideLog openLog(FeedId id, Loop loop) {
+        return SlideLog.open(disk(), directoryOf(id), loop, limits);
+    }
+
+    Disk disk() {
+        return platform.disk();
+    }
+
+    @Nullable
+    Mark mark(FeedId id) {
+        return directory.mark(id);
+    }
+
+    Skip skip(Feed feed, String sender, List<String> replicas, long after, long through) {
+        return new Skip(links, reader, directory, feed, sender, replicas, after, through);
+    }
+
+    void discard(Feed feed) {
+        feeds.remove(feed.id().toString(), feed);
+        disk().delete(sideDirectoryOf(feed.id()));
+    }
+
+    private CompletableFuture<Span> read(FeedReader.Request request) {
+        return onFeed(request.feed(), feed -> feed.read(request.after(), request.through()));
+    }
+
+    private CompletableFuture<Copying.Start> copyFirst(Copying.First first) {
+        if (!first.awaited() && pace.backlogMs() > MAX_COPY_BACKLOG_MS) {
+            return Async.unavailable(links.self() + " has no time to spare for copies");
+        }
+        FeedReader.Request slides = first.slides();
+        return paced(
+                onFeed(slides.feed(), feed -> feed.whenPast(slides.after(), _ -> Copying.first(feed.log(), slides))),
+                first.awaited(),
+                start -> Copying.bytesIn(start.span()));
+    }
+
+    private CompletableFuture<byte[]> copyRest(Copying.Rest rest) {
+        return paced(
+                onFeed(rest.feed(), feed -> feed.whenPast(rest.slide() - 1, _ -> Copying.rest(feed.log(), rest))),
+                rest.awaited(),
+                piece -> piece.length);
+    }
+
+    private <T> CompletableFuture<T> paced(CompletableFuture<T> reply, boolean awaited, ToLongFunction<T> bytes) {
+        Loop loop = platform.mainLoop();
+        return awaited
+                ? reply
+                : Async.then(
+                        loop,
+                        reply,
+                        value -> Async.after(loop, pace.restAfterCopying(bytes.applyAsLong(value)), value));
+    }
+
+    private <T> CompletableFuture<T> onFeed(FeedId id, Function<Feed, CompletableFuture<T>> step) {
+        Feed feed = feeds.get(id.toString());
+        return feed == null
+                ? Async.unavailable(id + " is not on this node")
+                : Async.call(feed.loop(), () -> step.apply(feed));
+    }
+
+    /** Forces the feeds, and says what this node holds. */
+    public CompletableFuture<List<Holding>> secure() {
+        // By the wall clock, so that all the copies of a feed move on together.
+        long period = platform.clock().wallMs() / FORCE_PERIOD_MS;
+        List<CompletableFuture<Optional<Holding>>> parts = new ArrayList<>();
+        for (Feed feed : new TreeMap<>(feeds).values()) {
+            parts.add(Async.orElse(
+                    Async.call(feed.loop(), () -> feed.secure(period)).thenApply(Optional::of), Optional.empty()));
+        }
+        return Async.all(platform.mainLoop(), parts)
+                .thenApply(
+                        holdings -> holdings.stream().flatMap(Optional::stream).toList());
+    }
+
+    private void maintain() {
+        List<Feed> all = List.copyOf(new TreeMap<>(feeds).values());
+        for (int index = 0; index < all.size(); index++) {
+            Feed feed = all.get(index);
+            String name = feed.id().toString();
+            boolean scrub = Math.floorMod(index - scrubbed, all.size()) < SCRUBS_PER_PERIOD;
+            if (awaitingMaintenance.add(name)) {
+                feed.loop().execute(() -> {
+                    awaitingMaintenance.remove(name);
+                    feed.maintain(scrub);
+                });
+            }
+        }
+        scrubbed += SCRUBS_PER_PERIOD;
+        platform.mainLoop().schedule(MAINTENANCE_PERIOD_MS, this::maintain);
+    }
+}

@@ -1,0 +1,2 @@
+/** The runtime: what an operator is, and the host that runs one. */
+package io.surety.dataflow;

@@ -1,0 +1,54 @@
+package io.surety.mesh;
+
+import io.surety.api.NodeAddress;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * What a node must know before it can reach its controller. It is stored on disk, and any peer can supply it again.
+ *
+ * @param founders the nodes that formed the cluster
+ * @param nodes the members as last heard
+ * @param controllers the control group's replicas as last heard
+ * @param removed nodes that were declared lost for good
+ */
+public record Identity(
+        long clusterId,
+        boolean singleMachine,
+        List<NodeAddress> founders,
+        List<NodeAddress> nodes,
+        List<String> controllers,
+        List<String> removed) {
+    public static final int REPLICAS = 3;
+
+    public static Identity founding(long clusterId, boolean singleMachine, List<NodeAddress> founders) {
+        return new Identity(clusterId, singleMachine, founders, founders, firstControllers(founders), List.of());
+    }
+
+    public List<String> foundingControllers() {
+        return firstControllers(founders);
+    }
+
+    /** Removals are never forgotten, even when the membership that is passed is older than they are. */
+    public Identity with(List<NodeAddress> newNodes, List<String> newControllers, List<String> newlyRemoved) {
+        List<String> gone = Stream.concat(removed.stream(), newlyRemoved.stream())
+                .distinct()
+                .toList();
+        List<NodeAddress> members =
+                newNodes.stream().filter(node -> !gone.contains(node.id())).toList();
+        return new Identity(clusterId, singleMachine, founders, members, newControllers, gone);
+    }
+
+    /** Adds what another node knows of the members, which may be older or newer. */
+    public Identity including(List<NodeAddress> otherNodes, List<String> otherRemoved) {
+        Set<String> known = nodes.stream().map(NodeAddress::id).collect(Collectors.toSet());
+        Stream<NodeAddress> unknown = otherNodes.stream().filter(node -> !known.contains(node.id()));
+        return with(Stream.concat(nodes.stream(), unknown).toList(), controllers, otherRemoved);
+    }
+
+    private static List<String> firstControllers(List<NodeAddress> founders) {
+        return founders.stream().limit(REPLICAS).map(NodeAddress::id).toList();
+    }
+}

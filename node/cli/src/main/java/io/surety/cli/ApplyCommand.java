@@ -1,0 +1,64 @@
+package io.surety.cli;
+
+import io.surety.api.Applied;
+import io.surety.query.Json;
+import io.surety.server.text.Decoding;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+@Command(name = "apply", description = "Create or update a manifest's streams and tasks, all or nothing.")
+final class ApplyCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "FILE", description = "The manifest, in YAML or JSON; - for standard input.")
+    String file = "";
+
+    @Option(names = "--dry-run", description = "Check it and show the plans and what would change, but change nothing.")
+    boolean dryRun;
+
+    @Mixin
+    NodeUrls cluster = new NodeUrls();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        byte[] manifest = file.equals("-") ? System.in.readAllBytes() : Files.readAllBytes(Path.of(file));
+        JsonNode reply = Json.MAPPER.readTree(
+                cluster.api().apply(Decoding.document(new ByteArrayInputStream(manifest)), dryRun));
+        Applied applied = Json.MAPPER.treeToValue(reply, Applied.class);
+        Table table = new Table("kind", "name", dryRun ? "would be" : "outcome", "from window_end");
+        add(table, "stream", applied.streams());
+        add(table, "task", applied.tasks());
+        System.out.print(table);
+        for (JsonNode task : reply.path("tasks")) {
+            if (dryRun) {
+                explain(task);
+            }
+        }
+        return 0;
+    }
+
+    private static void explain(JsonNode task) {
+        System.out.println("\n" + task.path("name").asString());
+        for (String section : List.of("plan", "shares", "state", "fallbacks")) {
+            System.out.println("  " + section);
+            task.path(section).forEach(line -> System.out.println("    " + line.asString()));
+        }
+    }
+
+    private static void add(Table table, String kind, List<Applied.Change> changes) {
+        changes.forEach(change -> table.add(
+                kind,
+                change.name(),
+                change.action(),
+                change.earliestSlide() == null
+                        ? change.fromSlide()
+                        : change.fromSlide() + " (in part from " + change.earliestSlide() + ")"));
+    }
+}

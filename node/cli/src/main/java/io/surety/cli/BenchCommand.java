@@ -1,0 +1,237 @@
+package io.surety.cli;
+
+import io.surety.bench.Benchmark;
+import io.surety.bench.ExampleBenchmark;
+import io.surety.bench.Examples;
+import io.surety.bench.Overload;
+import io.surety.bench.Peak;
+import io.surety.bench.Report;
+import io.surety.bench.Scenario;
+import io.surety.bench.Settings;
+import io.surety.bench.Site;
+import io.surety.cli.local.ProcessCluster;
+import io.surety.client.Results;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Commits are timed against each other with this command: add options and figures, but change none. */
+@Command(
+        name = "bench",
+        sortOptions = false,
+        description = "Time a scenario of Voltline's job and check every answer. The figures come last, on one line.")
+final class BenchCommand implements Callable<Integer> {
+    private static final long READINGS_CHECKED_IN_FULL = 10_000_000_000L;
+
+    @Parameters(paramLabel = "SCENARIO", description = "One of ${COMPLETION-CANDIDATES}.")
+    private Scenario scenario = Scenario.STEADY;
+
+    @Mixin
+    private FleetOptions fleet = new FleetOptions();
+
+    @Option(names = "--seed", paramLabel = "N", description = "Default: a new one.")
+    private long seed = ThreadLocalRandom.current().nextLong(1_000_000_000);
+
+    @Option(
+            names = "--seconds",
+            paramLabel = "N",
+            description =
+                    "Seconds of event time to measure. Default: steady 300, flat-out 1800, burst 240, reconnect 60, skew 120, replay 90000, examples 300.")
+    private @Nullable Integer seconds;
+
+    @Option(
+            names = "--window",
+            paramLabel = "SECONDS",
+            description = "In place of the hour; the day is 24 times as long. Default: ${DEFAULT-VALUE}.")
+    private int windowSeconds = 3600;
+
+    @Option(
+            names = "--fill",
+            paramLabel = "SECONDS",
+            description = "Seconds of history to replay first. Default: the window; none for replay.")
+    private @Nullable Integer fill;
+
+    @Option(
+            names = "--faults",
+            paramLabel = "N",
+            description = "Single-node faults, in a live scenario. Default: 24 for faults and peak, otherwise none.")
+    private @Nullable Integer faults;
+
+    @Option(
+            names = "--protocol",
+            paramLabel = "NAME",
+            description = "native, http or mqtt. Default: mqtt for reconnect, otherwise native.")
+    private Settings.@Nullable Protocol protocol;
+
+    @Option(names = "--rows", paramLabel = "MODE", description = "changes (the default) or all.")
+    private Results.RowMode rows = Results.RowMode.CHANGES;
+
+    @Option(names = "--subscribers", paramLabel = "N", description = "For each task. Default: ${DEFAULT-VALUE}.")
+    private int subscribers = 1;
+
+    @Option(
+            names = "--connections",
+            paramLabel = "N",
+            description = "Nodes that a subscriber listens to at once. Default: 2 with faults, otherwise 1.")
+    private @Nullable Integer connections;
+
+    @Option(
+            names = "--check-homes",
+            paramLabel = "N",
+            description = "Check the rows of about this many homes. Default: all, up to 10 billion readings.")
+    private @Nullable Integer checkedHomes;
+
+    @Option(
+            names = "--nodes",
+            paramLabel = "URL",
+            split = ",",
+            description = "Use this running cluster instead of starting one. List every node.")
+    private @Nullable List<String> urls;
+
+    @Mixin
+    private CredentialOptions credentials = new CredentialOptions();
+
+    @Option(names = "--tls", description = "Start the nodes with TLS and tokens.")
+    private boolean tls;
+
+    @Option(names = "--node-count", paramLabel = "N", description = "Nodes to start. Default: ${DEFAULT-VALUE}.")
+    private int nodeCount = 3;
+
+    @Option(names = "--node-cores", paramLabel = "N", description = "Pin each node to this many cores of its own.")
+    private int nodeCores = 0;
+
+    @Option(names = "--port", paramLabel = "P", description = "The nodes' first port. Default: ${DEFAULT-VALUE}.")
+    private int port = 7600;
+
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            description = "Where to make the nodes' directory. Default: ${DEFAULT-VALUE}.")
+    private Path dir = Path.of(System.getProperty("java.io.tmpdir"));
+
+    @Option(names = "--tasks", paramLabel = "NAME", split = ",", description = "For examples. Default: every one.")
+    private @Nullable List<String> tasks;
+
+    @Option(
+            names = "--sizes",
+            paramLabel = "PLUGS",
+            split = ",",
+            defaultValue = "4000,100000",
+            description = "For examples, in place of --plugs. Default: ${DEFAULT-VALUE}.")
+    private List<Integer> sizes = List.of();
+
+    @Option(
+            names = "--limit-ms",
+            paramLabel = "MS",
+            description = "For peak: the worst result delay that passes. Default: ${DEFAULT-VALUE}, the ceiling.")
+    private int limitMs = 1000;
+
+    @Option(
+            names = "--senders",
+            paramLabel = "N",
+            description = "For overload. Default: 32 Java clients, 2000 over HTTP, or 12000 over MQTT.")
+    private @Nullable Integer senders;
+
+    @Option(names = "--outage", description = "For overload: let the stream wait for its backlog.")
+    private boolean outage;
+
+    @Option(names = "--keep", description = "Leave the nodes' files and logs.")
+    private boolean keep;
+
+    @Option(names = "--plot", paramLabel = "FILE", description = "For ramp: where to write its timeline as SVG.")
+    private @Nullable Path plot;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (plot != null && scenario != Scenario.RAMP) {
+            throw new IllegalArgumentException("only ramp draws a plot");
+        }
+        if (scenario == Scenario.EXAMPLES) {
+            return runExamples();
+        }
+        Report report = scenario == Scenario.PEAK ? findPeak() : run(settings(scenario));
+        if (scenario == Scenario.SKEW) {
+            report.addControl(run(settings(Scenario.SKEW_FIXED)));
+        }
+        if (plot != null) {
+            Files.writeString(plot, report.plot().orElseThrow());
+        }
+        System.out.println(report);
+        return report.right() ? 0 : 1;
+    }
+
+    private Report findPeak() throws IOException, InterruptedException {
+        return Peak.find(
+                fleet.plugs,
+                limitMs,
+                plugs -> {
+                    fleet.plugs = plugs;
+                    return run(settings(scenario));
+                },
+                Progress::logWithTime);
+    }
+
+    private int runExamples() throws IOException, InterruptedException {
+        if (urls != null) {
+            throw new IllegalArgumentException("examples starts a cluster of its own, and takes no --nodes");
+        }
+        List<Examples.Example> examples = tasks == null
+                ? Examples.all()
+                : tasks.stream().map(Examples::named).toList();
+        try (Site site = startCluster()) {
+            for (Examples.Example example : examples) {
+                for (int size : sizes) {
+                    fleet.plugs = size;
+                    System.out.println(ExampleBenchmark.run(example, settings(scenario), site));
+                }
+            }
+        }
+        return 0;
+    }
+
+    private Report run(Settings settings) throws IOException, InterruptedException {
+        try (Site site = urls != null ? Site.remote(credentials.api(urls), settings) : startCluster()) {
+            return scenario == Scenario.OVERLOAD
+                    ? Overload.run(settings, senders, outage, site, Progress::logWithTime)
+                    : Benchmark.run(settings, site, Progress::logWithTime);
+        }
+    }
+
+    private Site startCluster() throws IOException, InterruptedException {
+        return Site.local(ProcessCluster.suretyCommand(), dir, nodeCount, port, nodeCores, keep, tls);
+    }
+
+    private Settings settings(Scenario played) {
+        int faultCount = Objects.requireNonNullElse(faults, scenario.defaultFaults());
+        int timedSeconds = Objects.requireNonNullElse(seconds, scenario.defaultSeconds());
+        int fillSeconds = Objects.requireNonNullElse(fill, scenario == Scenario.REPLAY ? 0 : windowSeconds);
+        double readings = fleet.plugs * ((double) fillSeconds + timedSeconds);
+        int affordableHomes = (int) Math.ceil(fleet.homes() * Math.min(1, READINGS_CHECKED_IN_FULL / readings));
+        return new Settings(
+                played,
+                seed,
+                fleet.profile,
+                fleet.homes(),
+                fleet.plugs,
+                windowSeconds,
+                fillSeconds,
+                timedSeconds,
+                faultCount,
+                Objects.requireNonNullElse(
+                        protocol, scenario == Scenario.RECONNECT ? Settings.Protocol.MQTT : Settings.Protocol.NATIVE),
+                fleet.batchPlugs,
+                rows,
+                subscribers,
+                Objects.requireNonNullElse(connections, faultCount > 0 ? 2 : 1),
+                Objects.requireNonNullElse(checkedHomes, affordableHomes));
+    }
+}

@@ -1,0 +1,139 @@
+package io.surety.cli;
+
+import io.surety.bench.shard.Plan;
+import io.surety.bench.shard.ShardRecord;
+import io.surety.bench.shard.ShardRun;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "bench-shard",
+        sortOptions = false,
+        description = "Run one shard of a distributed benchmark. Only --shard and --out differ between the shards.")
+final class BenchShardCommand implements Callable<Integer> {
+    @Option(
+            names = "--nodes",
+            paramLabel = "URL",
+            split = ",",
+            required = true,
+            description = "Every node of the cluster, with any that will join.")
+    private List<String> urls = List.of();
+
+    @Option(names = "--shard", paramLabel = "I", required = true, description = "Which part of the fleet, from 0.")
+    private int shard = 0;
+
+    @Option(
+            names = "--shards",
+            paramLabel = "N",
+            required = true,
+            description = "How many parts there are, up to 1000.")
+    private int shards = 1;
+
+    @Option(
+            names = "--out",
+            paramLabel = "FILE",
+            required = true,
+            description = "Where to write the record for bench-merge.")
+    private Path out = Path.of("");
+
+    @Option(names = "--seed", paramLabel = "N", required = true, description = "The trace's seed.")
+    private long seed = 0;
+
+    @Option(
+            names = "--start",
+            paramLabel = "EPOCH_SECONDS",
+            required = true,
+            description = "When the live run starts. Allow 20 s or more, and time to send any history.")
+    private long start = 0;
+
+    @Mixin
+    private FleetOptions fleet = new FleetOptions();
+
+    @Option(names = "--partitions", paramLabel = "N", description = "Default: the cluster's own.")
+    private int partitions = 0;
+
+    @Option(
+            names = "--window",
+            paramLabel = "SECONDS",
+            description = "In place of the hour. Default: ${DEFAULT-VALUE}.")
+    private int windowSeconds = 30;
+
+    @Option(names = "--day", paramLabel = "SECONDS", description = "In place of the day. Default: two windows.")
+    private @Nullable Integer day;
+
+    @Option(
+            names = "--history",
+            paramLabel = "SECONDS",
+            description =
+                    "Send so many seconds from before the start, as fast as the cluster takes them. Default: none.")
+    private int historySeconds = 0;
+
+    @Option(
+            names = "--rise",
+            paramLabel = "SECONDS",
+            description = "The plugs come on over this long. Default: 30, or 0 with a history.")
+    private @Nullable Integer rise;
+
+    @Option(
+            names = "--fill",
+            paramLabel = "SECONDS",
+            description = "At the full rate before the timing. Default: the day, or 10 with a history.")
+    private @Nullable Integer fill;
+
+    @Option(names = "--seconds", paramLabel = "N", description = "Seconds to measure. Default: ${DEFAULT-VALUE}.")
+    private int seconds = 120;
+
+    @Option(
+            names = "--connections",
+            paramLabel = "N",
+            description = "Nodes that a subscriber listens to at once. Default: ${DEFAULT-VALUE}.")
+    private int connections = 1;
+
+    @Option(
+            names = "--check-every",
+            paramLabel = "N",
+            description = "Check the rows of one home in so many. Default: all homes.")
+    private int homeStep = 1;
+
+    @Mixin
+    private CredentialOptions credentials = new CredentialOptions();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (connections < 1) {
+            throw new IllegalArgumentException("--connections must be at least 1");
+        }
+        int daySeconds = Objects.requireNonNullElse(day, 2 * windowSeconds);
+        Plan plan = new Plan(
+                seed,
+                fleet.profile,
+                fleet.homes(),
+                fleet.plugs,
+                fleet.batchPlugs,
+                shards,
+                urls.size(),
+                partitions,
+                windowSeconds,
+                daySeconds,
+                start - historySeconds,
+                historySeconds,
+                Objects.requireNonNullElse(rise, historySeconds > 0 ? 0 : 30),
+                Objects.requireNonNullElse(fill, historySeconds > 0 ? 10 : daySeconds),
+                seconds,
+                homeStep);
+        // A path that cannot be written must fail before the run, and not after it.
+        Files.write(out, new byte[0]);
+        ShardRecord record = new ShardRun(plan, shard, credentials.api(urls), Progress::logWithTime).run(connections);
+        record.write(out);
+        record.outcome().problems().forEach(problem -> System.err.println("WRONG: " + problem));
+        return record.outcome().problems().isEmpty() ? 0 : 1;
+    }
+}

@@ -1,0 +1,198 @@
+package io.surety.cli;
+
+import io.surety.api.ClusterStatus;
+import io.surety.cli.http.Documents;
+import io.surety.cli.ingest.Destination;
+import io.surety.cli.ingest.Load;
+import io.surety.cli.ingest.Replay;
+import io.surety.cli.ingest.Report;
+import io.surety.cli.ingest.Source;
+import io.surety.cli.ingest.VerdictLog;
+import io.surety.client.ClientOptions;
+import io.surety.client.ClusterApi;
+import io.surety.client.StreamWriter;
+import io.surety.client.SuretyClient;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdict;
+import io.surety.server.text.Chunk;
+import io.surety.server.text.TextReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "ingest", description = "Load readings from CSV or JSON files. Exits with 3 if any row is refused.")
+final class IngestCommand implements Callable<Integer> {
+    private static final int SOME_REFUSED = 3;
+    private static final long SORT_MEMORY_BYTES = 64 << 20;
+    private static final int CHUNK_ROWS = 1 << 15;
+    // One batch at a time for each partition, so that the earlier line always wins an identity.
+    private static final ClientOptions IN_ORDER =
+            ClientOptions.DEFAULTS.withBatchesInFlight(1).withGiveUpAfter(Duration.ofMinutes(1));
+
+    @Parameters(index = "0", paramLabel = "STREAM", description = "The stream's name.")
+    String stream = "";
+
+    @Parameters(
+            index = "1..*",
+            paramLabel = "FILE",
+            description = "Files, gzipped or not. Default, or -: standard input.")
+    List<String> files = List.of("-");
+
+    @Mixin
+    FileLayout layout = new FileLayout();
+
+    @Option(
+            names = "--refused",
+            paramLabel = "FILE",
+            description = "Write the refused rows to this new CSV file, with their reasons.")
+    @Nullable
+    Path refusedFile;
+
+    @Option(
+            names = "--replay",
+            description = "Sort all the rows by time, and drive the stream's manual clock from them.")
+    boolean replay;
+
+    @Option(names = "--keep-open", description = "With --replay: leave the last windows open, for a later load.")
+    boolean keepOpen;
+
+    @Option(
+            names = "--max-gap-days",
+            paramLabel = "N",
+            description = "With --replay: the longest jump of the clock. Default: judged from the data.")
+    @Nullable
+    Integer maxGapDays;
+
+    @Mixin
+    NodeUrls cluster = new NodeUrls();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        List<Source> sources = files.stream().map(Source::new).toList();
+        checkArguments(sources);
+        ClusterApi api = cluster.wholeCluster();
+        ClusterStatus status = Documents.status(api);
+        try (SuretyClient client =
+                SuretyClient.connect(List.of(status.node().ingest()), IN_ORDER.withCredentials(api.credentials()))) {
+            StreamWriter writer = client.writer(stream);
+            Destination destination = Destination.of(writer, api, stream);
+            checkClock(status);
+            Long clockMs = replay ? manualClockMs(status) : null;
+            Report report = new Report(
+                    writer.schema(),
+                    sources.stream().map(Source::name).toList(),
+                    refusedFile == null ? null : Files.newBufferedWriter(refusedFile));
+            try (report;
+                    Load load = replay
+                            ? new Replay(
+                                    writer.schema(),
+                                    clockMs,
+                                    destination,
+                                    report,
+                                    verdictLog(status, writer),
+                                    replaySettings())
+                            : Load.direct(destination, report)) {
+                for (int file = 0; file < sources.size(); file++) {
+                    read(file, sources.get(file), load, writer.schema());
+                }
+                load.finish();
+            } finally {
+                System.out.print(report.summary());
+            }
+            if (!replay && report.count(Verdict.LATE) > 0) {
+                System.out.println("To load old readings, declare a stream with 'clock: manual' and use --replay.");
+            }
+            return report.refused() > 0 ? SOME_REFUSED : 0;
+        }
+    }
+
+    private void checkArguments(List<Source> sources) throws IOException {
+        for (Source source : sources) {
+            source.checkExists();
+            layout.toOptions(source, false);
+        }
+        if (refusedFile != null && Files.isRegularFile(refusedFile)) {
+            throw new IllegalArgumentException(refusedFile + " exists. Give --refused the name of a new file.");
+        }
+        if (maxGapDays != null && maxGapDays < 1) {
+            throw new IllegalArgumentException("--max-gap-days must be at least 1");
+        }
+    }
+
+    private void read(int file, Source source, Load load, StreamSchema schema)
+            throws IOException, InterruptedException {
+        TextReader.Format format = Objects.requireNonNullElse(layout.format, source.formatByName());
+        // A row from a pipe must not go late while it waits for others. The client merges the small sends.
+        int chunkRows = source.live() && !replay ? 1 : CHUNK_ROWS;
+        try (InputStream in = source.open()) {
+            TextReader reader = TextReader.open(format, in, schema, layout.toOptions(source, refusedFile != null));
+            for (Chunk chunk = reader.read(chunkRows); chunk.rows() > 0; chunk = reader.read(chunkRows)) {
+                load.add(file, chunk);
+            }
+        } catch (SuretyException e) {
+            throw new SuretyException(e.code(), source.name() + ": " + e.detail());
+        } catch (IOException e) {
+            throw new IOException(
+                    source.name() + ": " + Objects.requireNonNullElse(e.getMessage(), "it ends too soon"), e);
+        }
+    }
+
+    private Replay.Settings replaySettings() {
+        return new Replay.Settings(
+                maxGapDays == null ? null : Duration.ofDays(maxGapDays),
+                keepOpen,
+                Math.min(SORT_MEMORY_BYTES, Runtime.getRuntime().maxMemory() / 8),
+                directory("TMPDIR", System.getProperty("java.io.tmpdir")),
+                Instant.now(),
+                System.err::println);
+    }
+
+    /** A stream's id is never used again, so a later stream of this name starts with no log. */
+    private static VerdictLog verdictLog(ClusterStatus status, StreamWriter writer) {
+        Path state = directory("XDG_STATE_HOME", System.getProperty("user.home") + "/.local/state");
+        return new VerdictLog(
+                state.resolve("surety", "replays", status.cluster() + "-" + writer.streamId()), System.err::println);
+    }
+
+    private static Path directory(String variable, String byDefault) {
+        String named = System.getenv(variable);
+        return Path.of(named == null || named.isEmpty() ? byDefault : named);
+    }
+
+    private void checkClock(ClusterStatus status) {
+        if (!replay
+                && status.streams().stream()
+                        .anyMatch(each ->
+                                each.name().equals(stream) && each.clock().equals("manual") && each.now() == null)) {
+            throw new IllegalStateException(
+                    "the manual clock of " + stream + " has not started: add --replay to drive it from the data");
+        }
+    }
+
+    private @Nullable Long manualClockMs(ClusterStatus status) {
+        ClusterStatus.StreamStatus found = status.streams().stream()
+                .filter(each -> each.name().equals(stream))
+                .findFirst()
+                .orElseThrow(
+                        () -> SuretyException.unavailable("this node does not know the clock of " + stream + " yet"));
+        if (!found.clock().equals("manual")) {
+            throw new IllegalArgumentException(
+                    "--replay needs a stream with 'clock: manual', and " + stream + " has a wall clock");
+        }
+        BigDecimal now = found.now();
+        return now == null ? null : now.movePointRight(3).longValue();
+    }
+}

@@ -1,0 +1,153 @@
+package io.surety.cli;
+
+import io.surety.api.ClusterStatus;
+import io.surety.api.NodeAddress;
+import io.surety.cli.http.Documents;
+import io.surety.client.ClusterApi;
+import io.surety.client.Credentials;
+import io.surety.protocol.SuretyException;
+import io.surety.server.access.ClusterSecrets;
+import io.surety.server.access.Role;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "init",
+        description =
+                "Form nodes, each on its own machine, into a cluster. With --secrets, first make its certificates and tokens.")
+final class InitCommand implements Callable<Integer> {
+    private static final Duration POLL = Duration.ofMillis(500);
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+    private static final Duration PATIENCE_PER_NODE = Duration.ofMillis(100);
+    private static final int ASKED_AT_ONCE = 48;
+
+    /** The first packets to a machine may be slow. */
+    private static final int ATTEMPTS = 4;
+
+    @Parameters(arity = "1..*", paramLabel = "URL", description = "Every node's HTTP address.")
+    List<String> urls = List.of();
+
+    @Option(
+            names = "--secrets",
+            paramLabel = "DIR",
+            description =
+                    "Make what is missing of the secrets in DIR, then wait for the nodes to be started with them.")
+    @Nullable
+    Path secretsDirectory;
+
+    @Option(names = "--secrets-only", description = "Stop once the secrets are made, as for a node that joins later.")
+    boolean secretsOnly;
+
+    @Option(
+            names = "--shared-name",
+            paramLabel = "HOST",
+            split = ",",
+            description = "Also put this in every node's certificate, as for a load balancer. DIR remembers it.")
+    List<String> sharedNames = List.of();
+
+    @Option(
+            names = "--ca",
+            paramLabel = "FILE",
+            description = "Your own authority's certificate, if you give the nodes a server.pem from it.")
+    @Nullable
+    Path ownAuthority;
+
+    @Option(names = "--single-machine", description = "For tests: let nodes on one machine count as separate machines.")
+    boolean singleMachine;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        checkArguments();
+        Credentials credentials =
+                secretsDirectory == null ? Credentials.NONE : provide(new ClusterSecrets(secretsDirectory));
+        if (secretsOnly) {
+            return 0;
+        }
+        ClusterApi api = new ClusterApi(urls, credentials);
+        List<NodeAddress> nodes = urls.stream()
+                .gather(Gatherers.mapConcurrent(ASKED_AT_ONCE, url -> unformedNodeAt(api, url)))
+                .toList();
+        Documents.form(
+                api.withPatience(PATIENCE.plus(PATIENCE_PER_NODE.multipliedBy(nodes.size()))), nodes, singleMachine);
+        System.out.println("Formed a cluster of "
+                + String.join(", ", nodes.stream().map(NodeAddress::id).toList()) + ".");
+        return 0;
+    }
+
+    private void checkArguments() {
+        if (secretsOnly ? secretsDirectory == null : urls.size() < 3) {
+            throw new IllegalArgumentException(
+                    secretsOnly ? "--secrets-only needs --secrets" : "a cluster needs at least 3 nodes");
+        }
+        if (secretsDirectory == null && (!sharedNames.isEmpty() || ownAuthority != null)) {
+            throw new IllegalArgumentException("--shared-name and --ca need --secrets");
+        }
+        for (String url : urls) {
+            if (secretsDirectory == null && url.startsWith("https:")) {
+                throw new IllegalArgumentException(url + " needs --secrets DIR");
+            }
+            if (secretsDirectory != null
+                    && (!url.matches("https://[^/@]+:\\d+/?") || URI.create(url).getHost() == null)) {
+                throw new IllegalArgumentException(
+                        "with --secrets, a node's URL looks like https://10.0.0.1:7400, not " + url);
+            }
+        }
+    }
+
+    private Credentials provide(ClusterSecrets secrets) throws IOException {
+        for (String name : sharedNames) {
+            secrets.share(name);
+        }
+        for (String url : urls) {
+            String host = URI.create(url).getHost().replaceAll("[\\[\\]]", "");
+            System.out.println(
+                    "The node at " + host + " needs a copy of " + secrets.provide(host) + " as its --secrets.");
+        }
+        Path authority = ownAuthority == null ? secrets.authorityFile() : ownAuthority;
+        System.out.println(
+                "Clients need " + authority + " and one of the .token files in " + secrets.directory() + ".");
+        return Credentials.read(authority, secrets.tokenFile(Role.ADMIN));
+    }
+
+    private NodeAddress unformedNodeAt(ClusterApi api, String url) {
+        try {
+            ClusterStatus status = awaitStatus(api.at(List.of(url)));
+            if (status.cluster() != null) {
+                throw new IllegalStateException(url + " already belongs to cluster " + status.cluster());
+            }
+            return status.node();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("interrupted", e);
+        }
+    }
+
+    /** Nodes with secrets cannot have been started before those were made, so they are waited for. */
+    private ClusterStatus awaitStatus(ClusterApi node) throws InterruptedException {
+        String shown = "";
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return Documents.status(node);
+            } catch (SuretyException e) {
+                if ((secretsDirectory == null && attempt == ATTEMPTS)
+                        || !e.code().retryable()) {
+                    throw e;
+                }
+                if (secretsDirectory != null && !e.detail().equals(shown)) {
+                    shown = e.detail();
+                    System.out.println("Waiting: " + shown);
+                }
+            }
+            Thread.sleep(POLL);
+        }
+    }
+}

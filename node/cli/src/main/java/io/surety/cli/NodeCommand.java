@@ -1,0 +1,138 @@
+package io.surety.cli;
+
+import io.surety.api.Gateway;
+import io.surety.api.NodeAddress;
+import io.surety.api.NodeSettings;
+import io.surety.cli.local.NodePorts;
+import io.surety.cluster.Node;
+import io.surety.platform.host.HostPlatform;
+import io.surety.platform.host.MarkingPacer;
+import io.surety.server.Server;
+import io.surety.server.access.Access;
+import io.surety.server.access.NodeSecrets;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "node", description = "Run one node. It waits for `surety init` unless it already has a cluster.")
+final class NodeCommand implements Callable<Integer> {
+    @Option(names = "--id", required = true, paramLabel = "ID", description = "This node's name, for good.")
+    String id = "";
+
+    @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Its data directory.")
+    Path directory = Path.of("");
+
+    @Option(
+            names = "--port",
+            paramLabel = "P",
+            description =
+                    "HTTP is on P, binary ingest on P+1, peers on P+2 and MQTT on P+3. Default: ${DEFAULT-VALUE}.")
+    int port = NodePorts.DEFAULT;
+
+    @Option(
+            names = "--listen",
+            paramLabel = "HOST",
+            description = "The address to listen on. Default: ${DEFAULT-VALUE}.")
+    String listenHost = NodePorts.LOOPBACK;
+
+    @Option(names = "--advertise", paramLabel = "HOST", description = "How others reach it, if not as --listen.")
+    @Nullable
+    String advertisedHost;
+
+    @Option(
+            names = "--seeds",
+            paramLabel = "HOST:PORT",
+            split = ",",
+            description = "Other nodes' peer addresses, from which a node with an empty disk learns of its cluster.")
+    List<String> seeds = List.of();
+
+    @Option(
+            names = "--secrets",
+            paramLabel = "DIR",
+            description = "Its certificate and keys, from `surety init --secrets`. Turns on TLS and tokens.")
+    @Nullable
+    Path secretsDirectory;
+
+    @Option(names = "--insecure", description = "Listen beyond loopback with no TLS and no tokens.")
+    boolean insecure;
+
+    @Option(
+            names = "--zone",
+            paramLabel = "NAME",
+            description = "What it may fail together with, such as a rack. Replicas are spread over zones.")
+    String zone = "";
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        InetAddress listenAddress = InetAddress.getByName(listenHost);
+        requireSound(listenAddress);
+        NodeSecrets secrets = secretsDirectory == null ? null : NodeSecrets.read(secretsDirectory);
+        NodePorts ports = new NodePorts(port);
+        MarkingPacer.start();
+
+        NodeAddress address = ports.address(id, advertisedHost == null ? listenHost : advertisedHost, secrets != null)
+                .inZone(zone);
+        HostPlatform platform = new HostPlatform(
+                directory,
+                new InetSocketAddress(listenAddress, ports.peer()),
+                secrets == null ? null : secrets.peers());
+        Server.start(
+                start(platform, new NodeSettings(address, seeds)),
+                secrets == null ? Access.OPEN : secrets.clients(),
+                listenHost,
+                ports.http(),
+                ports.ingest(),
+                ports.mqtt());
+
+        LoggerFactory.getLogger(NodeCommand.class)
+                .info("Node {} is at {}, with data in {}", id, address.url(), directory);
+        // A node has no orderly way to stop: every stop is a crash, so recovery is the one path and is always tested.
+        Thread.currentThread().join();
+        return 0;
+    }
+
+    private void requireSound(InetAddress listenAddress) {
+        if (!id.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,62}")) {
+            throw new IllegalArgumentException("--id takes up to 63 letters, digits, dots, dashes and underscores");
+        }
+        if (!zone.matches("[A-Za-z0-9._-]{0,63}")) {
+            throw new IllegalArgumentException("--zone takes up to 63 letters, digits, dots, dashes and underscores");
+        }
+        if (listenAddress.isAnyLocalAddress() && advertisedHost == null) {
+            throw new IllegalArgumentException("--listen " + listenHost + " needs --advertise, to tell others where");
+        }
+        if (insecure && secretsDirectory != null) {
+            throw new IllegalArgumentException("give --secrets or --insecure, not both");
+        }
+
+        if (!listenAddress.isLoopbackAddress() && secretsDirectory == null && !insecure) {
+            throw new IllegalArgumentException(
+                    "anyone who can reach " + listenHost
+                            + " could read and delete everything. Give --secrets, which `surety init --secrets` makes, or else --insecure.");
+        }
+        for (String seed : seeds) {
+            if (!seed.matches("[^/]+:\\d{1,5}")) {
+                throw new IllegalArgumentException("a seed is a peer address such as 10.0.0.1:7402, not " + seed);
+            }
+        }
+    }
+
+    /** On the main loop, so that none of its tasks can run before the node is whole. */
+    private static Gateway start(HostPlatform platform, NodeSettings settings) {
+        try {
+            return CompletableFuture.supplyAsync(() -> Node.start(platform, settings), platform.mainLoop())
+                    .join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+}

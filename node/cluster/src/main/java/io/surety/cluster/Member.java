@@ -1,0 +1,196 @@
+package io.surety.cluster;
+
+import io.surety.api.ClusterStatus;
+import io.surety.api.NodeAddress;
+import io.surety.api.NodeSettings;
+import io.surety.api.Refusals;
+import io.surety.api.StreamsView;
+import io.surety.cluster.gateway.ClientRequests;
+import io.surety.cluster.gateway.StatusReport;
+import io.surety.cluster.hosting.ReplicaHealth;
+import io.surety.cluster.hosting.Replicas;
+import io.surety.control.ControlCalls;
+import io.surety.control.ControlReplica;
+import io.surety.control.ControlView;
+import io.surety.control.NodeReport;
+import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.StreamEntry;
+import io.surety.control.history.Witness;
+import io.surety.dataflow.Hosting;
+import io.surety.dataflow.feed.FeedStore;
+import io.surety.dataflow.load.BackgroundPace;
+import io.surety.dataflow.load.Scheduler;
+import io.surety.mesh.Async;
+import io.surety.mesh.Formation;
+import io.surety.mesh.Links;
+import io.surety.mesh.Messenger;
+import io.surety.platform.Loop;
+import io.surety.platform.Platform;
+import io.surety.protocol.SuretyException;
+import io.surety.stages.root.Roots;
+import io.surety.stages.shared.FanIn;
+import io.surety.stages.shared.NodeServices;
+import io.surety.stages.shared.PartitionHeap;
+import io.surety.stages.tree.CombiningTree;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The parts of a node that exist once it knows its cluster. Used on the main loop. */
+final class Member {
+    /** For about this long after its start, the just-in-time compiler takes one of a node's cores. */
+    private static final long COMPILING_MS = 25_000;
+
+    private static final long WARM_UP_POLL_MS = 250;
+
+    private final Formation formation;
+    private final NodeAddress address;
+    private final NodeServices services;
+    private final Replicas replicas;
+    private final ClientRequests requests;
+    private @Nullable ControlReplica controlReplica;
+    private long standbyVersion = -1;
+    private boolean sweptDisk;
+
+    Member(Platform platform, Messenger messenger, Formation formation, NodeSettings settings, Refusals refusals) {
+        this.formation = formation;
+        this.address = messenger.self();
+        Links links = Links.open(platform, messenger, formation, settings);
+        ControlView control = new ControlView(links, formation);
+        BackgroundPace pace =
+                new BackgroundPace(platform.clock(), platform.cpu().cores());
+        FeedStore feeds = new FeedStore(links, control, settings.fileSizes().feeds(), pace);
+        FanIn fanIn = new FanIn(links, control, feeds.reader(), new CombiningTree(settings.fanIn()));
+        this.services = new NodeServices(
+                links,
+                control,
+                feeds,
+                fanIn,
+                new PartitionHeap(links, control),
+                new Hosting(platform, new Scheduler(platform, pace)),
+                new ConcurrentHashMap<>());
+        this.replicas = new Replicas(services);
+        this.requests = new ClientRequests(services);
+        Witness witness =
+                new Witness(links, refusals, () -> formation.identity().nodes());
+        links.rpc().serve(NodeReport.ASK, ceilingNear -> {
+            pace.setCeilingNear(ceilingNear);
+            return NodeReport.make(
+                    platform.mainLoop(), witness.report(), replicas.health().load(controlReplica), feeds);
+        });
+        control.onChange(() -> refusals.setStreams(
+                control.map().streams().stream().collect(Collectors.toMap(StreamEntry::id, StreamEntry::name))));
+        control.onChange(this::followController);
+
+        links.consensus().onWanted(this::answerFor);
+        placeControlReplica();
+        control.start(address);
+        links.consensus().setWarm(false);
+        platform.mainLoop().schedule(COMPILING_MS, this::warmUp);
+    }
+
+    /** Refuses unless this node may save and serve. */
+    ClientRequests requests() {
+        services.links().peers().requireMajority();
+        String obstacle = services.control().waitingFor();
+        if (obstacle != null) {
+            throw SuretyException.unavailable("node " + address.id() + " is " + obstacle);
+        }
+        return requests;
+    }
+
+    /** Refuses as {@link #requests} does. */
+    NodeServices servingWith() {
+        var _ = requests();
+        return services;
+    }
+
+    /** Safe on any thread. */
+    StreamsView streams() {
+        return requests.streams();
+    }
+
+    ControlView control() {
+        return services.control();
+    }
+
+    CompletableFuture<ClusterStatus> status() {
+        return StatusReport.of(services, address, formation.identity(), waitingFor());
+    }
+
+    /** A node that is loading its windows has no core to spare, so it takes the lead back only afterwards. */
+    private void warmUp() {
+        Loop loop = services.links().platform().mainLoop();
+        loop.when(waitingFor(), reasons -> {
+            if (reasons.isEmpty()) {
+                services.links().consensus().setWarm(true);
+            } else {
+                loop.schedule(WARM_UP_POLL_MS, this::warmUp);
+            }
+        });
+    }
+
+    private CompletableFuture<List<String>> waitingFor() {
+        Loop loop = services.links().platform().mainLoop();
+        List<CompletableFuture<List<String>>> parts = new ArrayList<>();
+        parts.add(CompletableFuture.completedFuture(
+                Stream.ofNullable(services.control().waitingFor()).toList()));
+        ControlReplica replica = controlReplica;
+        if (replica != null && !services.control().map().control().inTransitAt(address.id())) {
+            parts.add(ReplicaHealth.ask(loop, "the control group", replica.loop(), replica::waitingFor));
+        }
+        parts.addAll(replicas.health().waitingFor());
+        return Async.all(loop, parts)
+                .thenApply(all -> all.stream().flatMap(List::stream).distinct().toList());
+    }
+
+    private void followController() {
+        ControlState state = services.control().state();
+        placeControlReplica();
+        replicas.update(state);
+        if (state.map().version() != standbyVersion) {
+            standbyVersion = state.map().version();
+            services.links().peers().setStandby(state.map().partnersOf(address.id()));
+        }
+        if (!sweptDisk) {
+            // What was deleted, or moved away, while this node was down.
+            sweptDisk = true;
+            services.links().consensus().deleteUnopened();
+            services.links()
+                    .platform()
+                    .decisionLoop()
+                    .execute(() -> services.feeds()
+                            .deleteAllBut(services.control().map().feeds().stream()
+                                    .filter(feed -> services.control()
+                                            .map()
+                                            .hostsOf(feed)
+                                            .contains(address.id()))
+                                    .toList()));
+        }
+    }
+
+    /** An old disk may not know that this node holds the control group, which cannot say so until it hears from it. */
+    private void answerFor(String group) {
+        if (group.equals(ControlCalls.GROUP) && !services.control().joined()) {
+            placeControlReplica(true);
+        }
+    }
+
+    private void placeControlReplica() {
+        placeControlReplica(services.control().controllers().contains(address.id()));
+    }
+
+    private void placeControlReplica(boolean wanted) {
+        if (wanted && controlReplica == null) {
+            controlReplica = new ControlReplica(
+                    services.links(), formation.identity(), services.feeds(), replica -> new Roots(services, replica));
+        } else if (!wanted && controlReplica != null) {
+            controlReplica.delete();
+            controlReplica = null;
+        }
+    }
+}

@@ -1,0 +1,176 @@
+package io.surety.cluster;
+
+import io.surety.api.Applied;
+import io.surety.api.ClusterStatus;
+import io.surety.api.Gateway;
+import io.surety.api.KeptBatches;
+import io.surety.api.NodeAddress;
+import io.surety.api.NodeSettings;
+import io.surety.api.RecordReport;
+import io.surety.api.Refusals;
+import io.surety.api.ResultQuery;
+import io.surety.api.StreamsView;
+import io.surety.api.Subscription;
+import io.surety.cluster.gateway.ClientRequests;
+import io.surety.cluster.gateway.StatusReport;
+import io.surety.cluster.kept.KeptRequests;
+import io.surety.mesh.Async;
+import io.surety.mesh.Formation;
+import io.surety.mesh.Messenger;
+import io.surety.platform.HeapBudget;
+import io.surety.platform.Loop;
+import io.surety.platform.Platform;
+import io.surety.platform.Timings;
+import io.surety.protocol.StreamRoute;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.keys.Answer;
+import io.surety.query.manifest.Manifest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One node of a cluster, as its servers see it. */
+public final class Node implements Gateway {
+    private final Platform platform;
+    private final Loop loop;
+    private final Messenger messenger;
+    private final Formation formation;
+    private final NodeSettings settings;
+    private final Refusals refusals = new Refusals();
+    private volatile @Nullable Member member;
+
+    private Node(Platform platform, NodeSettings settings) {
+        Timings.check();
+        this.platform = platform;
+        this.loop = platform.mainLoop();
+        this.messenger = new Messenger(platform, settings.address());
+        this.formation = new Formation(platform, messenger, settings.seeds());
+        this.settings = settings;
+    }
+
+    /** Starts a node on a platform. It runs until the platform stops; stopping is always a crash. */
+    public static Gateway start(Platform platform, NodeSettings settings) {
+        Node node = new Node(platform, settings);
+        node.formation.onChange(_ -> node.becomeMember());
+        node.loop.execute(node.formation::start);
+        return node;
+    }
+
+    @Override
+    public CompletableFuture<Void> form(List<NodeAddress> nodes, boolean singleMachine) {
+        return done(Async.call(loop, () -> formation.form(nodes, singleMachine)));
+    }
+
+    @Override
+    public CompletableFuture<Void> removeNode(String id) {
+        return done(Async.call(loop, () -> member().control().removeNode(id)));
+    }
+
+    @Override
+    public CompletableFuture<Void> drainNode(String id, boolean drain) {
+        return done(serve(requests -> requests.drainNode(id, drain)));
+    }
+
+    @Override
+    public CompletableFuture<Manifest> manifest() {
+        return serve(ClientRequests::manifest);
+    }
+
+    @Override
+    public CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun) {
+        return serve(requests -> requests.apply(manifest, dryRun));
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteTask(String name) {
+        return done(serve(requests -> requests.deleteTask(name)));
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteStream(String name) {
+        return done(serve(requests -> requests.deleteStream(name)));
+    }
+
+    @Override
+    public CompletableFuture<Void> advanceClock(String stream, long nowMs) {
+        return done(serve(requests -> requests.advanceClock(stream, nowMs)));
+    }
+
+    @Override
+    public StreamsView streams() {
+        Member known = member;
+        return known == null ? StreamsView.NONE : known.streams();
+    }
+
+    @Override
+    public CompletableFuture<Void> updateStreams() {
+        return done(serve(_ -> member().control().current()));
+    }
+
+    @Override
+    public KeptBatches kept() {
+        return new KeptRequests(loop, () -> member().servingWith());
+    }
+
+    @Override
+    public CompletableFuture<StreamRoute> route(String stream) {
+        return serve(requests -> requests.route(stream));
+    }
+
+    @Override
+    public CompletableFuture<Answer> submit(long streamId, int partition, byte[] batch) {
+        return serve(requests -> requests.ingest(streamId, partition, batch));
+    }
+
+    @Override
+    public CompletableFuture<Subscription> subscribe(String task, ResultQuery query) {
+        return serve(requests -> requests.subscribe(task, query));
+    }
+
+    @Override
+    public HeapBudget heap() {
+        return platform.heap();
+    }
+
+    @Override
+    public Refusals refusals() {
+        return refusals;
+    }
+
+    @Override
+    public CompletableFuture<RecordReport> record(long firstMs, long lastMs) {
+        return serve(requests -> requests.record(firstMs, lastMs));
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> status() {
+        return Async.call(
+                loop,
+                () -> member == null
+                        ? CompletableFuture.completedFuture(StatusReport.unformed(
+                                messenger.self(), platform.disk().freeBytes()))
+                        : member.status());
+    }
+
+    private void becomeMember() {
+        if (member == null) {
+            member = new Member(platform, messenger, formation, settings, refusals);
+        }
+    }
+
+    private Member member() {
+        if (member == null) {
+            throw SuretyException.unavailable("this node belongs to no cluster yet");
+        }
+        return member;
+    }
+
+    private <T> CompletableFuture<T> serve(Function<ClientRequests, CompletableFuture<T>> request) {
+        return Async.call(loop, () -> request.apply(member().requests()));
+    }
+
+    private static CompletableFuture<Void> done(CompletableFuture<?> future) {
+        return future.thenAccept(_ -> {});
+    }
+}

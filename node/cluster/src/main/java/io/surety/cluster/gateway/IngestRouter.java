@@ -1,0 +1,232 @@
+package io.surety.cluster.gateway;
+
+import io.surety.api.StreamsView;
+import io.surety.control.ControlView;
+import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.PartitionEntry;
+import io.surety.control.catalog.StreamEntry;
+import io.surety.ingest.Receipt;
+import io.surety.mesh.Async;
+import io.surety.mesh.ClusterClock;
+import io.surety.mesh.Links;
+import io.surety.platform.Loop;
+import io.surety.platform.Timings;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.Routing;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdict;
+import io.surety.protocol.Verdicts;
+import io.surety.protocol.bytes.MalformedBytesException;
+import io.surety.protocol.keys.Answer;
+import io.surety.protocol.keys.NumberedBatch;
+import io.surety.stages.shared.PartitionCalls;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Takes each reading of a batch to the partition that owns its key and slide. Nearly always that is the one addressed,
+ * and the batch passes through unread. Around a split it is decoded and shared out. Called on the main loop.
+ */
+final class IngestRouter {
+
+    /** For a second's rounding, and clocks that differ. */
+    private static final long CLOCK_SLACK_MS = 2_000;
+
+    /** Large batches are retried less often, or carrying them would starve the election that they wait for. */
+    private static final int RETRY_BYTES_A_MS = 4000;
+
+    private final Links links;
+    private final ControlView control;
+    private final Stalls stalls;
+
+    IngestRouter(Links links, ControlView control) {
+        this.links = links;
+        this.control = control;
+        this.stalls = new Stalls(links, control);
+    }
+
+    CompletableFuture<Answer> ingest(StreamEntry stream, int number, byte[] batch) {
+        Stalls.Moment beforeStall = stalls.beforeRecent();
+        long clockMs = clockMs(stream, beforeStall == null ? stalls.now() : beforeStall);
+        Delivery delivery = new Delivery(stream, links.platform().workerLoop(number), beforeStall != null);
+        PartitionEntry addressed = stream.partition(number)
+                .filter(partition -> ownsAllOpenSlides(stream, partition, clockMs))
+                .orElse(null);
+        CompletableFuture<Receipt> receipt = addressed != null
+                ? delivery.send(addressed, batch, clockMs)
+                : Async.call(delivery.loop, () -> delivery.shareOut(delivery.decode(batch), clockMs));
+        CompletableFuture<Answer> verdicts = receipt.thenCompose(first -> delivery.settle(
+                        first, () -> delivery.decode(Objects.requireNonNullElse(first.withKeys(), batch)))
+                .thenApply(all -> new Answer(all, first.keyIds())));
+        // Checked last, since a slow disk or worker can hold a batch for longer than a lease.
+        return verdicts.thenCompose(answer -> control.current().thenApply(state -> {
+            var _ = find(state, stream.id());
+            return answer;
+        }));
+    }
+
+    /** Safe on any loop. */
+    StreamsView streams() {
+        return stalls.streams();
+    }
+
+    private static StreamEntry find(ControlState state, long streamId) {
+        return state.map().stream(streamId)
+                .orElseThrow(() -> new SuretyException(ErrorCode.NOT_FOUND, "the stream was deleted"));
+    }
+
+    /** Only a guess at what saves work, since a partition hands back any row that is not its own. */
+    private static boolean ownsAllOpenSlides(StreamEntry stream, PartitionEntry partition, long clockMs) {
+        return partition.current() && partition.after() <= stream.schema().closedThrough(clockMs);
+    }
+
+    private static long clockMs(StreamEntry stream, Stalls.Moment moment) {
+        ControlState state = moment.state();
+        long clockMs = state.clockMs(state.map().stream(stream.id()).orElse(stream), moment.clusterTimeMs());
+        if (clockMs == ClusterClock.UNKNOWN) {
+            throw SuretyException.unavailable("this node does not know the time of " + stream.name() + " yet");
+        }
+        return clockMs;
+    }
+
+    private long nowMs() {
+        return links.platform().clock().monotonicMs();
+    }
+
+    /**
+     * One client's batch on its way, in rounds. A round begins only when every attempt of the last is answered, so the
+     * sender is still waiting. It saves no row that is in the future by the clock at its beginning.
+     */
+    private final class Delivery {
+        private final StreamEntry stream;
+        private final Loop loop;
+        private final long deadlineMs = nowMs() + Timings.REQUEST_PATIENCE_MS;
+
+        /** Its sender may have given up, so it gets no second round, which would judge by a later clock. */
+        private final boolean heldUp;
+
+        Delivery(StreamEntry stream, Loop loop, boolean heldUp) {
+            this.stream = stream;
+            this.loop = loop;
+            this.heldUp = heldUp;
+        }
+
+        CompletableFuture<Receipt> send(PartitionEntry partition, byte[] batch, long clockMs) {
+            return links.leaders()
+                    .call(
+                            stream.groupOf(partition.number()),
+                            partition.placement().replicas(),
+                            deadlineMs - nowMs(),
+                            batch.length / RETRY_BYTES_A_MS,
+                            PartitionCalls.INGEST,
+                            new PartitionCalls.Send(clockMs, batch))
+                    .thenApply(reply -> {
+                        Receipt receipt = reply.value();
+                        Verdicts verdicts = receipt.verdicts();
+                        // The sender knows of one attempt only. A lost one may have saved the duplicates, and might
+                        // yet save what is in the future or was handed back.
+                        if (reply.resent()
+                                && (verdicts.count(Verdict.DUPLICATE) + verdicts.count(Verdict.FUTURE) > 0
+                                        || !receipt.elsewhere().isEmpty()
+                                        || mayHaveForgotten(verdicts, clockMs))) {
+                            throw SuretyException.unavailable("the partition changed leader");
+                        }
+                        return receipt;
+                    });
+        }
+
+        /** Whether a row that was saved in this round could be past the stream's memory already. */
+        private boolean mayHaveForgotten(Verdicts verdicts, long roundBeganMs) {
+            return verdicts.runs().stream().anyMatch(Verdicts.Run::forgotten)
+                    && clockMs(stream, stalls.now()) - roundBeganMs + CLOCK_SLACK_MS
+                            >= stream.schema().rememberMs();
+        }
+
+        CompletableFuture<Receipt> shareOut(ReadingBatch batch, long clockMs) {
+            StreamEntry latest = find(control.state(), stream.id());
+            List<ReadingBatch.Part> parts = split(latest, batch);
+            List<CompletableFuture<Receipt>> answers = parts.stream()
+                    .map(part -> send(
+                            latest.partition(part.partition()).orElseThrow(),
+                            part.readings().encode(),
+                            clockMs))
+                    .toList();
+            // Other parts may still be running, which a reply of overload would deny.
+            return Async.recover(loop, Async.all(loop, answers), refusal -> Async.unavailable(refusal.detail()))
+                    .thenApply(all -> {
+                        Receipt.Builder whole = new Receipt.Builder(batch.size());
+                        IntStream.range(0, parts.size())
+                                .forEach(index -> whole.scatter(
+                                        all.get(index), parts.get(index).sourceRows()));
+                        return whole.build();
+                    });
+        }
+
+        /** Gets verdicts for the rows that were handed back. */
+        CompletableFuture<Verdicts> settle(Receipt receipt, Supplier<ReadingBatch> batch) {
+            if (receipt.elsewhere().isEmpty()) {
+                return CompletableFuture.completedFuture(receipt.verdicts());
+            }
+            int[] rows =
+                    receipt.elsewhere().stream().mapToInt(Integer::intValue).toArray();
+            // Either this node or the partition has yet to hear of a fence, or this node of the time.
+            return Async.then(
+                            loop,
+                            Async.delay(loop, Timings.RETRY_AT_LEADER_MS),
+                            _ -> nextRound(batch.get().select(rows)))
+                    .thenApply(rest -> {
+                        Verdicts.Builder verdicts = new Verdicts.Builder();
+                        receipt.verdicts()
+                                .runs()
+                                .forEach(run -> verdicts.add(run.first(), run.last(), run.verdict(), run.detail()));
+                        return verdicts.scatter(rest, rows)
+                                .build(receipt.verdicts().rows());
+                    });
+        }
+
+        private CompletableFuture<Verdicts> nextRound(ReadingBatch batch) {
+            long clockMs = clockMs(stream, stalls.now());
+            return heldUp || nowMs() > deadlineMs
+                    ? Async.unavailable("a partition of " + stream.name() + " is being split, or the batch was held up")
+                    : shareOut(batch, clockMs).thenCompose(receipt -> settle(receipt, () -> batch));
+        }
+
+        ReadingBatch decode(byte[] batch) {
+            try {
+                return NumberedBatch.decode(batch).requireKeys(stream.schema());
+            } catch (MalformedBytesException malformed) {
+                throw new SuretyException(ErrorCode.BAD_REQUEST, "the batch is malformed: " + malformed.getMessage());
+            }
+        }
+    }
+
+    /** A row goes to the current partition of its key, or to the ancestor that owns its slide, while that exists. */
+    private static List<ReadingBatch.Part> split(StreamEntry stream, ReadingBatch batch) {
+        List<PartitionEntry> all = stream.partitions();
+        List<Integer> numbers = all.stream().map(PartitionEntry::number).toList();
+        List<PartitionEntry> current = stream.currentPartitions();
+        Routing routing = new Routing(current.stream().map(PartitionEntry::keys).toList());
+        int[] indexOfRange = current.stream()
+                .mapToInt(partition -> Collections.binarySearch(numbers, partition.number()))
+                .toArray();
+        int[] indexOfParent = all.stream()
+                .mapToInt(partition -> partition.parent() == null
+                        ? -1
+                        : Collections.binarySearch(numbers, partition.parent().number()))
+                .toArray();
+        long[] timesMs = batch.longs(stream.schema().timeColumn());
+        return batch.split(numbers, row -> {
+            int index = indexOfRange[routing.rangeOf(batch.hashOf(row))];
+            while (StreamSchema.slideOf(timesMs[row]) <= all.get(index).after() && indexOfParent[index] >= 0) {
+                index = indexOfParent[index];
+            }
+            return index;
+        });
+    }
+}

@@ -1,0 +1,143 @@
+package io.surety.cluster.hosting;
+
+import io.surety.cluster.kept.KeptHost;
+import io.surety.control.catalog.ClusterMap;
+import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.CountsEntry;
+import io.surety.control.catalog.KeptEntry;
+import io.surety.control.catalog.PartitionEntry;
+import io.surety.control.catalog.Placement;
+import io.surety.control.catalog.StreamEntry;
+import io.surety.control.catalog.StreamGraph;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.dataflow.load.PartLoop;
+import io.surety.dataflow.load.Scheduler;
+import io.surety.stages.combine.Combiners;
+import io.surety.stages.partition.PartitionHost;
+import io.surety.stages.range.RangeHost;
+import io.surety.stages.results.Gathers;
+import io.surety.stages.shared.Hosted;
+import io.surety.stages.shared.NodeServices;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Starts and deletes this node's replicas as the controller places them. Used on the main loop. */
+public final class Replicas {
+    private final NodeServices services;
+    private final Map<String, Hosted> hosted = new TreeMap<>();
+    private final Set<String> inTransit = new HashSet<>();
+    private final Scheduler scheduler;
+    private final Combiners combiners;
+    private final Gathers gathers;
+    private final ReplicaHealth health;
+    private final CloseTimer closes;
+    private Map<Long, StreamGraph> graphs = Map.of();
+    private long placedVersion = -1;
+    private boolean knowsOfKept;
+
+    public Replicas(NodeServices services) {
+        this.services = services;
+        this.scheduler = services.hosting().scheduler();
+        this.combiners = new Combiners(services);
+        this.gathers = new Gathers(services);
+        this.health = new ReplicaHealth(services, scheduler, hosted, inTransit);
+        this.closes = new CloseTimer(services.links(), services.pace());
+        new ReplicaCalls(scheduler, hosted).serve(services.links().rpc());
+    }
+
+    public void update(ControlState state) {
+        if (state.map().version() != placedVersion) {
+            placedVersion = state.map().version();
+            graphs = state.map().graphs();
+            place(state.map());
+            combiners.follow(graphs);
+            closes.follow(state.map());
+        }
+        Map<Long, StreamGraph> current = graphs;
+        hosted.values().forEach(host -> host.loop().execute(() -> host.update(state, current)));
+        gathers.update(state, current);
+    }
+
+    public ReplicaHealth health() {
+        return health;
+    }
+
+    private void place(ClusterMap map) {
+        Set<String> unwanted = new TreeSet<>(hosted.keySet());
+        inTransit.clear();
+        for (StreamEntry stream : map.startedStreams()) {
+            for (PartitionEntry partition : stream.partitions()) {
+                FeedId blocks = FeedId.blocks(stream.id(), partition.number());
+                // A replica that this run has deleted has forgotten its votes, like one that restarted.
+                boolean brandNew = services.control()
+                                .newToThisRun(Math.max(
+                                        partition.version(),
+                                        Objects.requireNonNull(stream.start()).version()))
+                        && !scheduler.hasHosted(blocks.toString());
+                host(
+                        blocks,
+                        partition.placement(),
+                        unwanted,
+                        loop -> new PartitionHost(services, loop, stream, partition, brandNew));
+            }
+            for (CountsEntry counts : stream.counts()) {
+                for (int index = 0; index < counts.ranges().size(); index++) {
+                    int range = index;
+                    host(
+                            FeedId.counts(counts.id(), range),
+                            counts.ranges().get(range).placement(),
+                            unwanted,
+                            loop -> new RangeHost(services, loop, stream, counts, range));
+                }
+            }
+        }
+        placeKept(map.kept(), unwanted);
+        for (String name : unwanted) {
+            Hosted host = Objects.requireNonNull(hosted.remove(name));
+            if (host instanceof PartitionHost partition) {
+                partition.leaveGroup();
+            } else if (host instanceof KeptHost kept) {
+                kept.leaveGroup();
+            }
+            host.loop().execute(host::delete);
+        }
+    }
+
+    private void placeKept(@Nullable KeptEntry kept, Set<String> unwanted) {
+        if (kept == null) {
+            return;
+        }
+        String self = services.links().self();
+        if (kept.placement().inTransitAt(self)) {
+            inTransit.add(KeptEntry.NAME);
+        }
+        boolean wanted = kept.placement().hosts().contains(self);
+        if (wanted && !unwanted.remove(KeptEntry.NAME)) {
+            boolean brandNew = !knowsOfKept && services.control().newToThisRun(kept.version());
+            hosted.put(KeptEntry.NAME, new KeptHost(services, kept, brandNew));
+        } else if (!wanted && !knowsOfKept) {
+            KeptHost.deleteLeftovers(services.links().platform());
+        }
+        knowsOfKept = true;
+    }
+
+    private void host(FeedId id, Placement placement, Set<String> unwanted, Function<PartLoop, Hosted> start) {
+        String name = id.toString();
+        if (placement.inTransitAt(services.links().self())) {
+            inTransit.add(name);
+        }
+        if (placement.hosts().contains(services.links().self()) && !unwanted.remove(name)) {
+            List<String> alike = hosted.keySet().stream()
+                    .filter(other -> other.startsWith(id.family() + "-"))
+                    .toList();
+            hosted.put(name, start.apply(scheduler.loopOf(name, alike)));
+        }
+    }
+}

@@ -1,0 +1,155 @@
+package io.surety.server;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.surety.api.Gateway;
+import io.surety.server.access.Access;
+import io.surety.server.binary.BinaryConnection;
+import io.surety.server.http.Endpoints;
+import io.surety.server.http.HttpPort;
+import io.surety.server.mqtt.MqttPort;
+import io.surety.server.request.MemoryBudget;
+import io.surety.server.request.Merger;
+import io.surety.server.request.Throttles;
+import io.surety.server.watch.MeteredGateway;
+import io.surety.server.watch.RefusalLog;
+import io.surety.server.watch.StatusLog;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/** A node's client ports: HTTP, the binary protocol and MQTT. */
+public final class Server implements AutoCloseable {
+    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+    private static final long HTTP_BUDGET_BYTES = Math.clamp(HEAP_BYTES / 10, 64 << 20, 192 << 20);
+    private static final long BINARY_BUDGET_BYTES = Math.clamp(HEAP_BYTES / 32, 16 << 20, 64 << 20);
+    private static final long MQTT_BUDGET_BYTES = Math.clamp(HEAP_BYTES / 16, 16 << 20, 128 << 20);
+    /** The text that one stream may have in hand. At full speed, that is about a tenth of a second's. */
+    private static final long STREAM_BYTES = MQTT_BUDGET_BYTES / 16;
+
+    /** Of the clients' files. The rest keeps a fleet from locking its operators out. */
+    private static final int MQTT_FILES_PERCENT = 89;
+
+    /** A connection that overflows its queue waits a second or more to try again. By Linux's default, each holds 4,096. */
+    private static final int MQTT_ACCEPT_QUEUES = 8;
+
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+    // A thread of its own, so that the kernel's queues are emptied whatever else is busy.
+    private final EventLoopGroup accepting = loops("accept", 1);
+    // The binary port has threads of its own, so that pongs never wait for HTTP's large bodies and results.
+    private final EventLoopGroup binaryLoops = loops("binary-io", Math.clamp(CORES / 4, 1, 2));
+    private final EventLoopGroup httpLoops = loops("http-io", Math.clamp(CORES / 4, 1, 2));
+    // These also shake hands and parse, and a fleet that reconnects needs every core.
+    private final EventLoopGroup mqttLoops = new TickingLoops("mqtt-io", Math.min(CORES, 8));
+    private final ScheduledExecutorService merging =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("merge", true));
+    private final ScheduledExecutorService keeping =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("keep", true));
+    private final ExecutorService parsers =
+            Executors.newFixedThreadPool(Math.min(CORES, 4), new DefaultThreadFactory("http-parse", true));
+    private final ScheduledExecutorService statusLog =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("status-log", true));
+    private final ExecutorService compiler =
+            Executors.newSingleThreadExecutor(new DefaultThreadFactory("http-compile", true));
+    private int httpPort;
+    private int ingestPort;
+    private int mqttPort;
+
+    private Server() {}
+
+    /**
+     * Starts listening. A port of 0 means any free one.
+     *
+     * @throws UncheckedIOException if a port cannot be bound
+     */
+    public static Server start(
+            Gateway gateway, Access access, String bindHost, int httpPort, int ingestPort, int mqttPort) {
+        return start(gateway, access, bindHost, httpPort, ingestPort, mqttPort, HTTP_BUDGET_BYTES, BINARY_BUDGET_BYTES);
+    }
+
+    static Server start(
+            Gateway node,
+            Access access,
+            String bindHost,
+            int httpPort,
+            int ingestPort,
+            int mqttPort,
+            long httpBytes,
+            long binaryBytes) {
+        PrometheusRegistry registry = new PrometheusRegistry();
+        MeteredGateway gateway = new MeteredGateway(node, registry);
+        InetSocketAddress httpAddress = new InetSocketAddress(bindHost, httpPort);
+        Server server = new Server();
+        Merger merger = new Merger(gateway, server.merging);
+        Throttles throttles = new Throttles(gateway, STREAM_BYTES);
+        Endpoints endpoints = new Endpoints(gateway, merger, registry, server.parsers, server.compiler);
+        ClientFiles files = ClientFiles.ofThisProcess();
+        HttpPort http = new HttpPort(
+                endpoints, httpAddress, access, new MemoryBudget(node.heap(), httpBytes), gateway, throttles);
+        MemoryBudget binaryBudget = new MemoryBudget(node.heap(), binaryBytes);
+        MqttPort mqtt = new MqttPort(
+                gateway, merger, throttles, server.keeping, access, new MemoryBudget(node.heap(), MQTT_BUDGET_BYTES));
+        Listener listener = new Listener(server.accepting, access, bindHost);
+        try {
+            server.httpPort =
+                    listener.listen(httpPort, 1, server.httpLoops, new Admission("HTTP", 100, files), http::serve);
+            server.ingestPort = listener.listen(
+                    ingestPort,
+                    1,
+                    server.binaryLoops,
+                    new Admission("binary", 100, files),
+                    pipeline -> pipeline.addLast(new BinaryConnection(gateway, access, binaryBudget, throttles)));
+            server.mqttPort = listener.listen(
+                    mqttPort,
+                    MQTT_ACCEPT_QUEUES,
+                    server.mqttLoops,
+                    new Admission("MQTT", MQTT_FILES_PERCENT, files),
+                    mqtt::serve);
+        } catch (UncheckedIOException e) {
+            server.close();
+            throw e;
+        }
+        files.keepMeasuring(server.statusLog);
+        StatusLog.start(gateway, server.statusLog);
+        RefusalLog.start(gateway.refusals(), server.statusLog);
+        return server;
+    }
+
+    public int httpPort() {
+        return httpPort;
+    }
+
+    public int ingestPort() {
+        return ingestPort;
+    }
+
+    public int mqttPort() {
+        return mqttPort;
+    }
+
+    /** Closes the ports and every connection. */
+    @Override
+    public void close() {
+        accepting.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        httpLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        binaryLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        mqttLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        merging.shutdownNow();
+        keeping.shutdownNow();
+        parsers.shutdownNow();
+        compiler.shutdownNow();
+        statusLog.shutdownNow();
+    }
+
+    private static EventLoopGroup loops(String name, int threads) {
+        return new MultiThreadIoEventLoopGroup(
+                threads, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+    }
+}

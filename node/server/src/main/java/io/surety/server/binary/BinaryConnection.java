@@ -1,0 +1,227 @@
+package io.surety.server.binary;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.surety.api.Gateway;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.MalformedBytesException;
+import io.surety.protocol.wire.Frame;
+import io.surety.protocol.wire.Message;
+import io.surety.server.access.Access;
+import io.surety.server.access.Role;
+import io.surety.server.request.Failures;
+import io.surety.server.request.MemoryBudget;
+import io.surety.server.request.Throttles;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves one sender. Under overload it goes on reading and refuses what does not fit: if it stopped, pings would wait
+ * behind batches, and senders would take a busy node for a dead one.
+ */
+public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf> {
+    /** Enough for a ping, a hello, or the id of any frame. */
+    private static final int HEAD_BYTES = 256;
+
+    private static final int REQUEST_OVERHEAD_BYTES = 1024;
+    private static final long UNASKED_PONG_NS = Duration.ofMillis(40).toNanos();
+
+    private final Gateway gateway;
+    private final Access access;
+    private final MemoryBudget budget;
+    private final Submissions submissions;
+    private int lengthBytesRead;
+    private int length;
+    private int bytesRead;
+    private byte[] frame = new byte[0];
+    private MemoryBudget.@Nullable Lease lease;
+    private long repliedNs = System.nanoTime();
+    private boolean broken;
+    /** Why requests are refused, until a good token is shown. A stranger holds no memory from the budget. */
+    private @Nullable SuretyException refusal;
+
+    public BinaryConnection(Gateway gateway, Access access, MemoryBudget budget, Throttles throttles) {
+        this.submissions = new Submissions(gateway, throttles);
+        this.gateway = gateway;
+        this.access = access;
+        this.budget = budget;
+        admit("");
+    }
+
+    private void admit(String token) {
+        try {
+            access.roleOf(token).require(Set.of(Role.INGEST));
+            refusal = null;
+        } catch (SuretyException e) {
+            refusal = e;
+        }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
+        try {
+            while (!broken && in.isReadable()) {
+                read(context, in);
+            }
+        } catch (MalformedBytesException e) {
+            broken = true;
+            Frame failure = new Frame(
+                    Frame.NO_REQUEST, new Message.Failure(ErrorCode.BAD_REQUEST, String.valueOf(e.getMessage())));
+            context.writeAndFlush(Unpooled.wrappedBuffer(failure.encode())).addListener(ChannelFutureListener.CLOSE);
+        }
+        // On a slow link, the sender's ping is stuck behind the frame that is arriving.
+        if (!broken && lengthBytesRead > 0 && System.nanoTime() - repliedNs > UNASKED_PONG_NS) {
+            reply(context, Frame.NO_REQUEST, new Message.Pong());
+        }
+    }
+
+    private void read(ChannelHandlerContext context, ByteBuf in) {
+        if (lengthBytesRead < Frame.LENGTH_BYTES) {
+            length = length << 8 | in.readUnsignedByte();
+            if (++lengthBytesRead < Frame.LENGTH_BYTES) {
+                return;
+            }
+            frame = new byte[Math.min(Frame.checkLength(length), HEAD_BYTES)];
+            lease = budget.lease();
+            if (refusal != null || !lease.tryTake(REQUEST_OVERHEAD_BYTES)) {
+                lease = null;
+            }
+        }
+        int count = Math.min(in.readableBytes(), length - bytesRead);
+        if (lease != null && bytesRead + count > frame.length) {
+            grow(lease, (int) Math.min(length, 2L * (bytesRead + count)));
+        }
+        if (bytesRead < frame.length) {
+            in.getBytes(in.readerIndex(), frame, bytesRead, Math.min(count, frame.length - bytesRead));
+        }
+        in.skipBytes(count);
+        bytesRead += count;
+        if (bytesRead == length) {
+            serve(context);
+            frame = new byte[0];
+            lease = null;
+            lengthBytesRead = 0;
+            length = 0;
+            bytesRead = 0;
+        } else if (lease != null) {
+            MemoryBudget.Lease held = lease;
+            held.arriving(bytesRead, () -> context.executor().execute(() -> drop(held)));
+        }
+    }
+
+    /** Memory is taken as the bytes come, so announcing a frame holds none. */
+    private void grow(MemoryBudget.Lease held, int bytes) {
+        if (held.tryTake((long) bytes - frame.length)) {
+            frame = Arrays.copyOf(frame, bytes);
+        } else {
+            drop(held);
+        }
+    }
+
+    /** The rest of the frame is passed over, and its sender is then told to send it again. */
+    private void drop(MemoryBudget.Lease held) {
+        if (held.equals(lease)) {
+            held.release();
+            lease = null;
+            frame = Arrays.copyOf(frame, Math.min(frame.length, HEAD_BYTES));
+        }
+    }
+
+    private void serve(ChannelHandlerContext context) {
+        MemoryBudget.Lease held = lease;
+        OptionalLong stream = Frame.readIngestedStream(frame);
+        if (held == null) {
+            if (frame.length == length && Frame.decode(frame).message() instanceof Message.Hello(String token)) {
+                admit(token);
+            }
+            long requestId = Frame.readRequestId(new ByteReader(frame));
+            reply(
+                    context,
+                    requestId,
+                    requestId == Frame.NO_REQUEST
+                            ? new Message.Pong()
+                            : failure(stream, Objects.requireNonNullElseGet(refusal, MemoryBudget::exhausted)));
+            return;
+        }
+        held.arrived();
+        Frame request = Frame.decode(frame);
+        long requestId = request.requestId();
+        var _ = Failures.attempt(() -> answer(request.message(), context.executor()))
+                .whenCompleteAsync(
+                        (answer, thrown) -> {
+                            held.release();
+                            reply(
+                                    context,
+                                    requestId,
+                                    thrown == null ? answer : failure(stream, Failures.explain(thrown)));
+                        },
+                        context.executor());
+    }
+
+    private CompletableFuture<Message> answer(Message request, Executor loop) {
+        return switch (request) {
+            case Message.Ping _, Message.Hello _ -> CompletableFuture.completedFuture(new Message.Pong());
+            case Message.FindRoute find -> {
+                long askedAtMs = System.currentTimeMillis();
+                yield gateway.route(find.stream()).thenApply(route -> new Message.Route(route, askedAtMs));
+            }
+            case Message.Ingest ingest ->
+                submissions
+                        .submit(ingest, loop)
+                        .thenApply(answer -> new Message.Judged(answer.verdicts(), answer.keyIds()));
+            default -> throw new SuretyException(ErrorCode.BAD_REQUEST, "that message is a reply, not a request");
+        };
+    }
+
+    private void reply(ChannelHandlerContext context, long requestId, Message message) {
+        repliedNs = System.nanoTime();
+        context.writeAndFlush(Unpooled.wrappedBuffer(new Frame(requestId, message).encode()))
+                .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    }
+
+    private Message failure(OptionalLong stream, SuretyException failure) {
+        if (failure.code() != ErrorCode.STALE_KEY_IDS) {
+            stream.ifPresent(id -> gateway.refusals().countRequest(id, failure));
+        }
+        return new Message.Failure(failure.code(), failure.detail());
+    }
+
+    /** A sender that does not read its replies may not add to them. */
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        context.channel().config().setAutoRead(context.channel().isWritable());
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        submissions.cancel();
+        if (lease != null) {
+            lease.release();
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent) {
+            var _ = context.close();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        Failures.logClosing(cause);
+        var _ = context.close();
+    }
+}

@@ -1,0 +1,80 @@
+package io.surety.server.explain;
+
+import io.surety.control.planning.StateEstimate;
+import io.surety.query.manifest.Manifest;
+import io.surety.query.manifest.StreamDefinition;
+import io.surety.query.manifest.TaskDefinition;
+import io.surety.query.plan.GlobalWindow;
+import io.surety.sql.ManifestCompiler;
+import io.surety.sql.manifest.Durations;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** One task as it would run, in lines of text for people. */
+public record Explanation(List<String> plan, List<String> shares, List<String> state, List<String> fallbacks) {
+    /** Explains a task of {@code declared}, as if that were applied on top of {@code current}. */
+    public static Explanation of(TaskDefinition task, Manifest declared, Manifest current) {
+        StreamDefinition stream = Stream.concat(declared.streams().stream(), current.streams().stream())
+                .filter(candidate -> candidate.name().equals(task.stream()))
+                .findFirst()
+                .orElseThrow();
+        return new Explanation(
+                ManifestCompiler.explain(task, stream.schema()),
+                shares(task, declared, current),
+                StateEstimate.of(task.plan(), stream, Durations::format),
+                Fallbacks.of(task, stream));
+    }
+
+    private static List<String> shares(TaskDefinition task, Manifest declared, Manifest current) {
+        List<String> running =
+                current.tasks().stream().map(TaskDefinition::name).toList();
+        List<TaskDefinition> others = Stream.concat(
+                        current.tasks().stream(),
+                        declared.tasks().stream().filter(other -> !running.contains(other.name())))
+                .filter(other ->
+                        other.stream().equals(task.stream()) && !other.name().equals(task.name()))
+                .toList();
+        List<String> lines = new ArrayList<>();
+        add(
+                lines,
+                "the stored readings",
+                others,
+                running,
+                other -> task.plan().keyed() != null && other.plan().keyed() != null);
+        Set<GlobalWindow> seen = new HashSet<>();
+        for (var global : task.plan().globals()) {
+            GlobalWindow window = GlobalWindow.of(global);
+            if (!seen.add(window)) {
+                continue;
+            }
+            Predicate<TaskDefinition> sameWindow =
+                    other -> GlobalWindow.allOf(other.plan()).contains(window);
+            Predicate<TaskDefinition> sameCounts = other -> GlobalWindow.allOf(other.plan()).stream()
+                    .anyMatch(theirs -> theirs.measure().equals(window.measure()));
+            String length = Durations.format(window.seconds() * 1000);
+            add(lines, "the counts and " + length + " window of " + global.name(), others, running, sameWindow);
+            add(lines, "the counts of " + global.name(), others, running, sameCounts.and(sameWindow.negate()));
+        }
+        return lines.isEmpty() ? List.of("nothing") : lines;
+    }
+
+    private static void add(
+            List<String> lines,
+            String what,
+            List<TaskDefinition> others,
+            List<String> running,
+            Predicate<TaskDefinition> shares) {
+        String names = others.stream()
+                .filter(shares)
+                .map(other -> other.name() + (running.contains(other.name()) ? " (running)" : ""))
+                .collect(Collectors.joining(", "));
+        if (!names.isEmpty()) {
+            lines.add(what + ", with " + names);
+        }
+    }
+}

@@ -1,0 +1,160 @@
+package io.surety.server.http;
+
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.surety.api.Gateway;
+import io.surety.api.ResultQuery;
+import io.surety.protocol.SuretyException;
+import io.surety.server.access.Role;
+import io.surety.server.request.Merger;
+import io.surety.server.watch.MeteredGateway;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The table of HTTP calls. */
+public final class Endpoints {
+    private static final long MAX_DOCUMENT_BYTES = 4 << 20;
+    private static final long MAX_READINGS_BYTES = 64 << 20;
+    /** Further than any clock goes, and small enough to be added up and turned into milliseconds. */
+    private static final long MAX_SECONDS = 1_000_000_000_000_000L;
+
+    private static final Pattern READINGS_PATH = path("/v1/streams/NAME/readings");
+
+    private final Gateway gateway;
+    private final List<Endpoint> table;
+
+    public Endpoints(
+            MeteredGateway gateway, Merger merger, PrometheusRegistry registry, Executor parsers, Executor compiler) {
+        this.gateway = gateway;
+        ReadingsCall readings = new ReadingsCall(gateway, merger, parsers);
+        ManifestCalls manifests = new ManifestCalls(gateway, compiler);
+        ControlCalls control = new ControlCalls(gateway);
+        MetricsCall metrics = new MetricsCall(gateway, registry, compiler);
+        RecordCall record = new RecordCall(gateway, compiler);
+        TopCall top = new TopCall(gateway, compiler);
+        HealthCall health = new HealthCall(gateway);
+        RefusedCalls refused = new RefusedCalls(gateway, compiler);
+        table = List.of(
+                new Endpoint(
+                        POST,
+                        READINGS_PATH,
+                        Set.of(Role.INGEST),
+                        ReadingsCall.PARAMETERS,
+                        MAX_READINGS_BYTES,
+                        readings::post),
+                endpoint(
+                        GET,
+                        "/v1/tasks/NAME/results",
+                        this::results,
+                        "from",
+                        "until",
+                        "rows",
+                        "limit",
+                        "step",
+                        "key",
+                        "share",
+                        "empty"),
+                endpoint(POST, "/v1/streams/NAME/clock", control::advanceClock),
+                endpoint(GET, "/v1/streams/NAME/clock", control::clock),
+                // Senders need it too, to find the binary port.
+                new Endpoint(
+                        GET,
+                        path("/v1/status"),
+                        Set.of(Role.values()),
+                        List.of(),
+                        MAX_DOCUMENT_BYTES,
+                        _ -> control.status()),
+                open("/health", _ -> health.get()),
+                endpoint(GET, "/v1/record", record::get, "from", "until"),
+                endpoint(GET, "/metrics", _ -> metrics.get()),
+                endpoint(GET, "/v1/tasks/NAME/top", top::get, "by", "order", "limit", "key"),
+                // The page holds no data, and asks for the token itself.
+                open("/", _ -> DashboardFiles.get("index.html")),
+                open("/dashboard/NAME", request -> DashboardFiles.get(request.name())),
+                endpoint(POST, "/v1/apply", manifests::apply, "dry_run"),
+                endpoint(GET, "/v1/manifest", _ -> manifests.show()),
+                endpoint(DELETE, "/v1/tasks/NAME", control::deleteTask),
+                endpoint(DELETE, "/v1/streams/NAME", control::deleteStream),
+                // A message on a foreign topic may hold anything, secrets included.
+                new Endpoint(GET, path("/v1/refused"), Set.of(Role.ADMIN), List.of("after"), 0, refused::list),
+                endpoint(DELETE, "/v1/refused", refused::delete, "through"),
+                endpoint(POST, "/v1/cluster", control::form),
+                endpoint(POST, "/v1/nodes/NAME/drain", request -> control.drainNode(request, true)),
+                endpoint(DELETE, "/v1/nodes/NAME/drain", request -> control.drainNode(request, false)),
+                endpoint(DELETE, "/v1/nodes/NAME", control::removeNode));
+    }
+
+    /** The endpoints at a path, one for each method. */
+    List<Endpoint> at(String rawPath) {
+        // Nearly every request is for the first.
+        return READINGS_PATH.matcher(rawPath).matches()
+                ? List.of(table.getFirst())
+                : table.stream()
+                        .filter(endpoint -> endpoint.path().matcher(rawPath).matches())
+                        .toList();
+    }
+
+    static boolean takesReadings(Endpoint endpoint) {
+        return endpoint.path().equals(READINGS_PATH);
+    }
+
+    /** The reply to a request that failed. One that brought readings is counted as a refusal. */
+    Reply.Whole failed(@Nullable HttpRequest head, SuretyException failure) {
+        if (head != null && head.method().equals(POST)) {
+            Matcher path = READINGS_PATH.matcher(new QueryStringDecoder(head.uri()).rawPath());
+            if (path.matches()) {
+                gateway.refusals().countRequest(path.group(1), failure);
+            }
+        }
+        return Reply.error(failure);
+    }
+
+    private CompletableFuture<Reply> results(Request request) {
+        Parameters parameters = request.parameters();
+        Long from = parameters.number("from", -MAX_SECONDS, MAX_SECONDS);
+        Long until = parameters.number("until", -MAX_SECONDS, MAX_SECONDS);
+        if (from != null && until != null && until < from) {
+            throw Parameters.bad("until (" + until + ") is before from (" + from + ")");
+        }
+        ResultQuery query = new ResultQuery(
+                from,
+                until,
+                ResultQuery.Rows.valueOf(parameters
+                        .choice("rows", "all", "changes", "resume", "none")
+                        .toUpperCase(Locale.ROOT)),
+                Objects.requireNonNullElse(parameters.number("limit", 1, Long.MAX_VALUE), Long.MAX_VALUE),
+                Objects.requireNonNullElse(parameters.number("step", 1, MAX_SECONDS), 1L),
+                parameters.list("key"),
+                parameters.choice("empty", "keep", "skip").equals("skip"),
+                parameters.share("share"));
+        return gateway.subscribe(request.name(), query).thenApply(Reply.Lines::new);
+    }
+
+    private static Endpoint open(String path, Function<Request, CompletableFuture<Reply>> handler) {
+        return new Endpoint(GET, path(path), Set.of(), List.of(), 0, handler);
+    }
+
+    private static Endpoint endpoint(
+            HttpMethod method, String path, Function<Request, CompletableFuture<Reply>> handler, String... parameters) {
+        Role role = method.equals(GET) ? Role.READ : Role.ADMIN;
+        return new Endpoint(method, path(path), Set.of(role), List.of(parameters), MAX_DOCUMENT_BYTES, handler);
+    }
+
+    private static Pattern path(String template) {
+        return Pattern.compile(template.replace("NAME", "([^/]+)"));
+    }
+}

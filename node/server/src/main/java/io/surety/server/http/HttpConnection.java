@@ -1,0 +1,319 @@
+package io.surety.server.http;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.util.ReferenceCountUtil;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import io.surety.server.access.Role;
+import io.surety.server.request.Failures;
+import io.surety.server.request.MemoryBudget;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Serves one connection's requests, one at a time. */
+final class HttpConnection extends ChannelInboundHandlerAdapter {
+    private static final int DRAIN_SECONDS = 10;
+
+    /** A request whose body is still arriving, or that waits for its turn. */
+    private record Arriving(Endpoint endpoint, Request request) {
+        boolean waiting() {
+            return request.pacing() != null && request.pacing().waiting();
+        }
+    }
+
+    private final HttpPort port;
+    /** Pipelined requests. Reading stops while there are any. */
+    private final ArrayDeque<HttpObject> backlog = new ArrayDeque<>();
+
+    private @Nullable Arriving arriving;
+    private @Nullable ResultStream stream;
+    private boolean answering;
+    private boolean wholeReplyLeaving;
+    private boolean closing;
+
+    HttpConnection(HttpPort port) {
+        this.port = port;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        backlog.add((HttpObject) message);
+        work(context.channel());
+    }
+
+    private void work(Channel channel) {
+        while ((closing || !(answering || waiting())) && !backlog.isEmpty()) {
+            HttpObject message = backlog.remove();
+            try {
+                if (!closing) {
+                    read(channel, message);
+                }
+            } catch (SuretyException e) {
+                fail(
+                        channel,
+                        message instanceof HttpRequest head
+                                ? head
+                                : arriving == null ? null : arriving.request().head(),
+                        e);
+            } finally {
+                ReferenceCountUtil.release(message);
+            }
+        }
+        channel.config().setAutoRead(backlog.isEmpty() && !waiting());
+    }
+
+    /** Whether a body is on its way that need not wait for a turn. */
+    boolean expectsBody() {
+        return closing || (arriving != null && arriving.request().body().bytes() > 0);
+    }
+
+    private boolean waiting() {
+        return arriving != null && arriving.waiting();
+    }
+
+    private void fail(Channel channel, @Nullable HttpRequest head, SuretyException failure) {
+        FullHttpResponse response = response(port.endpoints.failed(head, failure));
+        if (failure.code() == ErrorCode.UNAUTHORIZED && head != null) {
+            response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, Authorization.challenges(head.headers()));
+        }
+        refuse(channel, response);
+    }
+
+    private void read(Channel channel, HttpObject message) {
+        if (message.decoderResult().isFailure()) {
+            throw Parameters.bad("the request is not valid HTTP: "
+                    + message.decoderResult().cause().getMessage());
+        }
+        if (message instanceof HttpRequest head) {
+            begin(channel, head);
+        }
+        Arriving call = arriving;
+        if (call != null && message instanceof HttpContent content) {
+            call.request().body().add(content, () -> channel.eventLoop().execute(() -> goOn(channel, call, false)));
+            if (call.request().pacing() != null) {
+                call.request().pacing().ask(call.request(), granted -> goOn(channel, call, granted));
+            }
+            startIfReady(channel, call);
+        }
+    }
+
+    /** After a wait, or with false when the node has no room for the request. */
+    private void goOn(Channel channel, Arriving call, boolean granted) {
+        if (call.equals(arriving) && granted) {
+            startIfReady(channel, call);
+        } else if (call.equals(arriving)) {
+            fail(channel, call.request().head(), MemoryBudget.exhausted());
+        }
+        work(channel);
+    }
+
+    private void startIfReady(Channel channel, Arriving call) {
+        if (call.request().body().whole() && !call.waiting()) {
+            arriving = null;
+            answering = true;
+            var _ = Failures.attempt(() -> call.endpoint().handler().apply(call.request()))
+                    .exceptionally(
+                            thrown -> port.endpoints.failed(call.request().head(), Failures.explain(thrown)))
+                    .thenAcceptAsync(reply -> answer(channel, call.request(), reply), channel.eventLoop());
+        }
+    }
+
+    private void begin(Channel channel, HttpRequest head) {
+        port.guard.check(head.headers());
+        QueryStringDecoder uri = new QueryStringDecoder(head.uri());
+        List<Endpoint> atPath = port.endpoints.at(uri.rawPath());
+        Endpoint endpoint = atPath.stream()
+                .filter(each -> each.methods().contains(head.method()))
+                .findFirst()
+                .orElse(null);
+        if (endpoint == null || !endpoint.roles().isEmpty()) {
+            Role role = port.access.roleOf(Authorization.token(head.headers()));
+            if (endpoint != null) {
+                role.require(endpoint.roles());
+            }
+        }
+        if (atPath.isEmpty()) {
+            throw new SuretyException(ErrorCode.NOT_FOUND, "there is nothing at " + uri.rawPath());
+        }
+        if (endpoint == null) {
+            String allowed = atPath.stream()
+                    .flatMap(each -> each.methods().stream())
+                    .map(HttpMethod::name)
+                    .collect(Collectors.joining(", "));
+            FullHttpResponse response = response(Reply.error(new SuretyException(
+                    ErrorCode.METHOD_NOT_ALLOWED, uri.rawPath() + " takes " + allowed + ", not " + head.method())));
+            response.headers().set(HttpHeaderNames.ALLOW, allowed);
+            refuse(channel, response);
+            return;
+        }
+        Matcher path = endpoint.path().matcher(uri.rawPath());
+        String name = path.matches() && path.groupCount() > 0
+                ? Parameters.decode(path.group(1).replace("+", "%2B"))
+                : "";
+        Parameters parameters = new Parameters(uri.rawQuery(), endpoint.parameters());
+        Body body = new Body(head, endpoint.maxBodyBytes(), port.budget);
+        Pacing pacing = Endpoints.takesReadings(endpoint)
+                ? Pacing.of(name, port.gateway, port.throttles, channel.eventLoop())
+                : null;
+        arriving = new Arriving(endpoint, new Request(head, name, parameters, body, pacing));
+        if (HttpUtil.is100ContinueExpected(head)) {
+            var _ = channel.writeAndFlush(
+                    new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        }
+    }
+
+    private void answer(Channel channel, Request request, Reply reply) {
+        if (request.pacing() != null) {
+            request.pacing().end();
+        }
+        MemoryBudget.Lease lease = request.body().lease();
+        lease.release();
+        HttpVersion version = request.head().protocolVersion();
+        boolean keepAlive = HttpUtil.isKeepAlive(request.head());
+        switch (reply) {
+            case Reply.Whole whole -> {
+                FullHttpResponse response = response(whole);
+                HttpUtil.setKeepAlive(response.setProtocolVersion(version), keepAlive);
+                // A list of rejections can be larger than its request.
+                lease.overdraw(whole.body().length);
+                wholeReplyLeaving = true;
+                finish(channel.writeAndFlush(response).addListener(_ -> lease.release()), keepAlive);
+            }
+            case Reply.Lines lines
+            when !channel.isActive() -> lines.subscription().close();
+            case Reply.Lines lines -> {
+                // HTTP/1.0 has no chunks: the lines end when the connection does.
+                boolean chunked = !version.equals(HttpVersion.HTTP_1_0);
+                HttpResponse response = new DefaultHttpResponse(version, HttpResponseStatus.OK);
+                response.headers()
+                        .set(HttpHeaderNames.CONTENT_TYPE, "application/x-ndjson")
+                        .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
+                HttpUtil.setTransferEncodingChunked(response, chunked);
+                HttpUtil.setKeepAlive(response, keepAlive && chunked);
+                var _ = channel.writeAndFlush(response);
+                Runnable end =
+                        () -> finish(channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT), keepAlive && chunked);
+                if (request.head().method().equals(HttpMethod.HEAD)) {
+                    lines.subscription().close();
+                    end.run();
+                } else {
+                    stream = new ResultStream(channel, lines.subscription(), end);
+                    stream.start();
+                }
+            }
+        }
+    }
+
+    /** The next request waits until this reply has left, so a client that never reads holds only one. */
+    private void finish(ChannelFuture written, boolean keepAlive) {
+        stream = null;
+        written.addListener(_ -> {
+            if (keepAlive && written.isSuccess()) {
+                answering = false;
+                wholeReplyLeaving = false;
+                work(written.channel());
+            } else {
+                var _ = written.channel().close();
+            }
+        });
+    }
+
+    /** Answers before the body has arrived. The rest is discarded, as many clients read nothing until they have sent it all. */
+    private void refuse(Channel channel, FullHttpResponse response) {
+        stop();
+        HttpUtil.setKeepAlive(response, false);
+        channel.writeAndFlush(response).addListener(_ -> {
+            var _ = channel instanceof DuplexChannel socket ? socket.shutdownOutput() : channel.close();
+        });
+        var _ = channel.eventLoop()
+                .schedule(
+                        () -> {
+                            var _ = channel.close();
+                        },
+                        DRAIN_SECONDS,
+                        TimeUnit.SECONDS);
+    }
+
+    private void stop() {
+        closing = true;
+        if (arriving != null) {
+            if (arriving.request().pacing() != null) {
+                arriving.request().pacing().leave();
+            }
+            arriving.request().body().lease().release();
+            arriving = null;
+        }
+        if (stream != null) {
+            stream.close();
+        }
+    }
+
+    private static FullHttpResponse response(Reply.Whole reply) {
+        FullHttpResponse response = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(reply.status()), Unpooled.wrappedBuffer(reply.body()));
+        response.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, reply.mediaType())
+                .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, DashboardFiles.CONTENT_SECURITY_POLICY)
+                .set("x-content-type-options", "nosniff");
+        HttpUtil.setContentLength(response, reply.body().length);
+        if (reply.status() == ErrorCode.OVERLOADED.httpStatus()
+                || reply.status() == ErrorCode.UNAVAILABLE.httpStatus()) {
+            response.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);
+        }
+        return response;
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (stream != null) {
+            stream.resume();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        stop();
+        work(context.channel());
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent && arriving != null && arriving.waiting()) {
+            goOn(context.channel(), arriving, false);
+        } else if (event instanceof IdleStateEvent idle && (!answering || (wholeReplyLeaving && !idle.isFirst()))) {
+            // Netty fires the first event even while a reply is slowly being read.
+            var _ = context.close();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        Failures.logClosing(cause);
+        var _ = context.close();
+    }
+}

@@ -1,0 +1,54 @@
+package io.surety.server.http;
+
+import io.surety.api.Applied;
+import io.surety.api.Gateway;
+import io.surety.query.Json;
+import io.surety.query.manifest.Manifest;
+import io.surety.query.manifest.TaskDefinition;
+import io.surety.server.explain.Explanation;
+import io.surety.sql.ManifestCompiler;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Applies and shows the manifest. */
+record ManifestCalls(Gateway gateway, Executor compiler) {
+    CompletableFuture<Reply> show() {
+        return gateway.manifest()
+                .thenApplyAsync(
+                        manifest -> new Reply.Whole(
+                                200, ManifestCompiler.render(manifest).getBytes(StandardCharsets.UTF_8)),
+                        compiler);
+    }
+
+    CompletableFuture<Reply> apply(Request request) {
+        boolean dryRun = request.parameters().flag("dry_run");
+        return gateway.manifest()
+                .thenComposeAsync(
+                        current -> {
+                            Manifest declared =
+                                    ManifestCompiler.compile(request.body().text(), current);
+                            return gateway.apply(declared, dryRun)
+                                    .thenApplyAsync(
+                                            applied ->
+                                                    Reply.ok(dryRun ? explained(applied, declared, current) : applied),
+                                            compiler);
+                        },
+                        compiler);
+    }
+
+    private static ObjectNode explained(Applied applied, Manifest declared, Manifest current) {
+        ObjectNode reply = Json.MAPPER.valueToTree(applied);
+        for (JsonNode change : reply.path("tasks")) {
+            for (TaskDefinition task : declared.tasks()) {
+                if (task.name().equals(change.path("name").asString())) {
+                    ((ObjectNode) change)
+                            .setAll(Json.MAPPER.<ObjectNode>valueToTree(Explanation.of(task, declared, current)));
+                }
+            }
+        }
+        return reply.put("dry_run", true);
+    }
+}

@@ -1,0 +1,48 @@
+package io.surety.server.http;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.surety.api.ClusterStatus;
+import io.surety.api.Gateway;
+import io.surety.server.watch.HeapMetrics;
+import io.surety.server.watch.RefusalMetrics;
+import io.surety.server.watch.StatusMetrics;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** The node's metrics, as Prometheus text. */
+final class MetricsCall {
+    private final Gateway gateway;
+    private final PrometheusRegistry registry;
+    private final PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
+    private final Executor executor;
+
+    /** Collecting reads files, so it is kept off the network's threads. */
+    MetricsCall(Gateway gateway, PrometheusRegistry registry, Executor executor) {
+        this.gateway = gateway;
+        this.registry = registry;
+        this.executor = executor;
+        ProcessMetrics.builder().register(registry);
+        HeapMetrics.register(gateway.heap(), registry);
+    }
+
+    CompletableFuture<Reply> get() {
+        return gateway.status().thenApplyAsync(this::scrape, executor);
+    }
+
+    private Reply scrape(ClusterStatus status) {
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        try {
+            writer.write(text, registry.scrape());
+            writer.write(text, RefusalMetrics.of(gateway.refusals()));
+            writer.write(text, StatusMetrics.of(status));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return new Reply.Whole(200, writer.getContentType(), text.toByteArray());
+    }
+}

@@ -1,0 +1,148 @@
+package io.surety.server.http;
+
+import io.netty.handler.codec.http.HttpUtil;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamRoute;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.wire.Frame;
+import io.surety.server.request.Arrival;
+import io.surety.server.request.Merger;
+import io.surety.server.request.Summary;
+import io.surety.server.text.Chunk;
+import io.surety.server.text.TextOptions;
+import io.surety.server.text.TextReader;
+import io.surety.server.watch.MeteredGateway;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
+import java.time.ZoneId;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Takes readings as text, and answers with their verdicts. */
+record ReadingsCall(MeteredGateway gateway, Merger merger, Executor parsers) {
+    static final List<String> PARAMETERS = List.of(
+            "columns",
+            "separator",
+            "skip",
+            "encoding",
+            "decimal_comma",
+            "decimal_point",
+            "repeated_hour",
+            "time_format",
+            "time_zone",
+            "set",
+            "auto_sequence");
+
+    /** A request with fewer rows shares its batches with others. */
+    private static final int MERGED_ROWS = 4096;
+
+    private static final int FIRST_ROW_BYTES = 512;
+
+    CompletableFuture<Reply> post(Request request) {
+        Arrival arrival = request.pacing() == null
+                ? Arrival.now(gateway)
+                : request.pacing().arrival();
+        TextReader.Format format = format(request);
+        TextOptions options = options(request);
+        return gateway.route(request.name())
+                .thenComposeAsync(route -> save(request, format, options, route, arrival), parsers)
+                .thenApply(Reply::ok);
+    }
+
+    /** The time of the first reading, if the start of the body shows it. */
+    static @Nullable Long firstTimeMs(Request request, StreamSchema schema) {
+        try {
+            ReadingBatch first = TextReader.ofMessage(
+                            format(request), request.body().start(FIRST_ROW_BYTES), schema, options(request))
+                    .read(1)
+                    .readings();
+            return first.size() == 0 ? null : Arrival.latestMs(first);
+        } catch (IOException e) {
+            throw Body.unreadable(e);
+        }
+    }
+
+    private CompletableFuture<Summary> save(
+            Request request, TextReader.Format format, TextOptions options, StreamRoute route, Arrival arrival) {
+        Body body = request.body();
+        try (InputStream in = body.open()) {
+            TextReader reader = TextReader.open(format, in, body.bytes(), route.schema(), options);
+            int chunkRows = Frame.maxRows(route.schema());
+            Chunk first = reader.read(chunkRows);
+            if (first.rows() >= Math.min(MERGED_ROWS, chunkRows)) {
+                return new Upload(first, reader, route, body.lease(), arrival, request.pacing()).save(gateway, parsers);
+            }
+            if (arrival.heldUp() && arrival.anyRowWasAhead(route.id(), first.readings())) {
+                throw Arrival.sendAgain();
+            }
+            body.lease().take(Merger.bytesHeldBy(first));
+            return merger.save(new Merger.Target(route), first, true)
+                    .thenApply(verdicts -> Summary.of(verdicts, Summary.MAX_REJECTIONS));
+        } catch (IOException e) {
+            throw Body.unreadable(e);
+        }
+    }
+
+    private static TextReader.Format format(Request request) {
+        String type = Objects.requireNonNullElse(HttpUtil.getMimeType(request.head()), "absent")
+                .toString();
+        return switch (type.strip().toLowerCase(Locale.ROOT)) {
+            case "text/csv", "text/tab-separated-values" -> TextReader.Format.CSV;
+            case "application/x-ndjson", "application/ndjson", "application/jsonl", "application/json" ->
+                TextReader.Format.NDJSON;
+            default ->
+                throw new SuretyException(
+                        ErrorCode.UNSUPPORTED_MEDIA_TYPE,
+                        "Content-Type must be text/csv or application/x-ndjson, but is " + type);
+        };
+    }
+
+    private static TextOptions options(Request request) {
+        Parameters parameters = request.parameters();
+        String encoding = parameters.text("encoding");
+        String zone = parameters.text("time_zone");
+        try {
+            return new TextOptions(
+                    encoding == null
+                            ? HttpUtil.getCharset(request.head(), StandardCharsets.UTF_8)
+                            : Charset.forName(encoding),
+                    parameters.list("columns"),
+                    TextOptions.separator(parameters.text("separator")),
+                    Objects.requireNonNullElse(parameters.number("skip", 0, Integer.MAX_VALUE), 0L)
+                            .intValue(),
+                    TextOptions.DecimalMark.of(parameters.flag("decimal_point"), parameters.flag("decimal_comma")),
+                    parameters.text("time_format"),
+                    zone == null ? null : ZoneId.of(zone),
+                    TextOptions.RepeatedHour.named(parameters.text("repeated_hour")),
+                    constants(parameters.list("set")),
+                    parameters.flag("auto_sequence"),
+                    false);
+        } catch (DateTimeException e) {
+            throw Parameters.bad("time_zone: " + e.getMessage());
+        } catch (IllegalArgumentException e) {
+            throw Parameters.bad("unknown encoding '" + encoding + "'");
+        }
+    }
+
+    private static Map<String, String> constants(List<String> assignments) {
+        Map<String, String> constants = new LinkedHashMap<>();
+        for (String assignment : assignments) {
+            String[] nameAndValue = assignment.split("=", 2);
+            if (nameAndValue.length != 2 || constants.put(nameAndValue[0], nameAndValue[1]) != null) {
+                throw Parameters.bad("set must be COLUMN=VALUE, once for each column, not '" + assignment + "'");
+            }
+        }
+        return constants;
+    }
+}

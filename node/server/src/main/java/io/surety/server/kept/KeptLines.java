@@ -1,0 +1,72 @@
+package io.surety.server.kept;
+
+import io.surety.api.KeptBatches;
+import io.surety.api.Subscription;
+import io.surety.query.Json;
+import io.surety.server.request.MemoryBudget;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** The kept messages of a span of time as JSON lines, fetched no faster than they are read. */
+public final class KeptLines implements Subscription {
+    private static final int PIECE_BYTES = 64 << 10;
+
+    private final KeptBatches cluster;
+    private final Executor worker;
+    private final MemoryBudget.Lease lease;
+    private final long throughMs;
+    private final ArrayDeque<KeptBatches.Batch> fetched = new ArrayDeque<>();
+    private long afterMs;
+    private boolean closed;
+
+    /** @param throughMs from {@link KeptBatches#newestMs} */
+    public KeptLines(KeptBatches cluster, Executor worker, MemoryBudget.Lease lease, long afterMs, long throughMs) {
+        this.cluster = cluster;
+        this.worker = worker;
+        this.lease = lease;
+        this.afterMs = afterMs;
+        this.throughMs = throughMs;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> next() {
+        if (!fetched.isEmpty() || afterMs >= throughMs) {
+            return CompletableFuture.supplyAsync(this::nextPiece, worker);
+        }
+        return cluster.read(afterMs, throughMs)
+                .thenApplyAsync(
+                        batches -> {
+                            fetched.addAll(batches);
+                            return nextPiece();
+                        },
+                        worker);
+    }
+
+    private byte[] nextPiece() {
+        ByteArrayOutputStream lines = new ByteArrayOutputStream();
+        while (lines.size() < PIECE_BYTES && !fetched.isEmpty()) {
+            KeptBatches.Batch batch = fetched.remove();
+            afterMs = batch.keptAtMs();
+            for (KeptMessage message : KeptMessage.unpack(batch.content())) {
+                lines.writeBytes(Json.MAPPER.writeValueAsBytes(message.document(batch.keptAtMs())));
+                lines.write('\n');
+            }
+        }
+        hold(lines.size()
+                + fetched.stream().mapToLong(batch -> batch.content().length).sum());
+        return lines.toByteArray();
+    }
+
+    private synchronized void hold(long bytes) {
+        lease.release();
+        lease.take(closed ? 0 : bytes);
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        lease.release();
+    }
+}

@@ -1,0 +1,202 @@
+package io.surety.server.mqtt;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.mqtt.MqttConnectMessage;
+import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
+import io.netty.handler.codec.mqtt.MqttConnectVariableHeader;
+import io.netty.handler.codec.mqtt.MqttFixedHeader;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttPubReplyMessageVariableHeader;
+import io.netty.handler.codec.mqtt.MqttPublishMessage;
+import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttReasonCodes;
+import io.netty.handler.codec.mqtt.MqttVersion;
+import io.surety.server.access.Role;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A client whose CONNECT was accepted, and how its version of the protocol is told things. */
+final class Device {
+    static final int MAX_PACKET_BYTES = 256 << 10;
+    static final int MAX_UNANSWERED = 32;
+    static final int MAX_ID_CHARS = 256;
+
+    /** An id becomes part of a topic's name, and a subscriber may disconnect when it is sent one of these. */
+    private static final Pattern NOT_IN_A_TOPIC = Pattern.compile("[+#\\p{Cc}\\p{IsNoncharacter_Code_Point}]");
+
+    private static final Pattern UNPRINTABLE = Pattern.compile("[^ -~\\p{L}\\p{N}\\p{P}\\p{S}]");
+    private static final int MAX_REASON_CHARS = 300;
+    /** More than any packet's headers take. */
+    private static final int HEADER_BYTES = 16;
+
+    /** What a client last said about its own rejection topic. */
+    enum OwnRejections {
+        NOT_MENTIONED,
+        SUBSCRIBED,
+        UNSUBSCRIBED
+    }
+
+    final Channel channel;
+    final String id;
+    final Role role;
+    final boolean version5;
+
+    /** Owned by the channel's loop. */
+    OwnRejections ownRejections = OwnRejections.NOT_MENTIONED;
+
+    private final ChannelHandlerContext belowCodec;
+    private final boolean namedByUs;
+    private final boolean wantsReasons;
+    private final long itsMaxPacketBytes;
+
+    Device(Channel channel, MqttConnectMessage connect, Role role) {
+        this.channel = channel;
+        belowCodec = channel.pipeline().context(Pacer.class);
+        this.role = role;
+        version5 = isVersion5(connect.variableHeader());
+        namedByUs = connect.payload().clientIdentifier().isEmpty();
+        id = namedByUs ? UUID.randomUUID().toString() : connect.payload().clientIdentifier();
+        MqttProperties asked = connect.variableHeader().properties();
+        wantsReasons = number(asked, MqttProperties.REQUEST_PROBLEM_INFORMATION, 1) == 1;
+        itsMaxPacketBytes = number(asked, MqttProperties.MAXIMUM_PACKET_SIZE, Long.MAX_VALUE);
+    }
+
+    static boolean isVersion5(MqttConnectVariableHeader connect) {
+        return connect.version() == MqttVersion.MQTT_5.protocolLevel();
+    }
+
+    /** Why a CONNECT cannot be accepted whatever its token, if it cannot. */
+    static @Nullable MqttConnectReturnCode objectionTo(MqttConnectMessage connect) {
+        MqttConnectVariableHeader header = connect.variableHeader();
+        if (header.properties().getProperty(MqttProperties.AUTHENTICATION_METHOD) != null) {
+            return MqttConnectReturnCode.CONNECTION_REFUSED_BAD_AUTHENTICATION_METHOD;
+        }
+        String id = connect.payload().clientIdentifier();
+        // Netty checks an id's length only in version 3.1.
+        boolean unusable =
+                id.length() > MAX_ID_CHARS || NOT_IN_A_TOPIC.matcher(id).find();
+        boolean namelessSession = id.isEmpty() && !header.isCleanSession() && !isVersion5(header);
+        return unusable || namelessSession ? badIdentifier(header) : null;
+    }
+
+    static MqttConnectReturnCode badIdentifier(MqttConnectVariableHeader connect) {
+        return isVersion5(connect)
+                ? MqttConnectReturnCode.CONNECTION_REFUSED_CLIENT_IDENTIFIER_NOT_VALID
+                : MqttConnectReturnCode.CONNECTION_REFUSED_IDENTIFIER_REJECTED;
+    }
+
+    String rejectionTopic() {
+        return "rejections/" + id;
+    }
+
+    void welcome() {
+        MqttProperties limits = new MqttProperties();
+        limits.add(new MqttProperties.IntegerProperty(MqttProperties.RECEIVE_MAXIMUM, MAX_UNANSWERED));
+        limits.add(new MqttProperties.IntegerProperty(MqttProperties.MAXIMUM_PACKET_SIZE, MAX_PACKET_BYTES));
+        limits.add(new MqttProperties.IntegerProperty(MqttProperties.SESSION_EXPIRY_INTERVAL, 0));
+        limits.add(new MqttProperties.IntegerProperty(MqttProperties.SHARED_SUBSCRIPTION_AVAILABLE, 0));
+        limits.add(new MqttProperties.IntegerProperty(MqttProperties.SUBSCRIPTION_IDENTIFIER_AVAILABLE, 0));
+        if (namedByUs) {
+            limits.add(new MqttProperties.StringProperty(MqttProperties.ASSIGNED_CLIENT_IDENTIFIER, id));
+        }
+        send(MqttMessageBuilders.connAck()
+                .returnCode(MqttConnectReturnCode.CONNECTION_ACCEPTED)
+                .properties(limits)
+                .build());
+    }
+
+    /**
+     * The caller flushes. At QoS 2 nothing is remembered for the release that follows, since a reading that is sent twice
+     * counts once.
+     */
+    void acknowledge(int packetId, MqttQoS qos, @Nullable Refusal refusal) {
+        MqttMessageType type = qos == MqttQoS.EXACTLY_ONCE ? MqttMessageType.PUBREC : MqttMessageType.PUBACK;
+        if (refusal != null && version5) {
+            reply(type, packetId, refusal.code().byteValue(), reason(wantsReasons ? refusal.reason() : ""));
+        } else if (channel.isActive()) {
+            // Nearly every packet that a node sends is these four bytes, which are the same in every version.
+            var _ = belowCodec.write(
+                    belowCodec.alloc().ioBuffer(4).writeInt(type.value() << 28 | 2 << 16 | packetId),
+                    belowCodec.voidPromise());
+        }
+    }
+
+    /** Spares a walk past the codec's handlers, which are in no cache by now. Called on the channel's loop. */
+    void flush() {
+        belowCodec.flush();
+    }
+
+    void complete(int packetId) {
+        reply(MqttMessageType.PUBCOMP, packetId, (byte) 0, MqttProperties.NO_PROPERTIES);
+        channel.flush();
+    }
+
+    private void reply(MqttMessageType type, int packetId, byte code, MqttProperties properties) {
+        if (channel.isActive()) {
+            write(new MqttMessage(
+                    new MqttFixedHeader(type, false, MqttQoS.AT_MOST_ONCE, false, 0),
+                    new MqttPubReplyMessageVariableHeader(packetId, code, properties)));
+        }
+    }
+
+    /** At QoS 0, so that nothing is kept. It is left out if the client takes no packet so large. Any thread may call it, and then flushes. */
+    void deliver(String topic, byte[] payload) {
+        if (fits(topic, payload.length)) {
+            write(new MqttPublishMessage(
+                    new MqttFixedHeader(MqttMessageType.PUBLISH, false, MqttQoS.AT_MOST_ONCE, false, 0),
+                    new MqttPublishVariableHeader(topic, 0),
+                    Unpooled.wrappedBuffer(payload)));
+        }
+    }
+
+    /** Ends the connection even if the client has stopped reading. Any thread may call it. */
+    void disconnect(MqttReasonCodes.Disconnect code, String why) {
+        if (version5) {
+            send(MqttMessageBuilders.disconnect()
+                    .reasonCode(code.byteValue())
+                    .properties(reason(why))
+                    .build());
+        }
+        var _ = channel.flush().close();
+    }
+
+    void send(MqttMessage message) {
+        write(message);
+        channel.flush();
+    }
+
+    /** A failure goes to the connection's handler, which ends it. */
+    private void write(MqttMessage message) {
+        var _ = channel.write(message, channel.voidPromise());
+    }
+
+    /** Details quote the sender's text, and MQTT allows no control characters in a string. */
+    private MqttProperties reason(String text) {
+        String shown = UNPRINTABLE
+                .matcher(text.substring(0, Math.min(text.length(), MAX_REASON_CHARS)))
+                .replaceAll("?");
+        MqttProperties properties = new MqttProperties();
+        if (!shown.isEmpty() && fits(shown, 0)) {
+            properties.add(new MqttProperties.StringProperty(MqttProperties.REASON_STRING, shown));
+        }
+        return properties;
+    }
+
+    private boolean fits(String text, int otherBytes) {
+        return (long) HEADER_BYTES + ByteBufUtil.utf8Bytes(text) + otherBytes <= itsMaxPacketBytes;
+    }
+
+    private static long number(MqttProperties properties, int id, long absent) {
+        return properties.getProperty(id) instanceof MqttProperties.IntegerProperty given
+                ? Integer.toUnsignedLong(given.value())
+                : absent;
+    }
+}

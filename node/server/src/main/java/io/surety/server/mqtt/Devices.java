@@ -1,0 +1,105 @@
+package io.surety.server.mqtt;
+
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.mqtt.MqttReasonCodes;
+import io.surety.query.Json;
+import io.surety.server.access.Role;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+
+/** The clients that are connected to this node, and their subscriptions to rejections. Thread-safe. */
+final class Devices {
+    private static final String EVERYONES_REJECTIONS = "rejections/#";
+    private static final Pattern MIGHT_MEAN_REJECTIONS =
+            Pattern.compile("(rejections|[+#]|\\$share)(/.*)?", Pattern.DOTALL);
+    private static final int MAX_WATCHERS = 16;
+    private static final WriteBufferWaterMark WATCHER_UNSENT_BYTES = new WriteBufferWaterMark(1 << 20, 1 << 20);
+
+    /** A read token must not be enough to take a sender's place, and so cut it off. */
+    private record Name(String id, boolean readOnly) {
+        Name(Device device) {
+            this(device.id, device.role == Role.READ);
+        }
+    }
+
+    private final Map<Name, Device> byName = new ConcurrentHashMap<>();
+    private final Set<Device> watchers = ConcurrentHashMap.newKeySet();
+
+    void add(Device device) {
+        Device earlier = byName.put(new Name(device), device);
+        if (earlier != null) {
+            earlier.disconnect(MqttReasonCodes.Disconnect.SESSION_TAKEN_OVER, "another client connected with this id");
+        }
+    }
+
+    void remove(Device device) {
+        byName.remove(new Name(device), device);
+        watchers.remove(device);
+    }
+
+    MqttReasonCodes.SubAck subscribe(Device device, String filter) {
+        if (filter.equals(device.rejectionTopic())) {
+            device.ownRejections = Device.OwnRejections.SUBSCRIBED;
+        } else if (!filter.equals(EVERYONES_REJECTIONS)) {
+            // Devices listen for commands, and some stop if they may not. None will come.
+            return MIGHT_MEAN_REJECTIONS.matcher(filter).matches()
+                    ? MqttReasonCodes.SubAck.TOPIC_FILTER_INVALID
+                    : MqttReasonCodes.SubAck.GRANTED_QOS_0;
+        } else if (device.role == Role.INGEST) {
+            return MqttReasonCodes.SubAck.NOT_AUTHORIZED;
+        } else if (watchers.size() >= MAX_WATCHERS && !watchers.contains(device)) {
+            return MqttReasonCodes.SubAck.QUOTA_EXCEEDED;
+        } else {
+            device.channel.config().setWriteBufferWaterMark(WATCHER_UNSENT_BYTES);
+            watchers.add(device);
+        }
+        return MqttReasonCodes.SubAck.GRANTED_QOS_0;
+    }
+
+    MqttReasonCodes.UnsubAck unsubscribe(Device device, String filter) {
+        boolean existed;
+        if (filter.equals(device.rejectionTopic())) {
+            existed = device.ownRejections == Device.OwnRejections.SUBSCRIBED;
+            device.ownRejections = Device.OwnRejections.UNSUBSCRIBED;
+        } else {
+            existed = filter.equals(EVERYONES_REJECTIONS) && watchers.remove(device);
+        }
+        return existed ? MqttReasonCodes.UnsubAck.SUCCESS : MqttReasonCodes.UnsubAck.NO_SUBSCRIPTION_EXISTED;
+    }
+
+    /**
+     * Publishes a rejection.
+     *
+     * @param unasked whether to send it to a sender that has not subscribed, as the standard lets a server do
+     */
+    void announce(Device sender, String topic, int packetId, Refusal refusal, boolean unasked) {
+        boolean due = sender.ownRejections == Device.OwnRejections.SUBSCRIBED
+                || watchers.contains(sender)
+                || (unasked && sender.ownRejections == Device.OwnRejections.NOT_MENTIONED);
+        if (!due && watchers.isEmpty()) {
+            return;
+        }
+        // Two objects are joined as text, since making a tree of the second would cost more than saving the message.
+        String head = Json.MAPPER.writeValueAsString(
+                Json.MAPPER.createObjectNode().put("topic", topic).put("packet_id", packetId));
+        String rest = Json.MAPPER.writeValueAsString(refusal.document());
+        byte[] payload =
+                (head.substring(0, head.length() - 1) + "," + rest.substring(1)).getBytes(StandardCharsets.UTF_8);
+        for (Device watcher : watchers) {
+            if (!watcher.channel.isWritable()) {
+                watcher.disconnect(
+                        MqttReasonCodes.Disconnect.QUOTA_EXCEEDED, "rejections come faster than you read them");
+            } else if (!watcher.equals(sender)) {
+                watcher.deliver(sender.rejectionTopic(), payload);
+                watcher.channel.flush();
+            }
+        }
+        if (due) {
+            // It leaves with the acknowledgement.
+            sender.deliver(sender.rejectionTopic(), payload);
+        }
+    }
+}

@@ -1,0 +1,252 @@
+package io.surety.server.mqtt;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.mqtt.MqttConnectMessage;
+import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
+import io.netty.handler.codec.mqtt.MqttConnectVariableHeader;
+import io.netty.handler.codec.mqtt.MqttFixedHeader;
+import io.netty.handler.codec.mqtt.MqttIdentifierRejectedException;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageIdAndPropertiesVariableHeader;
+import io.netty.handler.codec.mqtt.MqttMessageIdVariableHeader;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttPublishMessage;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttReasonCodes;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
+import io.netty.handler.codec.mqtt.MqttSubAckMessage;
+import io.netty.handler.codec.mqtt.MqttSubAckPayload;
+import io.netty.handler.codec.mqtt.MqttSubscribeMessage;
+import io.netty.handler.codec.mqtt.MqttUnacceptableProtocolVersionException;
+import io.netty.handler.codec.mqtt.MqttUnsubscribeMessage;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.surety.api.Refusals;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import io.surety.server.request.Failures;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Serves one client's packets. */
+final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
+    /** A client whose CONNECT was accepted. */
+    private record Session(Device device, Inbox inbox) {}
+
+    private final MqttPort port;
+    private final Packets packets;
+    private final Pacer pacer;
+    private @Nullable Session session;
+    private boolean ended;
+
+    MqttConnection(MqttPort port, Packets packets, Pacer pacer) {
+        this.pacer = pacer;
+        this.port = port;
+        this.packets = packets;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, MqttMessage message) {
+        int packetBytes = packets.decoded();
+        if (ended) {
+            return;
+        }
+        Throwable malformed = message.decoderResult().cause();
+        if (session == null && malformed instanceof MqttUnacceptableProtocolVersionException) {
+            refuse(context, MqttConnectReturnCode.CONNECTION_REFUSED_UNACCEPTABLE_PROTOCOL_VERSION);
+        } else if (session == null && malformed instanceof MqttIdentifierRejectedException) {
+            refuse(context, Device.badIdentifier((MqttConnectVariableHeader) message.variableHeader()));
+        } else if (malformed != null) {
+            reject(context, Disconnect.MALFORMED_PACKET, String.valueOf(malformed.getMessage()));
+        } else if (session != null) {
+            serve(context, session, message, packetBytes);
+        } else if (message instanceof MqttConnectMessage connect) {
+            connect(context, connect);
+        } else {
+            end(context, Disconnect.PROTOCOL_ERROR, "the first packet must be CONNECT");
+        }
+    }
+
+    private void connect(ChannelHandlerContext context, MqttConnectMessage connect) {
+        boolean version5 = Device.isVersion5(connect.variableHeader());
+        byte[] password = connect.payload().passwordInBytes();
+        MqttConnectReturnCode objection = Device.objectionTo(connect);
+        if (objection != null) {
+            refuse(context, objection);
+            return;
+        }
+        Device device;
+        try {
+            device = new Device(
+                    context.channel(),
+                    connect,
+                    port.access.roleOf(password == null ? "" : new String(password, UTF_8)));
+        } catch (SuretyException badToken) {
+            port.refusals.countRequest(Refusals.NO_STREAM, badToken);
+            refuse(
+                    context,
+                    version5
+                            ? MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USERNAME_OR_PASSWORD
+                            : MqttConnectReturnCode.CONNECTION_REFUSED_BAD_USER_NAME_OR_PASSWORD);
+            return;
+        }
+        long silenceMs = 1500L * connect.variableHeader().keepAliveTimeSeconds();
+        context.pipeline()
+                .replace(IdleStateHandler.class, null, new IdleStateHandler(silenceMs, 0, 0, TimeUnit.MILLISECONDS));
+        session = new Session(device, new Inbox(port, device, pacer, new Inbox.Owner() {
+            @Override
+            public void end(Disconnect code, String why) {
+                MqttConnection.this.end(context, code, why);
+            }
+
+            @Override
+            public void answered() {
+                pace(context);
+            }
+        }));
+        device.welcome();
+        port.devices.add(device);
+    }
+
+    private void refuse(ChannelHandlerContext context, MqttConnectReturnCode code) {
+        ended = true;
+        context.writeAndFlush(MqttMessageBuilders.connAck().returnCode(code).build())
+                .addListener(ChannelFutureListener.CLOSE);
+    }
+
+    private void serve(ChannelHandlerContext context, Session current, MqttMessage message, int packetBytes) {
+        Device client = current.device;
+        switch (message) {
+            case MqttPublishMessage publish
+            when publish.variableHeader().properties().getProperty(MqttProperties.TOPIC_ALIAS) != null ->
+                reject(context, Disconnect.TOPIC_ALIAS_INVALID, "this node allows no topic aliases");
+            case MqttSubscribeMessage subscribe
+            when subscribe.payload().topicSubscriptions().isEmpty() ->
+                end(context, Disconnect.PROTOCOL_ERROR, "SUBSCRIBE needs a topic filter");
+            case MqttUnsubscribeMessage unsubscribe
+            when unsubscribe.payload().topics().isEmpty() ->
+                end(context, Disconnect.PROTOCOL_ERROR, "UNSUBSCRIBE needs a topic filter");
+            case MqttPublishMessage publish -> {
+                current.inbox.add(publish, packetBytes);
+                pace(context);
+            }
+            case MqttSubscribeMessage subscribe -> subscribe(client, subscribe);
+            case MqttUnsubscribeMessage unsubscribe -> unsubscribe(client, unsubscribe);
+            default -> {
+                switch (message.fixedHeader().messageType()) {
+                    case PINGREQ -> client.send(MqttMessage.PINGRESP);
+                    case PUBREL ->
+                        client.complete(((MqttMessageIdVariableHeader) message.variableHeader()).messageId());
+                    case DISCONNECT -> {
+                        ended = true;
+                        var _ = context.close();
+                    }
+                    default ->
+                        end(
+                                context,
+                                Disconnect.PROTOCOL_ERROR,
+                                "unexpected " + message.fixedHeader().messageType());
+                }
+            }
+        }
+    }
+
+    private void subscribe(Device client, MqttSubscribeMessage message) {
+        MqttReasonCodes.SubAck[] codes = message.payload().topicSubscriptions().stream()
+                .map(subscription -> port.devices.subscribe(client, subscription.topicFilter()))
+                .map(code -> client.version5 || code == MqttReasonCodes.SubAck.GRANTED_QOS_0
+                        ? code
+                        : MqttReasonCodes.SubAck.UNSPECIFIED_ERROR)
+                .toArray(MqttReasonCodes.SubAck[]::new);
+        client.send(new MqttSubAckMessage(
+                new MqttFixedHeader(MqttMessageType.SUBACK, false, MqttQoS.AT_MOST_ONCE, false, 0),
+                new MqttMessageIdAndPropertiesVariableHeader(
+                        message.variableHeader().messageId(), MqttProperties.NO_PROPERTIES),
+                new MqttSubAckPayload(codes)));
+    }
+
+    private void unsubscribe(Device client, MqttUnsubscribeMessage message) {
+        MqttMessageBuilders.UnsubAckBuilder ack =
+                MqttMessageBuilders.unsubAck().packetId(message.variableHeader().messageId());
+        for (String filter : message.payload().topics()) {
+            MqttReasonCodes.UnsubAck code = port.devices.unsubscribe(client, filter);
+            if (client.version5) {
+                ack.addReasonCode(code.byteValue());
+            }
+        }
+        client.send(ack.build());
+    }
+
+    /** A client with many messages unanswered, or that does not read its answers, is made to wait. */
+    private void pace(ChannelHandlerContext context) {
+        pacer.want(
+                context,
+                unanswered() <= Device.MAX_UNANSWERED && context.channel().isWritable());
+    }
+
+    private int unanswered() {
+        return session == null ? 0 : session.inbox.size();
+    }
+
+    /** Ends the connection over a packet that may have held readings. */
+    private void reject(ChannelHandlerContext context, Disconnect code, String why) {
+        reject(context, code, new SuretyException(ErrorCode.BAD_REQUEST, why));
+    }
+
+    private void reject(ChannelHandlerContext context, Disconnect code, SuretyException failure) {
+        if (session != null && !ended) {
+            port.refusals.countRequest(Refusals.NO_STREAM, failure);
+        }
+        end(context, code, failure.detail());
+    }
+
+    private void end(ChannelHandlerContext context, Disconnect code, String why) {
+        if (session == null) {
+            var _ = context.close();
+        } else if (!ended) {
+            session.device.disconnect(code, why);
+        }
+        ended = true;
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        pace(context);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        ended = true;
+        if (session != null) {
+            port.devices.remove(session.device);
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent && unanswered() == 0 && !pacer.waiting()) {
+            end(context, Disconnect.KEEP_ALIVE_TIMEOUT, "");
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof SuretyException refusal) {
+            Disconnect code = switch (refusal.code()) {
+                case TOO_LARGE -> Disconnect.PACKET_TOO_LARGE;
+                case BAD_REQUEST -> Disconnect.MALFORMED_PACKET;
+                default -> Disconnect.SERVER_BUSY;
+            };
+            reject(context, code, refusal);
+        } else {
+            Failures.logClosing(cause);
+            end(context, Disconnect.UNSPECIFIED_ERROR, "");
+        }
+    }
+}

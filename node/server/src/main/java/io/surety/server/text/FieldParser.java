@@ -1,0 +1,90 @@
+package io.surety.server.text;
+
+import io.surety.protocol.ColumnType;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import java.math.RoundingMode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one field's text as the type of its column. A cause of failure is returned, and is no exception, so that a file
+ * of bad rows costs no more than a good one. It completes a sentence that starts with the field's text.
+ */
+final class FieldParser {
+    /** What a column's type means for its text, worked out once. */
+    private record Form(ColumnType type, ColumnType.Kind kind, int scale, RoundingMode rounding, long largest) {
+        Form(ColumnType type, RoundingMode rounding) {
+            this(type, type.kind(), type.scale(), rounding, largest(type));
+        }
+
+        private static long largest(ColumnType type) {
+            return type.kind() == ColumnType.Kind.DECIMAL && type.precision() < Numbers.MAX_DIGITS
+                    ? Numbers.powerOfTen(type.precision()) - 1
+                    : Long.MAX_VALUE;
+        }
+    }
+
+    final Numbers numbers;
+    final Times times;
+    private final Form[] forms;
+
+    FieldParser(StreamSchema schema, TextOptions options) {
+        forms = new Form[schema.columns().size()];
+        for (int column = 0; column < forms.length; column++) {
+            // Rounding a key would silently merge two devices.
+            boolean identifies =
+                    column == schema.sequenceColumn() || schema.keyColumns().contains(column);
+            forms[column] = new Form(
+                    schema.columns().get(column).type(), identifies ? RoundingMode.UNNECESSARY : RoundingMode.HALF_UP);
+        }
+        numbers = new Numbers(options.decimalMark());
+        times = new Times(schema, options, numbers);
+    }
+
+    /** Returns null, or why the field cannot be read. */
+    @Nullable
+    String parse(char[] text, int from, int to, ReadingBatch batch, int row, int column) {
+        Form form = forms[column];
+        if (from == to) {
+            return "is empty";
+        } else if (form.kind == ColumnType.Kind.VARCHAR) {
+            batch.strings(column)[row] = new String(text, from, to - from);
+            return checkText(batch.strings(column)[row]);
+        }
+        long[] values = batch.longs(column);
+        if (form.kind == ColumnType.Kind.TIMESTAMP) {
+            return times.parse(text, from, to, values, row);
+        }
+        String problem = numbers.parse(text, from, to, form.scale, form.rounding, values, row);
+        if (problem == null
+                && form.largest != Long.MAX_VALUE
+                && (values[row] > form.largest || values[row] < -form.largest)) {
+            return "is out of range for " + form.type;
+        }
+        return problem;
+    }
+
+    /**
+     * Reads a field that holds a plain, valid number or the last time again, in the same pass that finds its end. A line
+     * end must follow it somewhere.
+     *
+     * @return where that text ends, which need not be the field's end, or -1 if it needs {@link #parse}
+     */
+    int parseAt(char[] text, int from, long[] values, int row, int column) {
+        Form form = forms[column];
+        if (form.kind == ColumnType.Kind.TIMESTAMP) {
+            return times.repeatAt(text, from, values, row);
+        } else if (form.kind == ColumnType.Kind.VARCHAR) {
+            return -1;
+        }
+        int to = numbers.parseAt(text, from, form.scale, form.rounding, values, row);
+        return to >= 0 && Math.abs(values[row]) <= form.largest ? to : -1;
+    }
+
+    private static @Nullable String checkText(String text) {
+        // The decoder puts the replacement character for bytes that it cannot read, which would merge different keys.
+        return text.indexOf(0xFFFD) >= 0
+                ? "has bytes that are not text in this encoding: use the option encoding"
+                : ReadingBatch.problemWithText(text);
+    }
+}

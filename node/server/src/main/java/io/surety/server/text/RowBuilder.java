@@ -1,0 +1,349 @@
+package io.surety.server.text;
+
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdict;
+import io.surety.protocol.Verdicts;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/** Collects fields into rows and rows into chunks, whatever the format. */
+final class RowBuilder {
+    static final int IGNORED = -1;
+
+    // After this many, details leave out the value, so that rows with one cause form one run and replies stay small.
+    private static final int INVALID_ROWS_QUOTED = 1000;
+    private static final int QUOTED_CHARS = 40;
+    private static final int FREE_RESTARTS = 20_000;
+    private static final int LINES_PER_RESTART = 100;
+    private static final int CHARS_PER_RESTART = 1 << 14;
+
+    private static final int MIN_CAPACITY = 16;
+    private static final int MAX_FIRST_CAPACITY = 1 << 14;
+    /** A guess that is a little low, since growing a chunk costs more than room to spare. */
+    private static final int BYTES_PER_FIELD = 5;
+
+    private final StreamSchema schema;
+    private final TextOptions options;
+    private final FieldParser parser;
+    private final Map<String, Integer> columnsByName = new HashMap<>();
+    private final char[][] constants;
+    private final boolean anySupplied;
+    private final boolean keepText;
+    /** For each column, the value of {@link #begun} when it was last filled. */
+    private final long[] filledIn;
+
+    private final String[] texts;
+    private final int timeColumn;
+    private final RepeatedTimes repeatedTimes;
+
+    private ReadingBatch readings;
+    private int[] rowOfReading;
+    private long[] lineOfRow;
+    private List<Verdicts.Run> invalid = new ArrayList<>();
+    private List<List<String>> textOfRow = new ArrayList<>();
+    private int rows;
+    private int reading;
+    private long begun;
+    private int filled;
+    private boolean open;
+    private boolean lends;
+    private @Nullable String problem;
+    private int quotedValues;
+    private long restarts;
+    // The last detail with no value in it, which the next row often shares.
+    private int lastColumn;
+    private String lastPredicate = "";
+    private String lastDetail = "";
+
+    /** @param textBytes about how long the text is, or 0 if that is not known */
+    RowBuilder(StreamSchema schema, TextOptions options, long textBytes) {
+        this.schema = schema;
+        this.options = options;
+        int columns = schema.columns().size();
+        parser = new FieldParser(schema, options);
+        makeRoom((int) Math.min(textBytes / BYTES_PER_FIELD / columns, MAX_FIRST_CAPACITY));
+        filledIn = new long[columns];
+        texts = new String[columns + 1];
+        keepText = options.keepText();
+        timeColumn = schema.timeColumn();
+        repeatedTimes = new RepeatedTimes(options.repeatedHour() == TextOptions.RepeatedHour.NEWEST_FIRST);
+        constants = new char[columns][];
+        for (int column = 0; column < columns; column++) {
+            columnsByName.put(name(column).toLowerCase(Locale.ROOT), column);
+        }
+        if (options.autoSequence() && schema.sequenceColumn() < 0) {
+            throw new SuretyException(ErrorCode.BAD_REQUEST, "auto-sequence needs a stream with a sequence column");
+        }
+        options.constants().forEach(this::setConstant);
+        anySupplied = options.autoSequence() || !options.constants().isEmpty();
+    }
+
+    /** The column that a field of this name fills, or {@link #IGNORED}. Case and outer spaces do not matter. */
+    int column(String name) {
+        Integer column = columnsByName.get(name);
+        return column != null ? column : columnsByName.getOrDefault(name.strip().toLowerCase(Locale.ROOT), IGNORED);
+    }
+
+    String name(int column) {
+        return schema.columns().get(column).name();
+    }
+
+    int timeColumn() {
+        return timeColumn;
+    }
+
+    /** See {@link Numbers#allowCommas}. */
+    void allowDecimalCommas(boolean pointsMayGroup) {
+        parser.numbers.allowCommas(pointsMayGroup);
+    }
+
+    /** Where text[from, to) starts without its leading spaces. */
+    static int skipSpaces(char[] text, int from, int to) {
+        int at = from;
+        while (at < to && isSpace(text[at])) {
+            at++;
+        }
+        return at;
+    }
+
+    /** Where text[from, to) ends without its trailing spaces. */
+    static int trimSpaces(char[] text, int from, int to) {
+        int at = to;
+        while (at > from && isSpace(text[at - 1])) {
+            at--;
+        }
+        return at;
+    }
+
+    private static boolean isSpace(char character) {
+        return character <= ' ' || character == 0xA0;
+    }
+
+    int columnCount() {
+        return filledIn.length;
+    }
+
+    /** Whether the options fill this column, so that the rows must not. */
+    boolean supplied(int column) {
+        return constants[column] != null || (options.autoSequence() && column == schema.sequenceColumn());
+    }
+
+    int rows() {
+        return rows;
+    }
+
+    void begin(long line) {
+        if (rows == lineOfRow.length) {
+            lineOfRow = Arrays.copyOf(lineOfRow, Math.max(MIN_CAPACITY, 2 * rows));
+            rowOfReading = Arrays.copyOf(rowOfReading, lineOfRow.length);
+        }
+        begun++;
+        open = true;
+        lineOfRow[rows] = line;
+        reading = readings.addRow();
+        rowOfReading[reading] = rows;
+        problem = null;
+        filled = 0;
+        if (keepText) {
+            Arrays.fill(texts, "");
+        }
+        if (anySupplied) {
+            setSupplied(line);
+        }
+    }
+
+    private void setSupplied(long line) {
+        for (int column = 0; column < constants.length; column++) {
+            if (constants[column] != null) {
+                set(column, constants[column], 0, constants[column].length);
+            }
+        }
+        if (options.autoSequence()) {
+            char[] number = Long.toString(line).toCharArray();
+            set(schema.sequenceColumn(), number, 0, number.length);
+        }
+    }
+
+    void set(int column, char[] text, int from, int to) {
+        String cause = parser.parse(text, from, to, readings, reading, column);
+        if (cause != null || filledIn[column] == begun || keepText) {
+            note(column, text, from, to, cause);
+        }
+        filledIn[column] = begun;
+        filled++;
+    }
+
+    /**
+     * Fills the columns from {@code first} on from the fields after an index, for as long as {@link FieldParser#parseAt} can read them whole.
+     *
+     * @return the next of the columns in the upper half, and the index before its field in the lower
+     */
+    long setPlain(int[] columns, int first, char[] text, int before, char separator) {
+        int end = before;
+        int count = first;
+        while (count < columns.length && !keepText) {
+            int column = columns[count];
+            int to = parser.parseAt(text, end + 1, readings.longs(column), reading, column);
+            if (to < 0 || (text[to] != separator && !Lines.isEnd(text[to]))) {
+                break;
+            }
+            filledIn[column] = begun;
+            count++;
+            end = to;
+            if (text[to] != separator) {
+                break;
+            }
+        }
+        filled += count - first;
+        return (long) count << Integer.SIZE | Integer.toUnsignedLong(end);
+    }
+
+    private void note(int column, char[] text, int from, int to, @Nullable String cause) {
+        boolean twice = filledIn[column] == begun;
+        if (keepText) {
+            texts[column] = twice ? "" : new String(text, from, to - from);
+        }
+        if (twice) {
+            refuse(column, "is given twice");
+        } else if (cause != null && problem == null) {
+            boolean quote = from < to && quotedValues < INVALID_ROWS_QUOTED;
+            quotedValues += quote ? 1 : 0;
+            refuse(column, quote ? quoted(new String(text, from, to - from)) + " " + cause : cause);
+        }
+    }
+
+    /** Makes the row invalid, unless it already is. */
+    void refuse(int column, String predicate) {
+        if (problem == null) {
+            if (column != lastColumn || !predicate.equals(lastPredicate)) {
+                lastColumn = column;
+                lastPredicate = predicate;
+                lastDetail = "column " + name(column) + ": " + predicate;
+            }
+            problem = lastDetail;
+        }
+    }
+
+    /** Makes the row invalid for its shape, which explains any bad field too. Its fields mean nothing, so its line is kept. */
+    void refuseRow(String cause, String line) {
+        problem = cause;
+        Arrays.fill(texts, "");
+        texts[columnCount()] = line;
+    }
+
+    /**
+     * Counts a line after which a new parser must start, which costs as much as a hundred rows. Past an allowance, a text
+     * with more than one in a hundred is refused whole.
+     */
+    void countRestart(long line, int charsReread, String cause) {
+        restarts += 1 + charsReread / CHARS_PER_RESTART;
+        if (restarts > FREE_RESTARTS + line / LINES_PER_RESTART) {
+            throw new SuretyException(
+                    ErrorCode.BAD_REQUEST, "cannot read on from line " + line + ", which is one of many: " + cause);
+        }
+    }
+
+    /** The names of the columns that the row has not filled so far, with commas between them. */
+    String unfilled() {
+        StringJoiner names = new StringJoiner(", ");
+        for (int column = 0; column < filledIn.length; column++) {
+            if (filledIn[column] != begun) {
+                names.add(name(column));
+            }
+        }
+        return names.toString();
+    }
+
+    void end() {
+        for (int column = 0; problem == null && filled < columnCount(); column++) {
+            if (filledIn[column] != begun) {
+                refuse(column, "is missing");
+            }
+        }
+        if (problem != null) {
+            readings.truncate(reading);
+            invalid.add(new Verdicts.Run(rows, rows, Verdict.INVALID, problem));
+        } else if (parser.times.repeatMs() != 0) {
+            repeatedTimes.place(readings, reading, parser.times.repeatMs());
+        }
+        if (keepText) {
+            textOfRow.add(List.of(texts));
+        }
+        open = false;
+        rows++;
+    }
+
+    /** Drops the row that has been begun, if any. */
+    void cancel() {
+        if (open) {
+            readings.truncate(reading);
+            open = false;
+        }
+    }
+
+    Chunk takeChunk() {
+        Chunk chunk = new Chunk(readings, rowOfReading, invalid, lineOfRow, textOfRow);
+        if (lends) {
+            return chunk;
+        }
+        makeRoom(0);
+        invalid = new ArrayList<>();
+        textOfRow = new ArrayList<>();
+        rows = 0;
+        return chunk;
+    }
+
+    /** Forgets all that a text has taught it, for another. From now on a chunk lasts only until the next call of this. */
+    void restart() {
+        lends = true;
+        readings.truncate(0);
+        invalid = invalid.isEmpty() ? invalid : new ArrayList<>();
+        rows = 0;
+        open = false;
+        quotedValues = 0;
+        restarts = 0;
+        parser.numbers.restart();
+        parser.times.restart();
+    }
+
+    private void makeRoom(int capacity) {
+        readings = new ReadingBatch(schema, capacity);
+        rowOfReading = new int[capacity];
+        lineOfRow = new long[capacity];
+    }
+
+    /** Details are shown in terminals, which obey control characters. */
+    static String quoted(String text) {
+        StringBuilder shown = new StringBuilder("'");
+        int at = 0;
+        while (at < Math.min(text.length(), QUOTED_CHARS)) {
+            int code = text.codePointAt(at);
+            boolean unprintable = (Character.isISOControl(code) && code != '\t')
+                    || (code >= Character.MIN_SURROGATE && code <= Character.MAX_SURROGATE);
+            shown.appendCodePoint(unprintable ? '?' : code);
+            at += Character.charCount(code);
+        }
+        return shown.append(at < text.length() ? "...'" : "'").toString();
+    }
+
+    private void setConstant(String name, String value) {
+        int column = column(name);
+        if (column == IGNORED) {
+            throw new SuretyException(ErrorCode.BAD_REQUEST, "the stream has no column " + quoted(name) + " to set");
+        }
+        constants[column] = value.toCharArray();
+        String cause = parser.parse(value.toCharArray(), 0, value.length(), new ReadingBatch(schema, 1), 0, column);
+        if (cause != null) {
+            throw new SuretyException(ErrorCode.BAD_REQUEST, "column " + name + ": " + quoted(value) + " " + cause);
+        }
+    }
+}

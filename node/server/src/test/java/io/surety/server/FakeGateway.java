@@ -1,0 +1,291 @@
+package io.surety.server;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.surety.api.Applied;
+import io.surety.api.ClusterStatus;
+import io.surety.api.Gateway;
+import io.surety.api.KeptBatches;
+import io.surety.api.NodeAddress;
+import io.surety.api.RecordReport;
+import io.surety.api.Refusals;
+import io.surety.api.ResultQuery;
+import io.surety.api.ResultsGoneException;
+import io.surety.api.StreamsView;
+import io.surety.api.Subscription;
+import io.surety.platform.HeapBudget;
+import io.surety.protocol.Column;
+import io.surety.protocol.ColumnType;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamRoute;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdict;
+import io.surety.protocol.Verdicts;
+import io.surety.protocol.keys.Answer;
+import io.surety.protocol.keys.NumberedBatch;
+import io.surety.query.manifest.Manifest;
+import io.surety.query.manifest.StreamDefinition;
+import io.surety.query.manifest.TopicMapping;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+
+/** A node with one stream and one task. Nodes that share a map of saved readings act as a cluster. */
+final class FakeGateway implements Gateway {
+    static final int PARTITIONS = 3;
+    static final StreamSchema SCHEMA = new StreamSchema(
+            List.of(
+                    new Column("ts", ColumnType.TIMESTAMP),
+                    new Column("home", ColumnType.BIGINT),
+                    new Column("load", ColumnType.decimal(9, 3))),
+            0,
+            List.of(1),
+            -1,
+            1_000_000_000,
+            null,
+            5000,
+            10_000,
+            600_000);
+
+    final Map<List<Long>, Long> saved;
+    final HeapBudget heap = new HeapBudget(4L << 30);
+    final Refusals refusals = new Refusals();
+    final FakeKept kept = new FakeKept();
+    final AtomicInteger batches = new AtomicInteger();
+    final AtomicInteger resultsRead = new AtomicInteger();
+    final List<String> calls = new CopyOnWriteArrayList<>();
+    final CompletableFuture<Void> subscriptionClosed = new CompletableFuture<>();
+    volatile Supplier<CompletableFuture<Void>> beforeIngest = () -> completedFuture(null);
+    volatile Supplier<CompletableFuture<Void>> beforeRoute = () -> completedFuture(null);
+    volatile boolean wallClock = true;
+    volatile long pausedMs;
+    volatile long longerAheadUntilMs = Long.MIN_VALUE;
+    volatile List<String> nodes = List.of("127.0.0.1:0");
+    volatile List<TopicMapping> mappings = List.of();
+    volatile int leader;
+    volatile long horizonMs = Long.MAX_VALUE;
+    volatile String lateDetail = "closed";
+    volatile boolean serving = true;
+    volatile ResultQuery query;
+    volatile String padding = "";
+    /** Results after this one wait for {@link #afterNewest}. */
+    volatile long newest = Long.MAX_VALUE;
+
+    volatile CompletableFuture<byte[]> afterNewest = new CompletableFuture<>();
+
+    FakeGateway() {
+        this(new ConcurrentHashMap<>());
+    }
+
+    FakeGateway(Map<List<Long>, Long> saved) {
+        this.saved = saved;
+        refusals.setStreams(Map.of(7L, "readings"));
+    }
+
+    @Override
+    public StreamsView streams() {
+        long clockMs = horizonMs - SCHEMA.aheadMs();
+        return new StreamsView() {
+            @Override
+            public long version() {
+                return 1;
+            }
+
+            @Override
+            public List<Stream> streams() {
+                return List.of(new Stream(
+                        7, new StreamDefinition("readings", SCHEMA, wallClock, 0, false, 0, mappings, null)));
+            }
+
+            @Override
+            public long clockMs(long streamId) {
+                return clockMs;
+            }
+
+            @Override
+            public long clockBeforePauseMs(long streamId) {
+                return clockMs - pausedMs;
+            }
+
+            @Override
+            public long longerAheadUntilMs(long streamId) {
+                return longerAheadUntilMs;
+            }
+        };
+    }
+
+    @Override
+    public CompletableFuture<Void> updateStreams() {
+        return completedFuture(null);
+    }
+
+    @Override
+    public KeptBatches kept() {
+        return kept;
+    }
+
+    @Override
+    public CompletableFuture<StreamRoute> route(String stream) {
+        return stream.equals("readings")
+                ? beforeRoute
+                        .get()
+                        .thenApply(_ ->
+                                StreamRoute.even(7, SCHEMA, Collections.nCopies(PARTITIONS, nodes.get(leader)), nodes))
+                : failedFuture(new SuretyException(ErrorCode.NOT_FOUND, "no stream " + stream));
+    }
+
+    @Override
+    public CompletableFuture<Answer> submit(long streamId, int partition, byte[] encoded) {
+        batches.incrementAndGet();
+        return beforeIngest
+                .get()
+                .thenApplyAsync(_ -> new Answer(
+                        judge(partition, NumberedBatch.decode(encoded).requireKeys(SCHEMA)), null));
+    }
+
+    private Verdicts judge(int partition, ReadingBatch batch) {
+        Verdicts.Builder verdicts = new Verdicts.Builder();
+        for (int row = 0; row < batch.size(); row++) {
+            if (batch.partitionOf(row, PARTITIONS) != partition) {
+                throw new SuretyException(ErrorCode.BAD_REQUEST, "wrong partition");
+            }
+            long load = batch.longs(2)[row];
+            if (batch.longs(0)[row] < 0) {
+                verdicts.add(row, Verdict.LATE, lateDetail);
+                continue;
+            }
+            if (batch.longs(0)[row] > horizonMs
+                    && !saved.containsKey(List.of(batch.longs(0)[row], batch.longs(1)[row]))) {
+                verdicts.add(row, Verdict.FUTURE, "ahead");
+                continue;
+            }
+            Long earlier = saved.putIfAbsent(List.of(batch.longs(0)[row], batch.longs(1)[row]), load);
+            if (earlier != null) {
+                verdicts.add(row, earlier == load ? Verdict.DUPLICATE : Verdict.CONFLICT, "seen");
+            }
+        }
+        return verdicts.build(batch.size());
+    }
+
+    @Override
+    public CompletableFuture<Subscription> subscribe(String task, ResultQuery asked) {
+        query = asked;
+        if (asked.from() != null && asked.from() < 100) {
+            return failedFuture(new ResultsGoneException(100));
+        }
+        return completedFuture(new Subscription() {
+            private long next = asked.from() == null ? 100 : asked.from();
+
+            @Override
+            public CompletableFuture<byte[]> next() {
+                if (asked.until() != null && next > asked.until()) {
+                    return completedFuture(new byte[0]);
+                } else if (next > newest) {
+                    return afterNewest;
+                }
+                resultsRead.incrementAndGet();
+                String line = "{\"task\":\"" + task + "\",\"window_end\":" + next + padding + "}\n";
+                next += asked.step();
+                return completedFuture(line.getBytes(StandardCharsets.UTF_8));
+            }
+
+            @Override
+            public void close() {
+                subscriptionClosed.complete(null);
+            }
+        });
+    }
+
+    @Override
+    public HeapBudget heap() {
+        return heap;
+    }
+
+    @Override
+    public Refusals refusals() {
+        return refusals;
+    }
+
+    @Override
+    public CompletableFuture<RecordReport> record(long firstMs, long lastMs) {
+        return completedFuture(new RecordReport(firstMs, lastMs, List.of(), List.of(), List.of()));
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> status() {
+        return completedFuture(new ClusterStatus(
+                new NodeAddress("n1", "url", "ingest", "peer"),
+                serving,
+                serving ? List.of() : List.of("catching up"),
+                "c",
+                true,
+                "n1",
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                0));
+    }
+
+    @Override
+    public CompletableFuture<Manifest> manifest() {
+        return completedFuture(new Manifest(List.of(), List.of()));
+    }
+
+    @Override
+    public CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun) {
+        return note("apply " + dryRun)
+                .thenApply(_ -> new Applied(
+                        manifest.streams().stream()
+                                .map(stream -> new Applied.Change(stream.name(), "created", null))
+                                .toList(),
+                        manifest.tasks().stream()
+                                .map(task -> new Applied.Change(task.name(), "created", null))
+                                .toList()));
+    }
+
+    @Override
+    public CompletableFuture<Void> form(List<NodeAddress> members, boolean singleMachine) {
+        return note("form " + members.getFirst().peer() + " " + singleMachine);
+    }
+
+    @Override
+    public CompletableFuture<Void> removeNode(String id) {
+        return note("remove " + id);
+    }
+
+    @Override
+    public CompletableFuture<Void> drainNode(String id, boolean drain) {
+        return note((drain ? "drain " : "keep ") + id);
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteTask(String name) {
+        return note("delete task " + name);
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteStream(String name) {
+        return note("delete stream " + name);
+    }
+
+    @Override
+    public CompletableFuture<Void> advanceClock(String stream, long nowMs) {
+        return note("clock " + stream + " " + nowMs);
+    }
+
+    private CompletableFuture<Void> note(String call) {
+        calls.add(call);
+        return completedFuture(null);
+    }
+}

@@ -1,0 +1,177 @@
+package io.surety.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageIdVariableHeader;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttPublishMessage;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttVersion;
+import io.surety.query.Json;
+import io.surety.server.access.Access;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** What becomes of an MQTT 3.1.1 message that is not saved. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Tag("slow")
+class KeptMessagesTest {
+    private static final String CSV = "streams/readings/csv";
+    private static final String GOOD = "ts,home,load\n1,17,2.5\n";
+    private static final String LATE = "ts,home,load\n-1,17,2.5\n";
+
+    private final FakeGateway gateway = new FakeGateway();
+    private final Server server = Server.start(gateway, Access.OPEN, "127.0.0.1", 0, 0, 0);
+    private final HttpClient http = HttpClient.newHttpClient();
+    private MqttClient client;
+
+    @BeforeEach
+    void connect() throws IOException {
+        client = new MqttClient(server.mqttPort(), MqttVersion.MQTT_3_1_1, "plug");
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        client.close();
+        http.close();
+        server.close();
+    }
+
+    private HttpResponse<String> call(String method, String query) throws Exception {
+        return http.send(
+                HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.httpPort() + "/v1/refused" + query))
+                        .method(method, HttpRequest.BodyPublishers.noBody())
+                        .build(),
+                HttpResponse.BodyHandlers.ofString());
+    }
+
+    private List<JsonNode> kept() throws Exception {
+        return call("GET", "").body().lines().map(Json.MAPPER::readTree).toList();
+    }
+
+    /** Passes over rejections. */
+    private String nextAnswer() throws IOException {
+        MqttMessage packet = client.read();
+        return packet instanceof MqttPublishMessage
+                ? nextAnswer()
+                : packet.fixedHeader().messageType() + " "
+                        + ((MqttMessageIdVariableHeader) packet.variableHeader()).messageId();
+    }
+
+    private List<String> counted() {
+        return gateway.refusals().counts().stream()
+                .map(count -> count.kind().reason() + " " + count.count())
+                .toList();
+    }
+
+    @Test
+    void isKeptWithItsReasonBeforeItIsAcknowledged() throws Exception {
+        CompletableFuture<Void> asked = new CompletableFuture<>();
+        CompletableFuture<Boolean> onTwoMachines = new CompletableFuture<>();
+        gateway.kept.hasRoom = _ -> {
+            asked.complete(null);
+            return onTwoMachines;
+        };
+        client.publish(1, CSV, GOOD + "-1,18,1");
+        asked.join();
+        client.send(MqttMessage.PINGREQ);
+        assertThat(client.read().fixedHeader().messageType()).isEqualTo(MqttMessageType.PINGRESP);
+        onTwoMachines.complete(true);
+        assertThat(nextAnswer()).isEqualTo("PUBACK 1");
+        assertThat(call("GET", "").body()).isEqualTo("""
+                {"received_at":0.001,"topic":"streams/readings/csv","client_id":"plug",\
+                "payload":"ts,home,load\\n1,17,2.5\\n-1,18,1","saved":1,"duplicate":0,"refused":1,\
+                "rejections":[{"first":2,"last":2,"reason":"late","detail":"closed"}]}
+                """);
+    }
+
+    @Test
+    void noMessageKeepsTheNextFromBeingSaved() throws Exception {
+        client.publish(1, CSV, "1,17,2.5");
+        client.publish(2, "streams/typo/csv", GOOD);
+        client.publish(3, "status/plug", "online");
+        client.publish(4, CSV, GOOD);
+        for (int packet = 1; packet <= 4; packet++) {
+            assertThat(nextAnswer()).isEqualTo("PUBACK " + packet);
+        }
+        assertThat(gateway.saved).hasSize(1);
+        assertThat(kept())
+                .map(line ->
+                        line.get("topic").asString() + " " + line.get("error").asString())
+                .containsExactlyInAnyOrder(CSV + " bad_request", "streams/typo/csv not_found", "status/plug not_found");
+        assertThat(counted()).containsExactlyInAnyOrder("bad_request 1", "not_found 2");
+    }
+
+    @Test
+    void qos2IsSavedOrKeptLikeQos1() throws Exception {
+        client.publish(1, MqttQoS.EXACTLY_ONCE, CSV, (GOOD + "-1,18,1").getBytes(UTF_8));
+        assertThat(nextAnswer()).isEqualTo("PUBREC 1");
+        client.sendHex("62020001");
+        assertThat(nextAnswer()).isEqualTo("PUBCOMP 1");
+        assertThat(gateway.saved).hasSize(1);
+        assertThat(kept()).hasSize(1);
+    }
+
+    @Test
+    void qos0IsKeptTooAndEndsNoConnection() throws Exception {
+        client.publish(0, MqttQoS.AT_MOST_ONCE, "status/plug", new byte[] {'a', -1});
+        client.publish(1, CSV, GOOD);
+        assertThat(nextAnswer()).isEqualTo("PUBACK 1");
+        while (kept().isEmpty()) {
+            Thread.sleep(10);
+        }
+        assertThat(kept().getFirst().get("payload_base64").asString()).isEqualTo("Yf8=");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {300_000, (1 << 20) - 24, (1 << 20) - 23, 5_000_000})
+    void anOversizedMessageIsKeptUpToAMebibyte(int bytes) throws Exception {
+        client.publish(1, CSV, "x".repeat(bytes));
+        client.publish(2, CSV, GOOD);
+        assertThat(List.of(nextAnswer(), nextAnswer())).containsExactly("PUBACK 1", "PUBACK 2");
+        JsonNode line = kept().getFirst();
+        assertThat(line.get("error").asString()).isEqualTo("too_large");
+        int keptBytes = line.get("payload").asString().length();
+        assertThat(keptBytes).isEqualTo(Math.min(bytes, (1 << 20) - 24));
+        assertThat(line.path("payload_bytes").asInt(keptBytes)).isEqualTo(bytes);
+        assertThat(gateway.saved).hasSize(1);
+    }
+
+    @Test
+    void withNoRoomItAloneIsNotAcknowledged() throws Exception {
+        gateway.kept.hasRoom = space -> completedFuture(space.displacing());
+        client.publish(1, CSV, LATE);
+        client.publish(2, "status/plug", "online");
+        client.publish(3, CSV, GOOD);
+        assertThat(List.of(nextAnswer(), nextAnswer())).containsExactly("PUBACK 2", "PUBACK 3");
+        assertThat(counted()).contains("overloaded 1");
+    }
+
+    @Test
+    void isListedAfterATimeAndDeletedThroughOne() throws Exception {
+        for (int packet = 1; packet <= 5; packet++) {
+            client.publish(packet, CSV, LATE);
+            nextAnswer();
+        }
+        assertThat(call("GET", "?after=0.001").body().lines()).hasSize(4);
+        assertThat(call("DELETE", "").statusCode()).isEqualTo(400);
+        assertThat(call("DELETE", "?through=0.003").statusCode()).isEqualTo(200);
+        assertThat(kept()).map(line -> line.get("received_at").asDouble()).containsExactly(0.004, 0.005);
+    }
+}

@@ -1,0 +1,230 @@
+package io.surety.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.surety.client.ClientOptions;
+import io.surety.client.Rows;
+import io.surety.client.StreamWriter;
+import io.surety.client.SuretyClient;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdict;
+import io.surety.protocol.Verdicts;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Tag("slow")
+class StreamWriterTest {
+    private FakeCluster cluster;
+    private SuretyClient client;
+
+    private StreamWriter open(ClientOptions options) throws IOException {
+        cluster = cluster == null ? new FakeCluster(64 << 20) : cluster;
+        client = SuretyClient.connect(cluster.addresses().subList(0, 1), options);
+        return client.writer("readings");
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        client.close();
+        cluster.close();
+    }
+
+    private static ReadingBatch readings(int firstHome, int count) {
+        ReadingBatch batch = new ReadingBatch(FakeGateway.SCHEMA, count);
+        for (int home = firstHome; home < firstHome + count; home++) {
+            int row = batch.addRow();
+            batch.longs(1)[row] = home;
+            batch.longs(2)[row] = home * 7919L % 1_000_000;
+        }
+        return batch;
+    }
+
+    @Test
+    void mergesSmallSendsAndReturnsEachItsOwnVerdicts() throws IOException {
+        StreamWriter writer = open(
+                ClientOptions.DEFAULTS.withBatchInterval(Duration.ofHours(1)).withSilence(Duration.ofMinutes(1)));
+        Random random = new Random(1);
+        List<CompletableFuture<Verdicts>> answers = new ArrayList<>();
+        List<Verdict> expected = new ArrayList<>();
+        for (int send = 0; send < 1000; send++) {
+            ReadingBatch batch = writer.newBatch();
+            for (int row = 0; row < 7; row++) {
+                boolean late = random.nextInt(5) == 0;
+                Rows.add(batch, Instant.ofEpochSecond(late ? -1 : 1), expected.size(), 1.0005);
+                expected.add(late ? Verdict.LATE : Verdict.SAVED);
+            }
+            answers.add(writer.send(batch));
+        }
+        writer.close();
+        for (int row = 0; row < expected.size(); row++) {
+            assertThat(answers.get(row / 7).resultNow().of(row % 7)).isEqualTo(expected.get(row));
+        }
+        assertThat(cluster.saved.values()).containsOnly(1001L);
+        assertThat(cluster.batches()).isLessThanOrEqualTo(2 * FakeGateway.PARTITIONS);
+    }
+
+    @Test
+    void theEarlierRowWinsInASendLargerThanABatchAndThanTheMemoryBound() throws IOException {
+        StreamWriter writer =
+                open(ClientOptions.DEFAULTS.withMaxPendingBytes(1000).withSilence(Duration.ofMinutes(1)));
+        AtomicInteger calls = new AtomicInteger();
+        cluster.gateways.getFirst().beforeIngest = () -> after(calls.getAndIncrement() == 0 ? 300 : 0);
+        ReadingBatch batch = writer.newBatch();
+        for (int load = 0; load < ReadingBatch.MAX_ROWS + 10; load++) {
+            int row = batch.addRow();
+            batch.longs(2)[row] = load;
+        }
+        Verdicts verdicts = writer.send(batch).join();
+        assertThat(verdicts.of(0)).isEqualTo(Verdict.SAVED);
+        assertThat(verdicts.count(Verdict.CONFLICT)).isEqualTo(batch.size() - 1);
+    }
+
+    @Test
+    void neverSaysLateForARowThatALostAttemptMayHaveSaved() throws Exception {
+        StreamWriter writer = open(ClientOptions.DEFAULTS);
+        cluster.gateways.forEach(gateway -> gateway.lateDetail = "long closed, " + Verdicts.MAY_HAVE_COUNTED);
+        ReadingBatch forgotten = readings(1, 1);
+        forgotten.longs(0)[0] = -1;
+        assertThat(writer.send(forgotten).join().of(0)).isEqualTo(Verdict.LATE);
+
+        cluster.gateways.getFirst().beforeIngest =
+                () -> CompletableFuture.failedFuture(SuretyException.unavailable("the reply was lost"));
+        CompletableFuture<Verdicts> timely = writer.send(readings(1, 1));
+        assertThatThrownBy(writer.send(forgotten)::join).hasMessageContaining("unknown whether");
+        assertThat(timely.join().refused()).isZero();
+    }
+
+    @Test
+    void neverSaysFutureWhileAnEarlierAttemptCouldStillLand() throws Exception {
+        StreamWriter writer = open(ClientOptions.DEFAULTS.withSilence(Duration.ofSeconds(1)));
+        cluster.gateways.forEach(gateway -> gateway.horizonMs = 1000);
+        ReadingBatch ahead = readings(1, 1);
+        ahead.longs(0)[0] = 2000;
+        assertThat(writer.send(ahead).join().of(0)).isEqualTo(Verdict.FUTURE);
+
+        FakeGateway stalled = cluster.gateways.getFirst();
+        CompletableFuture<Void> arrived = new CompletableFuture<>();
+        CompletableFuture<Void> resumed = new CompletableFuture<>();
+        stalled.beforeIngest = () -> {
+            arrived.complete(null);
+            return resumed;
+        };
+        CompletableFuture<Verdicts> doubtful = writer.send(ahead);
+        CompletableFuture<Verdicts> timely = writer.send(readings(1, 1));
+        arrived.join();
+        cluster.ingest.getFirst().close();
+        assertThatThrownBy(doubtful::join).hasMessageContaining("might still save it");
+        assertThat(timely.join().refused()).isZero();
+
+        stalled.horizonMs = 2000;
+        resumed.complete(null);
+        while (!cluster.saved.containsKey(List.of(2000L, 1L))) {
+            Thread.sleep(10);
+        }
+    }
+
+    @Test
+    void outlivesAPausedNodeAndThenAKilledOne() throws IOException {
+        StreamWriter writer = open(ClientOptions.DEFAULTS);
+        writer.send(readings(0, 100)).join();
+        cluster.ingest.get(0).freeze();
+        assertThat(writer.send(readings(100, 200_000)).join().refused()).isZero();
+        CompletableFuture<Verdicts> inFlight = writer.send(readings(200_100, 100));
+        cluster.ingest.get(1).close();
+        assertThat(inFlight.join().refused()).isZero();
+        assertThat(cluster.saved).hasSize(200_200);
+    }
+
+    @Test
+    void leavesALeaderThatAnswersPingsButWasReplaced() throws IOException {
+        StreamWriter writer = open(ClientOptions.DEFAULTS.withSilence(Duration.ofMinutes(1)));
+        cluster.gateways.get(0).beforeIngest = CompletableFuture::new;
+        cluster.gateways.get(1).leader = 2;
+        cluster.gateways.get(2).leader = 2;
+        assertThat(writer.send(readings(0, 100)).join().count(Verdict.SAVED)).isEqualTo(100);
+        assertThat(cluster.gateways.get(2).batches).hasValue(FakeGateway.PARTITIONS);
+    }
+
+    @Test
+    void doesNotResendToABusyNode() throws IOException {
+        StreamWriter writer = open(ClientOptions.DEFAULTS.withSilence(Duration.ofSeconds(1)));
+        cluster.gateways.getFirst().beforeIngest = () -> after(2000);
+        assertThat(writer.send(readings(0, 100)).join().count(Verdict.SAVED)).isEqualTo(100);
+        assertThat(cluster.batches()).isEqualTo(FakeGateway.PARTITIONS);
+    }
+
+    @Test
+    void resendsWhatANodeHasNoRoomForOrCannotSave() throws IOException {
+        cluster = new FakeCluster(40_000);
+        StreamWriter writer = open(ClientOptions.DEFAULTS);
+        Random random = new Random(2);
+        cluster.gateways.forEach(gateway -> gateway.beforeIngest = () -> random.nextInt(3) == 0
+                ? CompletableFuture.failedFuture(SuretyException.unavailable("no leader"))
+                : after(20));
+        assertThat(writer.send(readings(0, 18_000)).join().refused()).isZero();
+        assertThat(cluster.saved).hasSize(18_000);
+    }
+
+    @Test
+    void sendsOneLargeBatchAtATimeUntilItsPartitionAnswers() throws Exception {
+        StreamWriter writer = open(ClientOptions.DEFAULTS.withSilence(Duration.ofMinutes(1)));
+        AtomicInteger held = new AtomicInteger();
+        AtomicInteger mostHeld = new AtomicInteger();
+        AtomicInteger calls = new AtomicInteger();
+        cluster.gateways.forEach(gateway -> gateway.beforeIngest = () -> {
+            if (calls.incrementAndGet() > 3) {
+                return after(0);
+            }
+            mostHeld.accumulateAndGet(held.incrementAndGet(), Math::max);
+            return after(100).thenRun(() -> {
+                held.decrementAndGet();
+                throw SuretyException.unavailable("no leader");
+            });
+        });
+        List<CompletableFuture<Verdicts>> answers = new ArrayList<>();
+        for (int send = 0; send < 3; send++) {
+            ReadingBatch oneHome = readings(0, ReadingBatch.MAX_ROWS);
+            Arrays.fill(oneHome.longs(0), -1);
+            Arrays.fill(oneHome.longs(1), 7);
+            answers.add(writer.send(oneHome));
+        }
+        answers.forEach(answer -> assertThat(answer.join().refused()).isEqualTo(ReadingBatch.MAX_ROWS));
+        assertThat(mostHeld).hasValue(1);
+    }
+
+    @Test
+    void reportsWhatResendingCannotMend() throws IOException {
+        StreamWriter writer = open(ClientOptions.DEFAULTS.withGiveUpAfter(Duration.ofSeconds(1)));
+        assertThatThrownBy(() -> client.writer("other")).hasMessage("no stream other");
+        assertThatThrownBy(() -> writer.sendRow(Instant.EPOCH, "x", 1)).hasMessageContaining("column home");
+        cluster.gateways.forEach(gateway -> gateway.beforeIngest =
+                () -> CompletableFuture.failedFuture(new SuretyException(ErrorCode.NOT_FOUND, "deleted")));
+        assertThatThrownBy(() -> writer.send(readings(0, 10)).join()).hasMessageContaining("deleted");
+        cluster.gateways.forEach(gateway -> gateway.beforeIngest = CompletableFuture::new);
+        // One partition only: another that gave up a moment later would take the next send with it.
+        assertThatThrownBy(() -> writer.send(readings(0, 1)).join()).hasMessageContaining("may or may not be saved");
+        CompletableFuture<Verdicts> abandoned = writer.send(readings(0, 10));
+        client.close();
+        assertThatThrownBy(abandoned::join).hasMessageContaining("the client was closed");
+    }
+
+    private static CompletableFuture<Void> after(long delayMs) {
+        return new CompletableFuture<Void>().completeOnTimeout(null, delayMs, TimeUnit.MILLISECONDS);
+    }
+}

@@ -1,0 +1,98 @@
+package io.surety.ingest;
+
+import io.surety.consensus.Group;
+import io.surety.platform.Loop;
+import org.jspecify.annotations.Nullable;
+
+/** While its replica leads, commits the clock at the moment that a slide is due to close or its hold ends, with or without traffic. */
+final class Closer {
+    /** Bounds the time to notice that the clock was set, or has changed from manual to wall. */
+    private static final int POLL_MS = 250;
+
+    private static final int RETRY_MS = 10;
+
+    private final Loop loop;
+    private final Group<?> group;
+    private final PartitionContext context;
+    private final PartitionMachine machine;
+    private final Proposer proposer;
+    private long proposedThrough = Long.MIN_VALUE;
+    private long proposedFloor = Long.MIN_VALUE;
+    private Loop.@Nullable Timer timer;
+    private boolean releasing;
+    private boolean stopped;
+
+    Closer(Loop loop, Group<?> group, PartitionContext context, PartitionMachine machine, Proposer proposer) {
+        this.loop = loop;
+        this.group = group;
+        this.context = context;
+        this.machine = machine;
+        this.proposer = proposer;
+        // A tick falls on each close, and its entry should be the one that closes.
+        proposer.beforeFlush(this::check);
+    }
+
+    void leaderChanged() {
+        restart(0);
+    }
+
+    void stop() {
+        stopped = true;
+        cancelTimer();
+    }
+
+    private void restart(long delayMs) {
+        proposedThrough = Long.MIN_VALUE;
+        proposedFloor = Long.MIN_VALUE;
+        releasing = false;
+        checkIn(delayMs);
+    }
+
+    private void check() {
+        if (!group.leads()) {
+            return;
+        }
+        long clockMs = context.clockMs();
+        if (clockMs == Long.MIN_VALUE) {
+            checkIn(RETRY_MS);
+            return;
+        }
+        long due = machine.closableThrough(clockMs);
+        // Under a wall clock the floor travels with the next close.
+        long floor = context.wallClock() ? Long.MIN_VALUE : machine.safeFloor(context.floor());
+        if (due > Math.max(proposedThrough, machine.store().closedThrough())
+                || floor > Math.max(proposedFloor, machine.store().floor())) {
+            proposedThrough = due;
+            proposedFloor = floor;
+            proposer.hurry(new Command.Sync(), _ -> context.holds(machine.hold()), _ -> restart(RETRY_MS));
+        }
+        context.holds(machine.hold());
+        long nextMs = machine.timetable().dueAtMs(machine.timetable().dueThrough(clockMs) + 1);
+        long releaseAtMs = machine.releaseAtMs();
+        if (releaseAtMs > clockMs) {
+            nextMs = Math.min(nextMs, releaseAtMs);
+        } else if (!releasing) {
+            releasing = true;
+            proposer.hurry(new Command.Sync(), _ -> released(), _ -> restart(RETRY_MS));
+        }
+        checkIn(context.wallClock() ? Math.min(POLL_MS, nextMs - clockMs) : POLL_MS);
+    }
+
+    private void released() {
+        releasing = false;
+        checkIn(0);
+    }
+
+    private void checkIn(long delayMs) {
+        cancelTimer();
+        if (!stopped) {
+            timer = loop.schedule(delayMs, this::check);
+        }
+    }
+
+    private void cancelTimer() {
+        if (timer != null) {
+            timer.cancel();
+        }
+    }
+}

@@ -1,0 +1,125 @@
+package io.surety.ingest;
+
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.MalformedBytesException;
+import io.surety.protocol.keys.NumberedBatch;
+import java.util.List;
+
+/** One step of a log {@link Entry}. */
+sealed interface Command {
+    void write(ByteWriter out);
+
+    static Command read(ByteReader in) {
+        int tag = in.getByte();
+        return switch (tag) {
+            case Sync.TAG -> new Sync();
+            case Ingest.TAG -> new Ingest(in.getLong(), in.getLong(), in.getLong(), Searched.read(in), in.getBytes());
+            case ReleasedIngest.TAG -> new ReleasedIngest(in.getLong(), in.getLong(), in.getBytes());
+            case Lend.TAG -> new Lend(LoanRequest.read(in), Formats.readList(in, ByteReader::getVarint));
+            case Receive.TAG -> new Receive(LoanReply.read(in));
+            case AskedAll.TAG -> new AskedAll(Formats.readList(in, ByteReader::getSigned));
+            case Fence.TAG -> new Fence(in.getSigned());
+            case Inherit.TAG -> new Inherit(in.getSigned());
+            case Import.TAG -> new Import(Extract.read(in));
+            default -> throw new MalformedBytesException("a partition's log has the unknown command " + tag);
+        };
+    }
+
+    /** Does nothing, but gets the entry's clock, limits and floor committed. Yields the newest slide in use. */
+    record Sync() implements Command {
+        static final int TAG = 0;
+
+        @Override
+        public void write(ByteWriter out) {
+            out.putByte(TAG);
+        }
+    }
+
+    /**
+     * A {@link NumberedBatch}, with the stream's clock when it reached the cluster, and the leader. Yields a {@link Ruling}.
+     *
+     * @param tableName for the key table, if it has none yet
+     */
+    record Ingest(long enteredMs, long arrivalMs, long tableName, Searched searched, byte[] batch) implements Command {
+        static final int TAG = 8;
+
+        @Override
+        public void write(ByteWriter out) {
+            out.putByte(TAG).putLong(enteredMs).putLong(arrivalMs);
+            searched.write(out.putLong(tableName));
+            out.putBytes(batch);
+        }
+    }
+
+    /** As {@link Ingest}, for a {@link ReleasedBatch}. */
+    record ReleasedIngest(long enteredMs, long arrivalMs, byte[] batch) implements Command {
+        static final int TAG = 1;
+
+        @Override
+        public void write(ByteWriter out) {
+            out.putByte(TAG).putLong(enteredMs).putLong(arrivalMs).putBytes(batch);
+        }
+    }
+
+    /** Gives allowance away, but keeps so much for each slide asked about. Yields a {@link LoanReply}. */
+    record Lend(LoanRequest request, List<Long> keep) implements Command {
+        static final int TAG = 2;
+
+        @Override
+        public void write(ByteWriter out) {
+            request.write(out.putByte(TAG));
+            Formats.writeList(out, keep, out::putVarint);
+        }
+    }
+
+    /** Takes in what a lender has given. */
+    record Receive(LoanReply reply) implements Command {
+        static final int TAG = 3;
+
+        @Override
+        public void write(ByteWriter out) {
+            reply.write(out.putByte(TAG));
+        }
+    }
+
+    /** Notes that every other partition has been asked for all that it has left of these slides. */
+    record AskedAll(List<Long> slides) implements Command {
+        static final int TAG = 4;
+
+        @Override
+        public void write(ByteWriter out) {
+            Formats.writeList(out.putByte(TAG), slides, out::putSigned);
+        }
+    }
+
+    /** Gives up every slide past this one, or past a later one that is in use already. Yields the last one kept. */
+    record Fence(long atLeast) implements Command {
+        static final int TAG = 5;
+
+        @Override
+        public void write(ByteWriter out) {
+            out.putByte(TAG).putSigned(atLeast);
+        }
+    }
+
+    /** Takes over the slides past the parent's fence. */
+    record Inherit(long parentFence) implements Command {
+        static final int TAG = 6;
+
+        @Override
+        public void write(ByteWriter out) {
+            out.putByte(TAG).putSigned(parentFence);
+        }
+    }
+
+    /** Closes the next slides with the parent's readings for them. Ignored unless they are the next. */
+    record Import(Extract extract) implements Command {
+        static final int TAG = 7;
+
+        @Override
+        public void write(ByteWriter out) {
+            extract.write(out.putByte(TAG));
+        }
+    }
+}

@@ -1,0 +1,209 @@
+package io.surety.ingest;
+
+import io.surety.protocol.Outage;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.storage.block.BlockStore;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which of the slides that are due stay open, under a stream's {@code outage}. Replicated. */
+final class Holds {
+    /** With three latenesses' worth more, so that slides which each wait that long still gain on the clock. */
+    private static final int SLIDES_WITH_RESERVE = 16;
+
+    /**
+     * A slide that is due and has readings, or that has turned some away.
+     *
+     * @param wasShort when it came due, or for want of room. Only then must it stop gaining, or stragglers would keep a hold going for ever.
+     * @param quietAtMs when it will have gained nothing for the lateness
+     */
+    private record Waiting(boolean wasShort, int readings, long quietAtMs) {}
+
+    private final BlockStore store;
+    private final Cutoffs cutoffs;
+    private final NavigableMap<Long, Waiting> waiting = new TreeMap<>();
+
+    /** The counts of the newest closed slides: those that make the usual one, and all that another partition may hold. */
+    private final IntArrayList closedCounts = new IntArrayList();
+
+    private UsualCount usual = UsualCount.of(new int[0]);
+    private long dueThrough = Long.MIN_VALUE;
+
+    Holds(BlockStore store, Cutoffs cutoffs) {
+        this.store = store;
+        this.cutoffs = cutoffs;
+    }
+
+    /** Whether slides are open past their time, with leave to take readings. */
+    boolean any() {
+        return dueThrough > Math.max(store.closedThrough(), cutoffs.lateThrough());
+    }
+
+    /** While slides are held, some room is kept for the oldest few, since only their closing frees the rest. */
+    boolean leavesReserve(long slide) {
+        return any()
+                && slide
+                        > store.closedThrough()
+                                + SLIDES_WITH_RESERVE
+                                + 3 * cutoffs.timing().latenessMs() / 1000;
+    }
+
+    /** A reading that held slides have left no room for will be sent again, so its slide waits as if it had gained. */
+    void turnedAway(long slide, long clockMs) {
+        if (any()) {
+            awaitQuiet(
+                    slide,
+                    store.rowsIn(slide),
+                    Math.max(clockMs, cutoffs.timetable().dueAtMs(slide)));
+        }
+    }
+
+    /** Null if the next slide is not held. */
+    @Nullable
+    Hold current() {
+        Outage outage = cutoffs.timing().outage();
+        long first = store.closedThrough() + 1;
+        return outage == null || dueThrough < first
+                ? null
+                : new Hold(
+                        first,
+                        dueThrough,
+                        store.rowsIn(first),
+                        usual.median(),
+                        usual.leastReadings(outage.below()),
+                        first * 1000 + outage.latenessMs());
+    }
+
+    /** How far the partition may close in one step, of the slides up to one that is due. */
+    long releasedThrough(long due, long clockMs) {
+        long next = store.closedThrough() + 1;
+        if (next <= cutoffs.lateThrough()) {
+            return Math.min(due, cutoffs.lateThrough());
+        }
+        if (waiting.containsKey(next) || next <= dueThrough) {
+            noteGain(next, store.rowsIn(next), clockMs);
+        }
+        if (clockMs < releaseAtMs()) {
+            return next - 1;
+        }
+        // Empty seconds cannot raise a usual count of none, so a long run of them goes at once.
+        return usual.median() == 0 && store.rowsIn(next) == 0
+                ? Math.min(due, store.open().oldest() - 1)
+                : next;
+    }
+
+    /** When the next slide may close, once it is due, if no more readings come. */
+    long releaseAtMs() {
+        Outage outage = cutoffs.timing().outage();
+        long next = store.closedThrough() + 1;
+        if (outage == null || next <= cutoffs.lateThrough()) {
+            return Long.MIN_VALUE;
+        }
+        if (isShort(store.rowsIn(next))) {
+            return next * 1000 + outage.latenessMs();
+        }
+        Waiting known = waiting.get(next);
+        return known == null ? Long.MIN_VALUE : known.quietAtMs;
+    }
+
+    /** Notes the slides that have come due and stay open. Call it before they take another reading. */
+    void cameDue(long through) {
+        if (cutoffs.timing().outage() == null) {
+            waiting.clear();
+            dueThrough = Long.MIN_VALUE;
+        } else if (through > dueThrough) {
+            store.open()
+                    .forEach(
+                            dueThrough,
+                            through,
+                            readings -> waiting.putIfAbsent(
+                                    readings.slide(),
+                                    new Waiting(isShort(readings.size()), readings.size(), Long.MIN_VALUE)));
+            dueThrough = through;
+        }
+    }
+
+    void noteGains(long clockMs) {
+        store.open()
+                .forEach(Long.MIN_VALUE, dueThrough, readings -> noteGain(readings.slide(), readings.size(), clockMs));
+    }
+
+    /** Call it just before the store closes these slides. */
+    void closing(long through) {
+        if (cutoffs.timing().outage() == null) {
+            closedCounts.clear();
+        } else {
+            long keptAfter = Math.min(through - UsualCount.SECONDS, cutoffs.lateThrough());
+            // An import may be of slides from long before the partition's clock is known.
+            keptAfter = Math.max(keptAfter, through - Outage.LONGEST.toSeconds());
+            for (long slide = Math.max(keptAfter, store.closedThrough()) + 1; slide <= through; slide++) {
+                closedCounts.add(store.rowsIn(slide));
+            }
+            closedCounts.removeElements(0, (int) Math.max(0, closedCounts.size() - (through - keptAfter)));
+        }
+        waiting.headMap(through, true).clear();
+        measure();
+    }
+
+    /** The slides past this one are open, or their counts are known. */
+    long countedAfter() {
+        return store.closedThrough() - closedCounts.size();
+    }
+
+    /** The readings of a slide past {@link #countedAfter}. */
+    int readingsIn(long slide) {
+        return slide > store.closedThrough()
+                ? store.rowsIn(slide)
+                : closedCounts.getInt((int) (slide - countedAfter() - 1));
+    }
+
+    void write(ByteWriter out) {
+        Formats.writeList(out.putSigned(dueThrough), closedCounts, count -> out.putVarint(count));
+        Formats.writeList(
+                out,
+                List.copyOf(waiting.entrySet()),
+                entry -> out.putSigned(entry.getKey())
+                        .putBoolean(entry.getValue().wasShort)
+                        .putVarint(entry.getValue().readings)
+                        .putSigned(entry.getValue().quietAtMs));
+    }
+
+    void restore(ByteReader in) {
+        dueThrough = in.getSigned();
+        closedCounts.clear();
+        closedCounts.addAll(Formats.readList(in, _ -> in.getCount(Integer.MAX_VALUE)));
+        waiting.clear();
+        for (int left = in.getCount(in.remaining()); left > 0; left--) {
+            waiting.put(in.getSigned(), new Waiting(in.getBoolean(), in.getCount(Integer.MAX_VALUE), in.getSigned()));
+        }
+        measure();
+    }
+
+    private void noteGain(long slide, int readings, long clockMs) {
+        Waiting known = waiting.get(slide);
+        if (known == null ? readings > 0 : known.wasShort && known.readings < readings) {
+            awaitQuiet(slide, readings, clockMs);
+        }
+    }
+
+    private void awaitQuiet(long slide, int readings, long fromMs) {
+        waiting.put(
+                slide, new Waiting(true, readings, fromMs + cutoffs.timetable().latenessMs(slide)));
+    }
+
+    private boolean isShort(int readings) {
+        Outage outage = cutoffs.timing().outage();
+        return outage != null && readings < usual.leastReadings(outage.below());
+    }
+
+    private void measure() {
+        int size = closedCounts.size();
+        usual = UsualCount.of(closedCounts
+                .subList(Math.max(0, size - UsualCount.SECONDS), size)
+                .toIntArray());
+    }
+}

@@ -1,0 +1,245 @@
+package io.surety.ingest;
+
+import io.surety.consensus.Group;
+import io.surety.consensus.ReplicatedMachine;
+import io.surety.platform.Loop;
+import io.surety.platform.Platform;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.MalformedBytesException;
+import io.surety.storage.SlideLog;
+import io.surety.storage.block.Block;
+import io.surety.storage.block.BlockSource;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of one partition of a stream. Constructed on the main loop, then used only on its own loop. Futures fail
+ * with a retryable {@link SuretyException} when the outcome is unknown or this replica does not lead.
+ */
+public final class Partition {
+    /** What a state stands on, besides itself: the blocks up to a slide, and the spills in (spentSpills, lastSpill]. */
+    public record Reach(long closedThrough, long spentSpills, long lastSpill) {}
+
+    /** Hears of changes to the replicated state, on every replica. */
+    public interface Listener {
+        /** {@link Partition#closedThrough} has grown, and the blocks are in the log. */
+        void slidesClosed();
+
+        /** A snapshot has replaced the state, so the key table is new and the block log may have a hole. */
+        void restored();
+
+        /** The heap that the replica holds, and the weight of its keys, after an entry or a snapshot. */
+        default void resized(long heapBytes, int keys) {}
+
+        /** Whether a snapshot may be taken: see {@link ReplicatedMachine#prepareFor}. */
+        default CompletableFuture<Boolean> maySkipTo(Reach reach, String sender) {
+            return CompletableFuture.completedFuture(true);
+        }
+    }
+
+    private final PartitionSpec spec;
+    private final PartitionContext context;
+    private final PartitionMachine machine;
+    private final Group<Object> group;
+    private final Proposer proposer;
+    private final Borrower borrower;
+    private final Intake intake;
+    private final Closer closer;
+    private final Map<Long, CompletableFuture<?>> unanswered = new LinkedHashMap<>();
+    private long requests;
+    private boolean stopped;
+
+    /** Starts a replica. The logs for closed and for held slides are asked for only on the partition's loop. */
+    public Partition(
+            Platform platform,
+            Loop loop,
+            PartitionSpec spec,
+            PartitionContext context,
+            Supplier<SlideLog> blocks,
+            Supplier<SlideLog> spills,
+            Listener listener,
+            Function<ReplicatedMachine<Object>, Group<Object>> openGroup) {
+        this.spec = spec;
+        this.context = context;
+        machine = new PartitionMachine(
+                spec, blocks, spills, listener, platform.random().nextLong());
+        group = openGroup.apply(machine);
+        proposer = new Proposer(
+                loop,
+                platform.clock(),
+                group,
+                context,
+                machine.allowances(),
+                () -> machine.store().keys().weight());
+        borrower = new Borrower(loop, context, machine, proposer);
+        intake = new Intake(loop, machine, proposer, borrower, platform.random().nextLong() | 1);
+        closer = new Closer(loop, group, context, machine, proposer);
+        group.onLeaderChange(closer::leaderChanged);
+        loop.execute(closer::leaderChanged);
+    }
+
+    /** Safe on any loop. */
+    public Group<?> group() {
+        return group;
+    }
+
+    /** Gives every reading of an encoded {@link ReadingBatch}, numbered or not, its verdict. The bytes come straight from a client. */
+    public CompletableFuture<Receipt> ingest(byte[] batch) {
+        return ingest(batch, Long.MAX_VALUE);
+    }
+
+    /** For a batch that may have been held up since the stream's clock was at {@code enteredMs}. Rows that were in the future then, and no longer are, are handed back. */
+    public CompletableFuture<Receipt> ingest(byte[] batch, long enteredMs) {
+        return withClock((reply, clockMs) -> intake.accept(batch, enteredMs, clockMs, reply));
+    }
+
+    /** Commits the context's present clock and terms. Completes with the newest slide that earlier ones can have affected. */
+    public CompletableFuture<Long> sync() {
+        return commit(new Command.Sync()).thenApply(Long.class::cast);
+    }
+
+    /** Answers another partition's {@link PartitionContext#borrow}. */
+    public CompletableFuture<byte[]> lend(byte[] request) {
+        return withClock((reply, _) -> {
+            try {
+                proposer.hurry(
+                        borrower.lend(LoanRequest.read(new ByteReader(request))),
+                        result -> {
+                            ByteWriter out = new ByteWriter();
+                            ((LoanReply) result).write(out);
+                            reply.complete(out.toBytes());
+                        },
+                        reply::completeExceptionally);
+            } catch (MalformedBytesException malformed) {
+                reply.completeExceptionally(new SuretyException(
+                        ErrorCode.BAD_REQUEST, "the loan request is malformed: " + malformed.getMessage()));
+            }
+        });
+    }
+
+    /**
+     * Gives up the slides past some slide, for good, and completes with that slide. It is no earlier than {@code
+     * atLeast} or any that is in use here, unless an earlier call has fixed it.
+     */
+    public CompletableFuture<Long> fence(long atLeast) {
+        return commit(new Command.Fence(atLeast)).thenApply(Long.class::cast);
+    }
+
+    /** Lets a child take readings for the slides past its parent's fence. */
+    public CompletableFuture<?> inherit(long parentFence) {
+        return commit(new Command.Inherit(parentFence));
+    }
+
+    /** Closes a child's next slides with its parent's readings. */
+    public CompletableFuture<?> takeIn(Extract extract) {
+        return commit(new Command.Import(extract));
+    }
+
+    /** The last slide that is this partition's, or Long.MAX_VALUE if it has no fence. */
+    public long ownsThrough() {
+        return machine.tenure().through();
+    }
+
+    /** The last slide that is its parent's; Long.MAX_VALUE until it inherits, and Long.MIN_VALUE if it has no parent. */
+    public long ownsAfter() {
+        return machine.tenure().after();
+    }
+
+    public Reach reach() {
+        return machine.reach();
+    }
+
+    public long closedThrough() {
+        return machine.store().closedThrough();
+    }
+
+    /** The slides that are kept open for their backlog, if there are any. */
+    public @Nullable Hold hold() {
+        return machine.hold();
+    }
+
+    /** When a slide closes, unless it is held. */
+    public long dueAtMs(long slide) {
+        return machine.timetable().dueAtMs(slide);
+    }
+
+    /** The committed floor: key ids in blocks up to it may have been reused. It trails the clock by {@code remember} or more. */
+    public long floor() {
+        return machine.store().floor();
+    }
+
+    public BlockSource blocks() {
+        return machine.store();
+    }
+
+    /** The readings saved so far in an open slide, or null if it has none. */
+    public @Nullable Block openSlide(long slide) {
+        return machine.store().preview(slide);
+    }
+
+    public int readingsIn(long openSlide) {
+        return machine.store().rowsIn(openSlide);
+    }
+
+    /** Gives up its caches, unless readings have come or closed since the last call. */
+    public void shrinkIfIdle() {
+        machine.shrinkIfIdle();
+    }
+
+    /** Stops timers and fails what is waiting. The caller deletes the group and the block log. */
+    public void stop() {
+        stopped = true;
+        machine.stop();
+        proposer.stop();
+        borrower.stop();
+        closer.stop();
+        List.copyOf(unanswered.values())
+                .forEach(reply -> reply.completeExceptionally(unavailable("has stopped on this node")));
+    }
+
+    private CompletableFuture<Object> commit(Command command) {
+        return withClock((reply, _) -> proposer.hurry(command, reply::complete, reply::completeExceptionally));
+    }
+
+    /** Starts a leader's work, unless this replica cannot do it now. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback cannot fail, and runs on this loop.
+    private <T> CompletableFuture<T> withClock(ObjLongConsumer<CompletableFuture<T>> work) {
+        if (stopped || !group.leads()) {
+            return CompletableFuture.failedFuture(unavailable("is not led by this node"));
+        }
+        long clockMs = context.clockMs();
+        // A manual clock that is behind the log is old news: the stream may even have gone live since.
+        if (clockMs == Long.MIN_VALUE || (!context.wallClock() && clockMs < machine.clockMs())) {
+            return CompletableFuture.failedFuture(unavailable("does not know the stream's time yet"));
+        }
+        CompletableFuture<T> reply = new CompletableFuture<>();
+        long number = requests++;
+        unanswered.put(number, reply);
+        // The caller gets another future, so that its time-out cannot complete this one on another thread.
+        CompletableFuture<T> answer = new CompletableFuture<>();
+        reply.whenComplete((value, failure) -> {
+            unanswered.remove(number);
+            if (failure == null) {
+                answer.complete(value);
+            } else {
+                answer.completeExceptionally(failure);
+            }
+        });
+        work.accept(reply, clockMs);
+        return answer;
+    }
+
+    private SuretyException unavailable(String why) {
+        return SuretyException.unavailable("partition " + spec.partition() + " " + why);
+    }
+}

@@ -1,0 +1,104 @@
+package io.surety.ingest;
+
+import io.surety.protocol.Column;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.keys.KeyedRows;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds values that their column's type cannot hold. */
+final class RowChecks {
+    /** Wide, so that a time sent in the wrong unit is refused with its date, yet leaving room for arithmetic. */
+    private static final long MAX_TIME_MS = 1L << 62;
+
+    private static final int MAX_LONG_DIGITS = 18;
+
+    /** A number must lie within ±max, and text within max bytes. */
+    private record Check(int column, boolean text, long max, String detail) {
+        boolean passes(ReadingBatch batch, int row) {
+            if (text) {
+                String value = batch.strings(column)[row];
+                return value.length() <= max / 3 || value.getBytes(StandardCharsets.UTF_8).length <= max;
+            }
+            long value = batch.longs(column)[row];
+            return value >= -max && value <= max;
+        }
+
+        boolean passesAll(ReadingBatch batch) {
+            if (text) {
+                return IntStream.range(0, batch.size()).allMatch(row -> passes(batch, row));
+            }
+            return passesAll(batch.longs(column), batch.size());
+        }
+
+        boolean passesAll(long[] values, int size) {
+            long least = 0;
+            long greatest = 0;
+            for (int row = 0; row < size; row++) {
+                least = Math.min(least, values[row]);
+                greatest = Math.max(greatest, values[row]);
+            }
+            return least >= -max && greatest <= max;
+        }
+    }
+
+    private final List<Check> checks = new ArrayList<>();
+
+    private final int[] stored;
+
+    RowChecks(StreamSchema schema) {
+        stored = KeyedRows.columnsOf(schema);
+        for (int index = 0; index < schema.columns().size(); index++) {
+            Column column = schema.columns().get(index);
+            String name = column.name();
+            int precision = column.type().precision();
+            switch (column.type().kind()) {
+                case TIMESTAMP -> checks.add(new Check(index, false, MAX_TIME_MS, name + ": the time is out of range"));
+                case VARCHAR ->
+                    checks.add(new Check(
+                            index,
+                            true,
+                            ReadingBatch.MAX_TEXT_BYTES,
+                            name + ": the text is longer than " + ReadingBatch.MAX_TEXT_BYTES + " bytes"));
+                case DECIMAL -> {
+                    if (precision <= MAX_LONG_DIGITS) {
+                        long max = BigInteger.TEN.pow(precision).longValueExact() - 1;
+                        checks.add(new Check(index, false, max, name + ": the value does not fit " + column.type()));
+                    }
+                }
+                case BIGINT, DOUBLE, BOOLEAN -> {}
+            }
+        }
+    }
+
+    boolean allValid(ReadingBatch batch) {
+        return checks.stream().allMatch(check -> check.passesAll(batch));
+    }
+
+    /** Their keys are in the key table, and so valid. */
+    boolean allValid(long slide, KeyedRows rows) {
+        boolean valid = slide > 1 - MAX_TIME_MS / 1000 && slide < MAX_TIME_MS / 1000;
+        for (Check check : checks) {
+            for (int position = 0; position < stored.length; position++) {
+                valid &= check.column != stored[position] || check.passesAll(rows.column(position), rows.size());
+            }
+        }
+        return valid;
+    }
+
+    /** The first thing wrong with a row, or null. */
+    @Nullable
+    String problem(ReadingBatch batch, int row) {
+        for (Check check : checks) {
+            if (!check.passes(batch, row)) {
+                return check.detail;
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,55 @@
+package io.surety.ingest;
+
+import io.surety.protocol.ReadingBatch;
+import java.util.List;
+
+/** What the state machine found in a batch. It has no text: only the leader that replies puts it into words. */
+sealed interface Ruling {
+    /** Why a row was not saved. */
+    enum Finding {
+        DUPLICATE,
+        CONFLICT,
+        /** Its slide has closed; the block tells whether it is a duplicate, a conflict or late. */
+        CLOSED,
+        /** Its slide takes no more readings, and only waits for earlier ones to close. */
+        LATE,
+        /** No verdict here: its slide is the parent's or a child's, or it was in the future when this attempt began. */
+        ELSEWHERE,
+        FUTURE,
+        OVER_RATE,
+        /** No verdict yet: the partition must borrow allowance first. */
+        DEFERRED,
+        /** No verdict yet: the leader must look for it among its slide's spilled readings first. */
+        SPILLED,
+        /** No verdict: the open slides are full. */
+        NO_ROOM,
+        BAD_VALUE,
+        WRONG_PARTITION,
+        TOO_MANY_KEYS
+    }
+
+    /** The floor had moved further than the leader allowed for, so its key ids were not trusted. Nothing changed. */
+    record Outdated() implements Ruling {}
+
+    /** The rows first..last of a batch. */
+    record Rows(int first, int last) {}
+
+    /**
+     * The rows that were not saved.
+     *
+     * @param duplicates whole runs that were saved before
+     * @param rows the others' numbers in the batch, ascending
+     * @param unsaved a copy of them
+     * @param lastSlide the slide of the batch's last row, as a hint of where the traffic is
+     * @param lastSpill the partition's newest spill at the time
+     */
+    record Judged(
+            List<Rows> duplicates,
+            int[] rows,
+            List<Finding> findings,
+            ReadingBatch unsaved,
+            long clockMs,
+            long lastSlide,
+            long lastSpill)
+            implements Ruling {}
+}

@@ -1,0 +1,433 @@
+package io.surety.ingest;
+
+import static io.surety.ingest.TestStream.PLUGS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.surety.protocol.Outage;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.Verdict;
+import io.surety.protocol.Verdicts;
+import io.surety.storage.MissingSlidesException;
+import io.surety.storage.SlideLog;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The lateness is 5 s, and a second is held for 2 minutes at most. */
+class OutageTest {
+    private static final int PLUGS_A_SECOND = 1_000;
+    private static final Timing HOLDING = Timing.of(PLUGS, new Outage(0.95, 120_000));
+
+    private TestStream stream = live(1, 0);
+
+    @Test
+    void aBacklogInAnyOrderIsSavedOnceAndItsSecondsCloseAfterTheLateness() {
+        run(30, _ -> PLUGS_A_SECOND);
+        long first = slide();
+        run(40, _ -> 700);
+        long end = slide();
+        assertThat(partition().hold()).isEqualTo(new Hold(first, end - 6, 700, 1_000, 856, first * 1000 + 120_000));
+
+        List<ReadingBatch> backlog = new ArrayList<>();
+        for (long slide = first; slide < end; slide++) {
+            backlog.add(readings(slide, 700, 900));
+            backlog.add(readings(slide, 900, PLUGS_A_SECOND));
+        }
+        Collections.shuffle(backlog, new Random(1));
+        backlog.forEach(batch -> assertThat(stream.send(batch)).isEqualTo(Verdicts.allSaved(batch.size())));
+        ReadingBatch again = readings(first + 1, 0, PLUGS_A_SECOND);
+        again.longs(3)[0]++;
+        Verdicts verdicts = stream.send(again);
+        assertThat(verdicts.of(0)).isEqualTo(Verdict.CONFLICT);
+        assertThat(verdicts.count(Verdict.DUPLICATE)).isEqualTo(PLUGS_A_SECOND - 1);
+
+        run(4, _ -> PLUGS_A_SECOND);
+        assertThat(partition().closedThrough()).isEqualTo(first - 1);
+        run(3, _ -> PLUGS_A_SECOND);
+        assertClosesOnTime();
+        assertThat(LongStream.range(first, end).map(stream::readingsIn)).containsOnly((long) PLUGS_A_SECOND);
+        assertThat(stream.send(readings(first, 0, 5)).count(Verdict.DUPLICATE)).isEqualTo(5);
+        Replay.check(stream, 0);
+    }
+
+    @Test
+    void aFleetThatHasShrunkIsHeldNoLongerThanDeclaredAndThenBecomesUsual() {
+        run(70, _ -> PLUGS_A_SECOND);
+        long first = slide();
+        run(125, _ -> 0);
+        assertThat(partition().closedThrough()).isEqualTo(first + 4);
+        assertThat(stream.send(readings(first + 4, 0, 1)).of(0)).isEqualTo(Verdict.LATE);
+        assertThat(stream.send(readings(first + 5, 0, 1)).of(0)).isEqualTo(Verdict.SAVED);
+        run(30, _ -> 0);
+        assertClosesOnTime();
+        Replay.check(stream, 0);
+    }
+
+    @Test
+    void stragglersDoNotKeepAHoldGoing() {
+        run(30, _ -> PLUGS_A_SECOND);
+        long silent = slide();
+        run(1, _ -> 0);
+        run(6, _ -> PLUGS_A_SECOND);
+        stream.send(readings(silent, 0, PLUGS_A_SECOND));
+        for (int second = 0; second < 12; second++) {
+            stream.send(readings(slide() - 4, PLUGS_A_SECOND, PLUGS_A_SECOND + 1));
+            stream.send(readings(slide() - 7, PLUGS_A_SECOND + 1, PLUGS_A_SECOND + 2));
+            run(1, _ -> PLUGS_A_SECOND);
+        }
+        assertClosesOnTime();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"steady", "noisy", "homes", "tiny", "once", "rare", "fading"})
+    void aHealthyFleetIsNeverHeld(String fleet) {
+        Random random = new Random(7);
+        IntUnaryOperator count = switch (fleet) {
+            case "steady" -> _ -> 300;
+            case "noisy" -> _ -> 200 + random.nextInt(200);
+            case "homes" -> _ -> 7 * random.ints(40, 0, 2).sum();
+            case "tiny" -> second -> second % 50 == 49 ? 0 : 5;
+            case "once" -> second -> second == 0 ? 300 : 0;
+            case "rare" -> second -> second % 15 == 0 ? 300 : 0;
+            default -> second -> 600 - second / 2;
+        };
+        for (int second = 0; second < 400; second++) {
+            int readings = count.applyAsInt(second);
+            run(1, _ -> readings);
+            assertClosesOnTime();
+        }
+    }
+
+    @Test
+    void chanceAloneMakesNoSecondShortButSilenceDoes() {
+        Random random = new Random(3);
+        for (int mean : List.of(10, 30, 100, 1_000)) {
+            int[] counts = IntStream.range(0, 50_000)
+                    .map(_ -> (int) Math.max(0, Math.round(random.nextGaussian(mean, Math.sqrt(mean)))))
+                    .toArray();
+            for (int next = UsualCount.SECONDS; next < counts.length; next++) {
+                long least = UsualCount.of(Arrays.copyOfRange(counts, next - UsualCount.SECONDS, next))
+                        .leastReadings(0.95);
+                assertThat(least).isBetween(mean < 1_000 ? 0L : 500L, (long) counts[next]);
+            }
+        }
+    }
+
+    @Test
+    void aFewLostSecondsDoNotPassForNoise() {
+        int[] counts = IntStream.range(0, 60)
+                .map(second -> second < 14 || second % 10 == 0 ? 0 : 10_000)
+                .toArray();
+        assertThat(UsualCount.of(counts).leastReadings(0.95)).isEqualTo(9_200);
+    }
+
+    @Test
+    void aManualClockNeverHolds() {
+        stream = new TestStream(1, PLUGS, 1);
+        stream.limits.add(new Terms(Long.MIN_VALUE, 0, HOLDING));
+        for (int second = 0; second < 60; second++) {
+            stream.send(readings(slide(), 0, second < 40 ? 300 : 1));
+            stream.advance(1_000);
+            assertClosesOnTime();
+        }
+    }
+
+    @Test
+    void aHeldSecondBorrowsFromPartitionsThatHaveClosedIt() {
+        stream = live(3, 1_200);
+        run(30, _ -> PLUGS_A_SECOND, 1);
+        long silent = slide();
+        run(20, _ -> 0);
+        assertThat(stream.partitions)
+                .filteredOn(partition -> partition.hold() != null)
+                .hasSize(1);
+
+        Verdicts verdicts = stream.send(readings(silent, 0, 1_500, 1));
+        assertThat(verdicts.count(Verdict.SAVED)).isBetween(1_000, 1_200);
+        assertThat(verdicts.count(Verdict.OVER_RATE)).isEqualTo(1_500 - verdicts.count(Verdict.SAVED));
+        IntStream.range(0, 3).forEach(partition -> Replay.check(stream, partition));
+    }
+
+    @Test
+    void aFullHeapPushesBackAndStillLetsTheOldestSecondsFill() {
+        stream.room = new Room(Integer.MAX_VALUE, 12_000);
+        run(30, _ -> PLUGS_A_SECOND);
+        long first = slide();
+        run(1, _ -> 0);
+        // Held slides are on the disk, so only those that are not yet due can fill the room.
+        run(80, _ -> PLUGS_A_SECOND);
+        long doubled = slide();
+        assertThatThrownBy(() -> run(10, _ -> 2 * PLUGS_A_SECOND)).hasMessageContaining("as the heap allows");
+        long refused = slide();
+
+        assertThat(stream.send(readings(first, 0, PLUGS_A_SECOND))).isEqualTo(Verdicts.allSaved(PLUGS_A_SECOND));
+        stream.host.simulation().runFor(6_000);
+        stream.send(readings(refused, 0, 2 * PLUGS_A_SECOND));
+        assertThat(LongStream.range(first, doubled).map(stream::readingsIn)).containsOnly((long) PLUGS_A_SECOND);
+        assertThat(LongStream.rangeClosed(doubled, refused).map(stream::readingsIn))
+                .containsOnly(2L * PLUGS_A_SECOND);
+        Replay.check(stream, 0);
+    }
+
+    @Test
+    void snapshotsLeaveSpilledReadingsOnTheDiskUntilTheirBlocksAreDurable() {
+        run(30, _ -> PLUGS_A_SECOND);
+        long first = slide();
+        run(1, _ -> 0);
+        run(100, _ -> PLUGS_A_SECOND);
+        SlideLog spills = stream.spills.getFirst();
+        long spilledBytes = spills.valueBytes(0, Long.MAX_VALUE - 1);
+        assertThat(spilledBytes).isBetween(85L * PLUGS_A_SECOND, 300L * PLUGS_A_SECOND);
+        assertThat((long) snapshot().length).isLessThan(spilledBytes / 3);
+
+        stream.send(readings(first, 0, PLUGS_A_SECOND));
+        run(7, _ -> PLUGS_A_SECOND);
+        assertClosesOnTime();
+        assertThat(spills.heldThrough(0)).isPositive();
+        var _ = snapshot();
+        assertThat(spills.heldThrough(0))
+                .as("a crash now would leave the snapshot that names them")
+                .isPositive();
+        var _ = snapshot();
+        assertThat(spills.heldThrough(0)).isZero();
+        Replay.check(stream, 0);
+    }
+
+    @Test
+    void aKeysFurtherReadingsAreToldFromItsSpilledOnes() {
+        run(30, _ -> PLUGS_A_SECOND);
+        long first = slide();
+        run(30, _ -> 500);
+
+        ReadingBatch batch = readings(first, 0, 600);
+        for (int row = 0; row < 600; row++) {
+            batch.longs(row % 3 == 0 ? 0 : 3)[row] -= row % 3 == 1 ? 0 : 10;
+        }
+        batch.addRow(batch, 0);
+        Verdicts verdicts = stream.send(batch);
+        assertThat(IntStream.of(0, 1, 2, 499, 500, 600).mapToObj(verdicts::of))
+                .containsExactly(
+                        Verdict.SAVED,
+                        Verdict.DUPLICATE,
+                        Verdict.CONFLICT,
+                        Verdict.DUPLICATE,
+                        Verdict.SAVED,
+                        Verdict.DUPLICATE);
+        assertThat(stream.readingsIn(first)).isEqualTo(600 + 167);
+        run(20, _ -> 500);
+        assertThat(stream.send(batch).count(Verdict.SAVED)).isZero();
+        Replay.check(stream, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aKeysFurtherReadingIsSavedUpToTheMomentThatItsSpilledSecondCloses(boolean useIds) {
+        stream.useIds = useIds;
+        stream.room = new Room(Integer.MAX_VALUE, 20_000);
+        long first = change(new Timing(30_000, 10_000, 60_000, null));
+        run(32, _ -> PLUGS_A_SECOND);
+        assertThat(stream.spills.getFirst().heldThrough(0)).isPositive();
+        ReadingBatch batch = readings(first, 0, 300);
+        for (int row = 0; row < 300; row++) {
+            batch.longs(row % 3 == 0 ? 0 : 3)[row] -= row % 3 == 1 ? 0 : 10;
+        }
+        batch.addRow(readings(first - 1, PLUGS_A_SECOND, PLUGS_A_SECOND + 1), 0);
+        batch.addRow(readings(first + 5, 0, 1), 0);
+        batch.addRow(readings(slide(), 0, 1), 0);
+        stream.host.simulation().runFor(partition().dueAtMs(first) - 1 - stream.clockMs());
+
+        assertThat(IntStream.of(0, 1, 2, 297, 300, 301, 302).mapToObj(stream.send(batch)::of))
+                .containsExactly(
+                        Verdict.SAVED,
+                        Verdict.DUPLICATE,
+                        Verdict.CONFLICT,
+                        Verdict.SAVED,
+                        Verdict.LATE,
+                        Verdict.DUPLICATE,
+                        Verdict.SAVED);
+        assertThat(partition().closedThrough()).isEqualTo(first);
+        assertThat(stream.readingsIn(first)).isEqualTo(PLUGS_A_SECOND + 100);
+        Replay.check(stream, 0);
+    }
+
+    @Test
+    void aLostSpillGivesNoVerdictAndLeavesAHoleInTheBlocks() {
+        run(30, _ -> PLUGS_A_SECOND);
+        long first = slide();
+        run(1, _ -> 500);
+        run(20, _ -> PLUGS_A_SECOND);
+        stream.spills.set(0, SlideLog.open(stream.host.disk(), "empty", stream.host.loop()));
+
+        assertThatThrownBy(() -> stream.send(readings(first, 0, 500))).hasMessageContaining("is repairing");
+        assertThat(stream.send(readings(first, 500, PLUGS_A_SECOND))).isEqualTo(Verdicts.allSaved(500));
+        run(7, _ -> PLUGS_A_SECOND);
+        assertClosesOnTime();
+        assertThatThrownBy(() -> partition().blocks().nextBlock(first - 1)).isInstanceOf(MissingSlidesException.class);
+        assertThat(stream.readingsIn(partition().closedThrough())).isEqualTo(PLUGS_A_SECOND);
+    }
+
+    @Test
+    void aHoldCanBeExtendedAndEndedButNothingReopens() {
+        run(70, _ -> PLUGS_A_SECOND);
+        long first = slide();
+        run(122, _ -> 500);
+        change(Timing.of(PLUGS, new Outage(0.95, 600_000)));
+        run(60, _ -> 500);
+        assertThat(partition().closedThrough()).isEqualTo(first + 1);
+        assertThat(stream.send(readings(first + 1, 500, 501)).of(0)).isEqualTo(Verdict.LATE);
+        assertThat(stream.send(readings(first + 2, 500, 501)).of(0)).isEqualTo(Verdict.SAVED);
+
+        change(Timing.of(PLUGS, null));
+        run(1, _ -> 500);
+        assertClosesOnTime();
+        Replay.check(stream, 0);
+    }
+
+    @Test
+    void eachSlideKeepsTheLatenessThatItBeganWith() {
+        long longer = change(new Timing(20_000, 10_000, 60_000, null));
+        run(20, _ -> 1);
+        assertThat(partition().closedThrough()).isEqualTo(longer - 1);
+        long shorter = change(new Timing(1_000, 10_000, 60_000, null));
+        run(22, _ -> 1);
+        assertThat(partition().closedThrough()).isEqualTo(slide() - 21).isEqualTo(shorter - 2);
+        run(1, _ -> 1);
+        assertThat(partition().closedThrough()).isEqualTo(slide() - 2);
+        assertThat(stream.send(readings(slide() - 2, 1, 2)).runs().getFirst().detail())
+                .endsWith("lateness is 1s");
+        Replay.check(stream, 0);
+    }
+
+    @Test
+    void aLongerAheadSavesNoCopyOfARefusedReading() {
+        long enteredMs = stream.clockMs();
+        byte[] early = readings(slide() + 30, 0, 1).encode();
+        assertThat(stream.host.await(partition().ingest(early)).verdicts().of(0))
+                .isEqualTo(Verdict.FUTURE);
+        change(new Timing(5_000, 60_000, 60_000, null));
+        assertThat(stream.host.await(partition().ingest(early, enteredMs)).elsewhere())
+                .containsExactly(0);
+        assertThat(stream.host.await(partition().ingest(early)).verdicts().of(0))
+                .isEqualTo(Verdict.SAVED);
+    }
+
+    @Test
+    void anAheadThatIsRaisedTwiceSavesNoCopyOfARefusedReading() {
+        long enteredMs = stream.clockMs();
+        ReadingBatch early = readings(slide() + 30, 0, 1);
+        assertThat(stream.send(early).of(0)).isEqualTo(Verdict.FUTURE);
+        change(new Timing(5_000, 60_000, 60_000, null));
+        change(new Timing(5_000, 90_000, 60_000, null));
+        assertThat(stream.host
+                        .await(partition().ingest(early.encode(), enteredMs))
+                        .elsewhere())
+                .containsExactly(0);
+    }
+
+    @Test
+    void aShorterAheadRefusesNoCopyOfASavedReading() {
+        change(new Timing(5_000, 60_000, 60_000, null));
+        long early = slide() + 30;
+        assertThat(stream.send(readings(early, 0, 500))).isEqualTo(Verdicts.allSaved(500));
+        change(new Timing(5_000, 10_000, 60_000, null));
+
+        ReadingBatch again = readings(early, 0, 501);
+        again.longs(3)[1]++;
+        Verdicts verdicts = stream.send(again);
+
+        assertThat(IntStream.of(0, 1, 499, 500).mapToObj(verdicts::of))
+                .containsExactly(Verdict.DUPLICATE, Verdict.CONFLICT, Verdict.DUPLICATE, Verdict.FUTURE);
+        assertThat(stream.readingsIn(early)).isEqualTo(500);
+        Replay.check(stream, 0);
+    }
+
+    @Test
+    void aShorterAheadSavesNoRefusedReadingWhoseCopyWaitedForALoan() {
+        stream = live(3, 300);
+        run(1, _ -> 0);
+        long early = slide() + 3;
+        // Past the partition's share of max_rate, and no lender answers.
+        stream.loanFaults = 1;
+        CompletableFuture<Receipt> first = stream.partitions
+                .get(partitionOfOneHome())
+                .ingest(readings(early, 0, 150, 1).encode(), stream.clockMs());
+        stream.host.simulation().runFor(100);
+        stream.limits.add(new Terms(early + 10, 300, new Timing(5_000, 3_500, 60_000, null)));
+        stream.loanFaults = 0;
+        assertThat(stream.send(readings(early, 149, 150, 1)).of(0)).isEqualTo(Verdict.FUTURE);
+
+        // Its time comes before the loan does.
+        stream.host.simulation().runFor(100);
+        stream.advance(0);
+        assertThat(stream.host.await(first).elsewhere()).contains(149);
+    }
+
+    private static int partitionOfOneHome() {
+        return readings(0, 0, 1, 1).split(3).getFirst().partition();
+    }
+
+    private static TestStream live(int partitions, long maxRate) {
+        TestStream live = new TestStream(1, PLUGS, partitions);
+        live.wall = true;
+        live.limits.add(new Terms(Long.MIN_VALUE, maxRate, HOLDING));
+        live.host.simulation().runFor(300);
+        return live;
+    }
+
+    private long change(Timing timing) {
+        stream.limits.add(new Terms(slide() + 3, 0, timing));
+        stream.host.await(partition().sync());
+        return slide() + 3;
+    }
+
+    private void run(int seconds, IntUnaryOperator count) {
+        run(seconds, count, Integer.MAX_VALUE);
+    }
+
+    /** Ends 300 ms into a second. */
+    private void run(int seconds, IntUnaryOperator count, int homes) {
+        for (int second = 0; second < seconds; second++) {
+            ReadingBatch batch = readings(slide(), 0, count.applyAsInt(second), homes);
+            assertThat(stream.send(batch)).isEqualTo(Verdicts.allSaved(batch.size()));
+            stream.host.simulation().runFor(1_300 - stream.clockMs() % 1000);
+        }
+    }
+
+    private void assertClosesOnTime() {
+        assertThat(partition().closedThrough()).isEqualTo(PLUGS.closedThrough(stream.clockMs()));
+        assertThat(partition().hold()).isNull();
+    }
+
+    private byte[] snapshot() {
+        return stream.host.await(stream.groups.getFirst().machine.snapshot());
+    }
+
+    private Partition partition() {
+        return stream.partitions.getFirst();
+    }
+
+    private long slide() {
+        return StreamSchema.slideOf(stream.clockMs());
+    }
+
+    private static ReadingBatch readings(long slide, int fromPlug, int toPlug) {
+        return readings(slide, fromPlug, toPlug, Integer.MAX_VALUE);
+    }
+
+    private static ReadingBatch readings(long slide, int fromPlug, int toPlug, int homes) {
+        return TestStream.plugs(IntStream.range(fromPlug, toPlug)
+                .mapToObj(plug -> new long[] {slide * 1000 - 1 - plug % 3, plug % homes, plug, slide * plug % 99_991})
+                .toArray(long[][]::new));
+    }
+}

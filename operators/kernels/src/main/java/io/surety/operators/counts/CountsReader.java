@@ -1,0 +1,99 @@
+package io.surety.operators.counts;
+
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.MalformedBytesException;
+import io.surety.protocol.bytes.PackedLongs;
+
+/** A cursor over the sections that {@link CountsWriter} wrote. It starts at the first, and decodes pairs on request. */
+final class CountsReader {
+    private final ByteReader in;
+    private final CountsHeader header;
+    private int bucket;
+    private int pairs;
+    private long readings;
+    private int sectionStart;
+    private int payloadStart;
+    private int payloadLength;
+
+    CountsReader(byte[] counts) {
+        in = new ByteReader(counts);
+        header = CountsHeader.read(in);
+        advance();
+    }
+
+    CountsHeader header() {
+        return header;
+    }
+
+    /** {@link Buckets#COUNT} once past the last section. */
+    int bucket() {
+        return bucket;
+    }
+
+    boolean hasSection() {
+        return bucket < Buckets.COUNT;
+    }
+
+    int pairs() {
+        return pairs;
+    }
+
+    long readings() {
+        return readings;
+    }
+
+    void advance() {
+        if (in.remaining() == 0) {
+            bucket = Buckets.COUNT;
+            return;
+        }
+        sectionStart = in.skip(0);
+        bucket = in.getCount(Buckets.COUNT - 1);
+        pairs = in.getCount(Integer.MAX_VALUE);
+        readings = in.getVarint();
+        payloadLength = in.getCount(in.remaining());
+        payloadStart = in.skip(payloadLength);
+        if (pairs > PackedLongs.mostValuesIn(payloadLength)) {
+            throw new MalformedBytesException(pairs + " pairs cannot fit in " + payloadLength + " bytes");
+        }
+    }
+
+    /** Moves to the first section at or past a bucket. */
+    void advanceTo(int target) {
+        while (bucket < target) {
+            advance();
+        }
+    }
+
+    void appendPairsTo(Pairs into) {
+        into.appendFrom(encodedPairs(), pairs);
+    }
+
+    ByteReader encodedPairs() {
+        ByteReader payload = payload();
+        if (pairs >= Pairs.LEAST_PACKED) {
+            WideSum.skip(payload);
+        }
+        return payload;
+    }
+
+    /** Copies the section's bytes, and adds its values to a sum. */
+    void copySectionTo(ByteWriter out, WideSum sum) {
+        out.putRaw(in.array(), sectionStart, payloadStart + payloadLength - sectionStart);
+        ByteReader payload = payload();
+        if (pairs >= Pairs.LEAST_PACKED) {
+            sum.addFrom(payload);
+            return;
+        }
+        long value = Buckets.lowest(bucket);
+        for (int i = 0; i < pairs; i++) {
+            value += payload.getVarint();
+            sum.addProduct(value, payload.getVarint());
+        }
+    }
+
+    private ByteReader payload() {
+        return new ByteReader(in.array(), payloadStart, payloadLength);
+    }
+}

@@ -1,0 +1,108 @@
+package io.surety.operators.counts;
+
+import io.surety.operators.expression.Readings;
+import io.surety.operators.expression.Vector;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.query.plan.Expression;
+import io.surety.query.plan.Measure;
+import io.surety.storage.block.Block;
+import io.surety.storage.block.KeyTable;
+import io.surety.storage.column.ValueCounter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One slide's (value, count) pairs, encoded. Equal pairs give equal bytes; null stands for none. */
+public final class SlideCounts {
+    private SlideCounts() {}
+
+    /** Counts a block. Readings whose measure cannot be computed, as on overflow, are counted as failures. */
+    public static byte @Nullable [] of(Measure measure, StreamSchema schema, Block block, KeyTable keys) {
+        if (measure.isGrouped()) {
+            return GroupCounter.count(measure, new Readings(schema, block, keys));
+        }
+        if (measure.equals(Measure.EVERY_READING)) {
+            return ofZeros(block.size());
+        }
+        if (measure.filter() == null
+                && measure.value() instanceof Expression.Input input
+                && schema.valueColumns().contains(input.index())) {
+            RunCounter counter = new RunCounter(block.size(), 0);
+            block.countValues(input.index(), counter);
+            return counter.finish();
+        }
+        Vector measured = new Readings(schema, block, keys).measure(measure, null);
+        long[] values = new long[block.size()];
+        int size = 0;
+        long failures = 0;
+        for (int row = 0; row < values.length; row++) {
+            if (measured.hasValue(row)) {
+                values[size++] = measured.numbers()[row];
+            } else if (measured.failure(row) != null) {
+                failures++;
+            }
+        }
+        return ofValues(values, size, failures);
+    }
+
+    /** A measure with no value counts its readings as zeros. */
+    private static byte @Nullable [] ofZeros(int count) {
+        if (count == 0) {
+            return null;
+        }
+        Pairs pairs = new Pairs();
+        pairs.append(0, count);
+        CountsWriter writer = new CountsWriter(32);
+        writer.drain(Buckets.of(0), pairs);
+        return writer.toBytes();
+    }
+
+    /** Counts the first {@code size} values. */
+    public static byte @Nullable [] ofSorted(long[] values, int size, long failures) {
+        return ofValues(values.clone(), size, failures);
+    }
+
+    private static byte @Nullable [] ofValues(long[] values, int size, long failures) {
+        RunCounter counter = new RunCounter(size, failures);
+        new ValueCounter().count(values, size, counter);
+        return counter.finish();
+    }
+
+    /** The pairs within a range. Failures go to the lowest range. */
+    public static byte @Nullable [] slice(byte[] counts, ValueRange range) {
+        if (range.equals(ValueRange.ALL)) {
+            return counts;
+        }
+        if (CountsHeader.isGrouped(counts)) {
+            return GroupedCounts.slice(counts, range);
+        }
+        CountsReader reader = new CountsReader(counts);
+        CountsWriter writer = new CountsWriter(Math.min(counts.length, 4096));
+        if (range.fromBucket() == 0) {
+            writer.addFailures(reader.header().failures());
+        }
+        for (reader.advanceTo(range.fromBucket()); reader.bucket() < range.toBucket(); reader.advance()) {
+            writer.copy(reader);
+        }
+        return writer.isEmpty() ? null : writer.toBytes();
+    }
+
+    /** The sum of one or more slides' counts. */
+    public static byte[] merge(List<byte[]> counts) {
+        if (counts.isEmpty()) {
+            throw new IllegalArgumentException("there are no counts to merge");
+        }
+        if (counts.size() == 1) {
+            return counts.getFirst();
+        }
+        return CountsHeader.isGrouped(counts.getFirst())
+                ? GroupedCounts.merge(counts)
+                : new CountsMerger(counts).merge();
+    }
+
+    /** The readings counted, failures included. */
+    public static long readings(byte[] counts) {
+        CountsHeader header = CountsHeader.read(new ByteReader(counts));
+        return Math.addExact(header.count(), header.failures());
+    }
+}

@@ -1,0 +1,136 @@
+package io.surety.operators.expression;
+
+import io.surety.protocol.ColumnType;
+import io.surety.query.plan.Expression.Literal;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A column in which each row has a value, a null or a failure. Failures travel like values, so one that a filter or a
+ * CASE discards harms nothing. The arrays may be shared, and longer than the column.
+ */
+public final class Vector {
+    // In rising order: an operator's result takes the highest state among its operands.
+    static final byte VALUE = 0;
+    static final byte NULL = 1;
+    static final byte OVERFLOW = 2;
+    static final byte DIVISION_BY_ZERO = 3;
+
+    private final int size;
+    private final long[] numbers;
+    private final String @Nullable [] texts;
+    private byte @Nullable [] states;
+
+    private Vector(int size, long[] numbers, String @Nullable [] texts) {
+        this.size = size;
+        this.numbers = numbers;
+        this.texts = texts;
+    }
+
+    /** Wraps the array, without copying it. */
+    public static Vector of(long[] numbers, int size) {
+        return new Vector(size, numbers, null);
+    }
+
+    /** A column of zeros, to be filled in. */
+    public static Vector allocate(ColumnType type, int size) {
+        return new Vector(size, new long[size], type.kind() == ColumnType.Kind.VARCHAR ? new String[size] : null);
+    }
+
+    static Vector repeat(Literal literal, int size) {
+        Vector result = allocate(literal.type(), size);
+        if (literal.number() != null) {
+            Arrays.fill(result.numbers, literal.number());
+        } else if (literal.text() != null) {
+            Arrays.fill(result.texts(), literal.text());
+        } else {
+            Arrays.fill(result.writableStates(), NULL);
+        }
+        return result;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** Meaningful only at rows that have a value. */
+    public long[] numbers() {
+        return numbers;
+    }
+
+    /** For a VARCHAR column. Meaningful only at rows that have a value. */
+    public String[] texts() {
+        return Objects.requireNonNull(texts);
+    }
+
+    /** True only if every row has a value, so that a loop need not ask for each. */
+    public boolean allValues() {
+        return states == null;
+    }
+
+    public boolean hasValue(int row) {
+        return state(row) == VALUE;
+    }
+
+    public boolean isTrue(int row) {
+        return hasValue(row) && numbers[row] != 0;
+    }
+
+    public @Nullable Failure failure(int row) {
+        return switch (state(row)) {
+            case OVERFLOW -> Failure.OVERFLOW;
+            case DIVISION_BY_ZERO -> Failure.DIVISION_BY_ZERO;
+            default -> null;
+        };
+    }
+
+    public void setNull(int row) {
+        setState(row, NULL);
+    }
+
+    public boolean isText() {
+        return texts != null;
+    }
+
+    byte state(int row) {
+        return states == null ? VALUE : states[row];
+    }
+
+    void setState(int row, byte state) {
+        if (state != VALUE || states != null) {
+            writableStates()[row] = state;
+        }
+    }
+
+    void copy(int row, Vector from) {
+        copy(row, from, row);
+    }
+
+    /** Takes a row of another column of the same type. */
+    public void copy(int row, Vector from, int fromRow) {
+        numbers[row] = from.numbers[fromRow];
+        if (texts != null) {
+            texts[row] = from.texts()[fromRow];
+        }
+        setState(row, from.state(fromRow));
+    }
+
+    /** Makes this column null, or failed, wherever an operand is. */
+    Vector inherit(Vector operand) {
+        if (operand.states != null) {
+            byte[] own = writableStates();
+            for (int row = 0; row < size; row++) {
+                own[row] = (byte) Math.max(own[row], operand.states[row]);
+            }
+        }
+        return this;
+    }
+
+    private byte[] writableStates() {
+        if (states == null) {
+            states = new byte[size];
+        }
+        return states;
+    }
+}

@@ -1,0 +1,182 @@
+package io.surety.operators.keyed;
+
+import io.surety.operators.Slice;
+import io.surety.operators.expression.Scalars;
+import io.surety.operators.keyed.aggregate.Accumulator;
+import io.surety.operators.keyed.aggregate.Aggregator;
+import io.surety.operators.keyed.aggregate.Aggregators;
+import io.surety.operators.keyed.aggregate.Counts;
+import io.surety.operators.keyed.aggregate.Extremes;
+import io.surety.operators.keyed.aggregate.GroupSet;
+import io.surety.operators.keyed.ordered.OrderedCounts;
+import io.surety.operators.keyed.threshold.BandLimits;
+import io.surety.operators.keyed.threshold.Thresholds;
+import io.surety.query.plan.Expression;
+import io.surety.query.plan.Measure;
+import io.surety.query.plan.Quantile;
+import io.surety.query.plan.QueryPlan;
+import io.surety.query.plan.WindowAggregate;
+import io.surety.query.plan.WindowAggregation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the accumulators for a window's aggregates, and reads the aggregates' values from them. */
+final class AggregateColumns {
+    /** One aggregate's value for each group. */
+    record Column(IntPredicate isNull, IntToLongFunction value) {}
+
+    /** A QUANTILE_EXCEEDS aggregate, with the threshold that it is at. */
+    private static final class Comparison {
+        final WindowAggregate aggregate;
+        final Thresholds thresholds;
+        boolean hasThreshold;
+
+        Comparison(WindowAggregate aggregate, Thresholds thresholds) {
+            this.aggregate = aggregate;
+            this.thresholds = thresholds;
+        }
+    }
+
+    private final WindowAggregation plan;
+    private final QueryPlan query;
+    private final BlockWindow window;
+    private final GroupSet touched;
+    private final BandLimits limits;
+    private final List<Column> columns = new ArrayList<>();
+    private final List<Comparison> comparisons = new ArrayList<>();
+    private final List<Aggregator> finished = new ArrayList<>();
+    private final Map<WindowAggregate, Aggregator> ofParts = new HashMap<>();
+    private final Map<Measure, OrderedCounts> orderedCounts = new HashMap<>();
+    private final Accumulator presence;
+    private @Nullable Accumulator ofEveryReading;
+    private boolean nullnessChanged;
+
+    AggregateColumns(WindowAggregation plan, QueryPlan query, BlockWindow window, GroupSet touched, BandLimits limits) {
+        this.plan = plan;
+        this.query = query;
+        this.window = window;
+        this.touched = touched;
+        this.limits = limits;
+        for (WindowAggregate aggregate : plan.aggregates()) {
+            columns.add(columnOf(aggregate));
+        }
+        presence = ofEveryReading != null ? ofEveryReading : register(Measure.EVERY_READING, new Counts());
+    }
+
+    List<Column> columns() {
+        return columns;
+    }
+
+    boolean hasRow(int group) {
+        return !presence.isEmpty(group);
+    }
+
+    boolean overflows(int group) {
+        for (int i = 0; i < finished.size(); i++) {
+            if (finished.get(i).overflows(group)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void allow(double rankError) {
+        orderedCounts.values().forEach(counts -> counts.allow(Quantile.atMost(rankError)));
+    }
+
+    /** Works towards a slide's thresholds, and says whether all are there. */
+    boolean moveThresholds(Scalars scalars, Slice slice) {
+        for (Comparison comparison : comparisons) {
+            Long threshold = scalars.threshold(comparison.aggregate);
+            if (threshold != null && !comparison.thresholds.moveTo(threshold, slice)) {
+                return false;
+            }
+            nullnessChanged |= comparison.hasThreshold != (threshold != null);
+            comparison.hasThreshold = threshold != null;
+        }
+        return true;
+    }
+
+    /** Takes the touched groups, and adds those whose rows may have changed. Their columns can then be read. */
+    void findChanged(GroupSet changed) {
+        for (Accumulator accumulator : window.accumulators()) {
+            accumulator.findChanged(touched, changed);
+        }
+        if (nullnessChanged) {
+            changed.addEverything();
+        }
+        nullnessChanged = false;
+        touched.clear();
+    }
+
+    /** Says whether more is waiting. */
+    boolean prepare(Slice slice) {
+        boolean more = false;
+        for (Comparison comparison : comparisons) {
+            more |= comparison.thresholds.prepare(slice);
+        }
+        return more;
+    }
+
+    private Column columnOf(WindowAggregate aggregate) {
+        Measure measure = aggregate.measure();
+        return switch (aggregate.kind()) {
+            case MIN, MAX -> {
+                boolean greatest = aggregate.kind() == WindowAggregate.Kind.MAX;
+                Extremes extremes = register(
+                        measure, new Extremes(greatest, window.readingsOf(measure), plan.windowSeconds(), query));
+                yield new Column(extremes::isEmpty, extremes::extreme);
+            }
+            case QUANTILE -> {
+                OrderedCounts counts =
+                        orderedCounts.computeIfAbsent(measure, _ -> register(measure, new OrderedCounts()));
+                yield new Column(counts::isEmpty, counts.select(Quantile.of(aggregate.quantile())));
+            }
+            case QUANTILE_EXCEEDS -> comparisonOf(aggregate);
+            default -> aggregate.part() == 0 ? resultOf(aggregate) : partOf(aggregate);
+        };
+    }
+
+    private Column resultOf(WindowAggregate aggregate) {
+        Aggregator aggregator = aggregatorOf(aggregate);
+        finished.add(aggregator);
+        return new Column(group -> aggregator.isNull(group) || aggregator.overflows(group), aggregator::finish);
+    }
+
+    private Column partOf(WindowAggregate part) {
+        WindowAggregate whole = new WindowAggregate(part.kind(), part.measure(), part.quantile(), null, part.type());
+        Aggregator aggregator = ofParts.computeIfAbsent(whole, this::aggregatorOf);
+        return new Column(_ -> false, group -> aggregator.part(group, part.part() - 1));
+    }
+
+    private Aggregator aggregatorOf(WindowAggregate aggregate) {
+        return register(
+                aggregate.measure(),
+                Aggregators.of(aggregate.kind(), aggregate.quantile(), aggregate.argumentType(), aggregate.type()));
+    }
+
+    private Column comparisonOf(WindowAggregate aggregate) {
+        Measure measure = aggregate.measure();
+        Thresholds thresholds = register(
+                measure, new Thresholds(Quantile.of(aggregate.quantile()), window.readingsOf(measure), limits));
+        Comparison comparison = new Comparison(aggregate, thresholds);
+        comparisons.add(comparison);
+        return new Column(
+                group -> !comparison.hasThreshold || thresholds.isEmpty(group),
+                group -> thresholds.isAbove(group) ? 1 : 0);
+    }
+
+    private <A extends Accumulator> A register(Measure measure, A accumulator) {
+        window.register(measure, accumulator);
+        // A stream's own columns are never null.
+        if (measure.filter() == null && (measure.value() == null || measure.value() instanceof Expression.Input)) {
+            ofEveryReading = accumulator;
+        }
+        return accumulator;
+    }
+}

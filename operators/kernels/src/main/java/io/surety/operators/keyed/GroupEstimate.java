@@ -1,0 +1,116 @@
+package io.surety.operators.keyed;
+
+import io.surety.operators.keyed.aggregate.GroupSet;
+import io.surety.operators.rows.ProjectionCheck;
+import io.surety.protocol.ColumnType;
+import io.surety.protocol.StreamSchema;
+import io.surety.query.plan.Expression;
+import io.surety.query.plan.KeyedPlan;
+import io.surety.query.plan.QueryPlan;
+import io.surety.query.plan.Stage;
+import io.surety.query.plan.WindowAggregate;
+import io.surety.query.plan.WindowAggregation;
+import java.util.Objects;
+
+/**
+ * What one window's operators will report as their {@link KeyedOperators#heapBytes}, worked out from the plan alone.
+ *
+ * @param bytesPerGroup where the window has value groups, each distinct value of each group is one
+ * @param quantileMeasures how many copies of the values it keeps for quantiles
+ * @param distinctMeasures and for distinct counts
+ */
+public record GroupEstimate(long bytesPerGroup, long quantileMeasures, long distinctMeasures) {
+    /** For each distinct value of each group, at worst. */
+    public static final int QUANTILE_BYTES_PER_VALUE = 12;
+
+    public static final int DISTINCT_BYTES_PER_VALUE = 40;
+
+    private static final int INDEX_BYTES = 32;
+    private static final int TREE_ENTRY_BYTES = 48;
+    private static final int QUANTILE_LOG_BYTES = 1_100;
+
+    public static GroupEstimate of(QueryPlan plan, int windowIndex, StreamSchema schema) {
+        KeyedPlan keyed = Objects.requireNonNull(plan.keyed());
+        WindowAggregation window = keyed.windows().get(windowIndex);
+        boolean text = window.keyPositions().stream()
+                .anyMatch(position -> schema.columns()
+                        .get(schema.keyColumns().get(position))
+                        .type()
+                        .equals(ColumnType.VARCHAR));
+        int keys = window.keyPositions().size() + window.valueGroups().size();
+        int width = keys + window.aggregates().size();
+        boolean numbered =
+                !window.valueGroups().isEmpty() || keys < schema.keyColumns().size();
+        long quantiles = measures(window, WindowAggregate.Kind.QUANTILE);
+        long bytes = (long) Long.BYTES * window.aggregates().size()
+                + 2L * GroupSet.BYTES_PER_GROUP
+                + (numbered ? slotBytes(keys, text) + 2 * INDEX_BYTES : 0)
+                + quantiles * QUANTILE_LOG_BYTES;
+        for (WindowAggregate aggregate : window.aggregates()) {
+            bytes += bytesOf(aggregate.kind(), (double) window.windowSeconds() / plan.slideSeconds());
+        }
+        for (KeyedPlan.Feed feed : keyed.feeds()) {
+            bytes += feed.window() == windowIndex ? bytesOf(feed, width, text) : 0;
+        }
+        if (ProjectionCheck.stagesOf(plan).stream()
+                .anyMatch(stage -> stage instanceof Stage.Select select && keepsInput(select))) {
+            bytes += objectBytes(width, text);
+        }
+        return new GroupEstimate(bytes, quantiles, measures(window, WindowAggregate.Kind.COUNT_DISTINCT));
+    }
+
+    private static long measures(WindowAggregation window, WindowAggregate.Kind kind) {
+        return window.aggregates().stream()
+                .filter(aggregate -> aggregate.kind() == kind)
+                .map(WindowAggregate::measure)
+                .distinct()
+                .count();
+    }
+
+    private static long bytesOf(WindowAggregate.Kind kind, double resultsInWindow) {
+        return switch (kind) {
+            case COUNT -> 16;
+            case SUM, AVG -> 32;
+            case COUNT_DISTINCT -> 128;
+            case QUANTILE -> 300;
+            case QUANTILE_EXCEEDS -> 80;
+            case MIN, MAX -> 64 + (long) (40 * Math.sqrt(resultsInWindow));
+        };
+    }
+
+    /** Stops at the first regrouping, after which rows are fewer by an unknown factor. */
+    private static long bytesOf(KeyedPlan.Feed feed, int inputWidth, boolean text) {
+        long bytes = 0;
+        int width = inputWidth;
+        for (Stage stage : feed.stages()) {
+            switch (stage) {
+                case Stage.Select select -> {
+                    bytes += keepsInput(select) ? objectBytes(width, text) : 0;
+                    width = select.columns().size();
+                }
+                case Stage.Top _, Stage.Lookup _ -> {
+                    return bytes + objectBytes(width, text) + TREE_ENTRY_BYTES;
+                }
+                case Stage.Regroup regroup -> {
+                    return bytes
+                            + (long) TREE_ENTRY_BYTES
+                                    * (1 + regroup.aggregates().size());
+                }
+            }
+        }
+        return bytes + slotBytes(width, text) + INDEX_BYTES + objectBytes(width, text);
+    }
+
+    private static boolean keepsInput(Stage.Select select) {
+        return select.columns().stream().anyMatch(Expression::readsSlide)
+                || (select.filter() != null && select.filter().readsSlide());
+    }
+
+    private static long slotBytes(int width, boolean text) {
+        return (2L + width) * (text ? 12 : 8);
+    }
+
+    private static long objectBytes(int width, boolean text) {
+        return 48 + slotBytes(width, text);
+    }
+}

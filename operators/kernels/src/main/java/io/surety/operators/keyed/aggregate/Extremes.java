@@ -1,0 +1,115 @@
+package io.surety.operators.keyed.aggregate;
+
+import io.surety.operators.Slice;
+import io.surety.query.plan.QueryPlan;
+
+/**
+ * MIN or MAX. One queue of candidates would hold every reading of a rising column, such as the time. So the window keeps
+ * one candidate for each period of about sqrt(window / slide) results, and the oldest period's worth of blocks is read
+ * again, ahead of expiry, for one candidate a result.
+ */
+public final class Extremes implements Accumulator {
+    private static final int WORK_PER_READING = 4;
+
+    private final CandidateQueues whole = new CandidateQueues();
+    private final CandidateQueues oldest = new CandidateQueues();
+    private final WindowReadings window;
+    private final long windowSeconds;
+    private final long slideSeconds;
+    private final long offsetSeconds;
+    private final long periodSeconds;
+    // Inverting every bit reverses the order of values.
+    private final long flip;
+    private long heldSlides;
+    private long rereadThrough = Long.MIN_VALUE;
+    private long wantedThrough = Long.MIN_VALUE;
+
+    public Extremes(boolean greatest, WindowReadings window, long windowSeconds, QueryPlan query) {
+        this.window = window;
+        this.windowSeconds = windowSeconds;
+        this.slideSeconds = query.slideSeconds();
+        this.offsetSeconds = query.offsetSeconds();
+        this.periodSeconds = slideSeconds * (long) Math.sqrt((double) Math.ceilDiv(windowSeconds, slideSeconds));
+        this.flip = greatest ? -1 : 0;
+    }
+
+    @Override
+    public void grow(int groupLimit) {
+        whole.grow(groupLimit);
+        oldest.grow(groupLimit);
+    }
+
+    @Override
+    public void add(long slide, GroupedValues readings) {
+        offer(whole, slide, startOfPeriod(slide, periodSeconds), readings);
+        if (heldSlides++ == 0 && periodSeconds > slideSeconds) {
+            // Otherwise the first expiry would have a whole period to read at once.
+            wantPeriodFrom(slide);
+        }
+    }
+
+    @Override
+    public void remove(long slide, GroupedValues readings) {
+        int[] groups = readings.groups();
+        for (int i = 0; i < readings.size(); i++) {
+            whole.expire(groups[i], slide);
+            oldest.expire(groups[i], slide);
+        }
+        heldSlides--;
+        wantPeriodFrom(slide);
+    }
+
+    @Override
+    public boolean catchUp(Slice slice) {
+        while (rereadThrough < wantedThrough) {
+            long slide = window.nextBlock(rereadThrough);
+            if (slide > wantedThrough) {
+                return true;
+            }
+            if (slice.isOver()) {
+                return false;
+            }
+            GroupedValues readings = window.read(slide, slice);
+            offer(oldest, slide, startOfPeriod(slide, slideSeconds), readings);
+            rereadThrough = slide;
+            slice.spend((long) WORK_PER_READING * readings.size());
+        }
+        return true;
+    }
+
+    @Override
+    public boolean isEmpty(int group) {
+        return whole.isEmpty(group) && oldest.isEmpty(group);
+    }
+
+    @Override
+    public int bytesPerGroup() {
+        return 2 * CandidateQueues.BYTES_PER_GROUP;
+    }
+
+    @Override
+    public long growingBytes() {
+        return whole.bytes() + oldest.bytes();
+    }
+
+    public long extreme(int group) {
+        return Math.min(whole.least(group), oldest.least(group)) ^ flip;
+    }
+
+    private void wantPeriodFrom(long slide) {
+        wantedThrough = startOfPeriod(slide, slideSeconds) + periodSeconds - 1;
+    }
+
+    private void offer(CandidateQueues queues, long slide, long periodStart, GroupedValues readings) {
+        int[] groups = readings.groups();
+        long[] values = readings.values();
+        for (int i = 0; i < readings.size(); i++) {
+            queues.offer(groups[i], slide, periodStart, values[i] ^ flip);
+        }
+    }
+
+    /** Periods start where windows do. */
+    private long startOfPeriod(long slide, long seconds) {
+        return slide - Math.floorMod(slide - 1 + windowSeconds - offsetSeconds, seconds);
+    }
+}

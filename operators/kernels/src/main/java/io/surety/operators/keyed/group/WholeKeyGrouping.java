@@ -1,0 +1,34 @@
+package io.surety.operators.keyed.group;
+
+import io.surety.operators.expression.Vector;
+import io.surety.operators.stage.Row;
+import io.surety.storage.block.Block;
+import java.util.List;
+
+/** Groups by every key column, so a key's id is its group. Nothing is cached by id, so ids may be recycled. */
+record WholeKeyGrouping(KeyColumns columns) implements Grouping {
+    @Override
+    public int[] groupsOf(Block block, List<Vector> values, int delta) {
+        return block.keyIds();
+    }
+
+    @Override
+    public int groupLimit() {
+        return columns.idLimit();
+    }
+
+    @Override
+    public Row newRow(int group, int width) {
+        return columns.newRow(group, width);
+    }
+
+    @Override
+    public long heapBytes() {
+        return 0;
+    }
+
+    @Override
+    public boolean isByKeyId() {
+        return true;
+    }
+}

@@ -1,0 +1,192 @@
+package io.surety.operators.keyed.ordered;
+
+import io.surety.operators.Slice;
+import io.surety.operators.counts.KeyTrees;
+import io.surety.operators.keyed.aggregate.Accumulator;
+import io.surety.operators.keyed.aggregate.GroupSet;
+import io.surety.operators.keyed.aggregate.GroupedValues;
+import io.surety.query.plan.Quantile;
+import io.surety.storage.HeapSize;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import java.util.function.IntToLongFunction;
+
+/** How often each value occurs in each group, and the selected quantiles of that. Memory follows the distinct values. */
+public final class OrderedCounts implements Accumulator {
+    private static final int WORK_PER_READING = 2;
+    private static final int WORK_PER_CHANGE = 25;
+
+    // A group's cells in `waiting`: a value and its count, for each direction.
+    private static final int ENTERING = 0;
+    private static final int EXPIRING = 2;
+    private static final int STRIDE = 4;
+
+    private final KeyTrees trees = new KeyTrees();
+    private final GroupSet deferred = new GroupSet();
+    private final GroupSet modified = new GroupSet();
+    private QuantileBands[] quantiles = new QuantileBands[0];
+    // Each group's latest changes wait here. Repeats and cancelling pairs go no further, and the rest go in group
+    // order.
+    private long[] waiting = new long[0];
+    private boolean[] stale = new boolean[0];
+    private boolean[] hasAnswers = new boolean[0];
+    private int nextToUpdate;
+    private Quantile allowedError = new Quantile(0);
+    private int[] pendingGroups = new int[0];
+    private long[] pendingValues = new long[0];
+    private int pendingFrom;
+    private int pendingSize;
+    private int pendingDirection;
+
+    /** Before any readings, asks for a quantile. The function gives it for a group that is not empty. */
+    public IntToLongFunction select(Quantile quantile) {
+        QuantileBands bands = new QuantileBands(quantile, trees);
+        quantiles = Arrays.copyOf(quantiles, quantiles.length + 1);
+        quantiles[quantiles.length - 1] = bands;
+        return bands::answer;
+    }
+
+    /** The rank error that answers may have, from the next {@link #catchUp} on. It must not change during one. */
+    public void allow(Quantile rankError) {
+        if (!rankError.equals(allowedError)) {
+            allowedError = rankError;
+            Arrays.fill(stale, true);
+            deferred.addEverything();
+        }
+    }
+
+    @Override
+    public void grow(int groupLimit) {
+        waiting = Arrays.copyOf(waiting, Math.multiplyExact(groupLimit, STRIDE));
+        stale = Arrays.copyOf(stale, groupLimit);
+        hasAnswers = Arrays.copyOf(hasAnswers, groupLimit);
+        deferred.grow(groupLimit);
+        modified.grow(groupLimit);
+        trees.grow(groupLimit);
+        for (QuantileBands bands : quantiles) {
+            bands.grow(groupLimit);
+        }
+    }
+
+    @Override
+    public void add(long slide, GroupedValues readings) {
+        enqueue(readings, ENTERING);
+    }
+
+    @Override
+    public void remove(long slide, GroupedValues readings) {
+        enqueue(readings, EXPIRING);
+    }
+
+    @Override
+    public boolean digest(Slice slice) {
+        for (; pendingFrom < pendingSize && !slice.isOver(); pendingFrom++) {
+            int group = pendingGroups[pendingFrom];
+            int at = group * STRIDE + pendingDirection;
+            slice.spend(WORK_PER_READING);
+            if (waiting[at + 1] != 0 && waiting[at] != pendingValues[pendingFrom]) {
+                flush(group, slice);
+            }
+            waiting[at] = pendingValues[pendingFrom];
+            waiting[at + 1]++;
+        }
+        return pendingFrom == pendingSize;
+    }
+
+    @Override
+    public boolean catchUp(Slice slice) {
+        for (; nextToUpdate < deferred.size(); nextToUpdate++) {
+            if (slice.isOver()) {
+                return false;
+            }
+            int group = deferred.get(nextToUpdate);
+            slice.spend(WORK_PER_READING);
+            flush(group, slice);
+            if (stale[group]) {
+                update(group, slice);
+            }
+        }
+        nextToUpdate = 0;
+        deferred.clear();
+        return true;
+    }
+
+    @Override
+    public void findChanged(GroupSet touched, GroupSet changed) {
+        changed.addAll(modified);
+        modified.clear();
+    }
+
+    @Override
+    public boolean isEmpty(int group) {
+        return !hasAnswers[group];
+    }
+
+    @Override
+    public int bytesPerGroup() {
+        return STRIDE * Long.BYTES
+                + 2
+                + 2 * GroupSet.BYTES_PER_GROUP
+                + KeyTrees.BYTES_PER_GROUP
+                + QuantileBands.BYTES_PER_GROUP * quantiles.length;
+    }
+
+    @Override
+    public long growingBytes() {
+        return trees.growingBytes() + HeapSize.of(pendingGroups) + HeapSize.of(pendingValues);
+    }
+
+    private void enqueue(GroupedValues readings, int direction) {
+        if (pendingFrom < pendingSize) {
+            throw new IllegalStateException("a slide came before the last one was digested");
+        }
+        pendingSize = readings.size();
+        pendingFrom = 0;
+        pendingDirection = direction;
+        deferred.addAll(readings.groups(), pendingSize);
+        pendingGroups = IntArrays.grow(pendingGroups, pendingSize, 0);
+        pendingValues = LongArrays.grow(pendingValues, pendingSize, 0);
+        System.arraycopy(readings.groups(), 0, pendingGroups, 0, pendingSize);
+        System.arraycopy(readings.values(), 0, pendingValues, 0, pendingSize);
+    }
+
+    /** What enters goes first, so that no count is ever negative. */
+    private void flush(int group, Slice slice) {
+        int in = group * STRIDE + ENTERING;
+        int out = group * STRIDE + EXPIRING;
+        if (waiting[in] == waiting[out]) {
+            change(group, waiting[in], waiting[in + 1] - waiting[out + 1], slice);
+        } else {
+            change(group, waiting[in], waiting[in + 1], slice);
+            change(group, waiting[out], -waiting[out + 1], slice);
+        }
+        waiting[in + 1] = 0;
+        waiting[out + 1] = 0;
+    }
+
+    private void change(int group, long value, long delta, Slice slice) {
+        if (delta == 0) {
+            return;
+        }
+        stale[group] = true;
+        slice.spend((long) WORK_PER_CHANGE * quantiles.length);
+        trees.add(group, value, delta, slice);
+        for (QuantileBands bands : quantiles) {
+            bands.add(group, value, delta);
+        }
+    }
+
+    private void update(int group, Slice slice) {
+        boolean present = trees.total(group) > 0;
+        boolean changed = present != hasAnswers[group];
+        for (int i = 0; present && i < quantiles.length; i++) {
+            changed |= quantiles[i].update(group, allowedError, slice);
+        }
+        if (changed) {
+            modified.add(group);
+        }
+        hasAnswers[group] = present;
+        stale[group] = false;
+    }
+}

@@ -1,0 +1,99 @@
+package io.surety.operators.rows;
+
+import io.surety.operators.stage.Changes;
+import io.surety.operators.stage.Row;
+import io.surety.operators.stage.RowMap;
+import io.surety.protocol.ColumnType;
+import io.surety.query.plan.KeyedPlan;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** A reader's copy of one feed at every partition. It turns their items into the changes that stages take. */
+final class FeedCopy {
+    private static final int STRING_BYTES = 48;
+
+    private final int keyCount;
+    private final int[] textKeys;
+
+    private final Map<Integer, RowMap> partitions = new HashMap<>();
+    private Changes pending = new Changes();
+    private long size;
+    private long textBytes;
+
+    FeedCopy(KeyedPlan.Feed feed) {
+        this.keyCount = feed.keyCount();
+        this.textKeys = IntStream.range(0, keyCount)
+                .filter(column -> feed.columns().get(column).kind() == ColumnType.Kind.VARCHAR)
+                .toArray();
+    }
+
+    void apply(int partition, boolean base, SortedRows changes) {
+        RowMap rows = partitions.computeIfAbsent(partition, _ -> new RowMap(keyCount));
+
+        BitSet upserted = new BitSet();
+        for (int index = 0; index < changes.size(); index++) {
+            Row row = changes.row(index);
+            int number = rows.find(row);
+            if (!changes.isShown(index)) {
+                remove(rows, number);
+                continue;
+            }
+            if (number == RowMap.ABSENT) {
+                pending.add(row, 1);
+                textBytes += textBytesOf(row);
+                number = rows.add(row);
+                size++;
+            } else {
+                pending.replace(rows.get(number), row);
+                rows.replace(number, row);
+            }
+            upserted.set(number);
+        }
+        for (int number = 0; base && number < rows.limit(); number++) {
+            if (!upserted.get(number)) {
+                remove(rows, number);
+            }
+        }
+    }
+
+    private void remove(RowMap rows, int number) {
+        if (number != RowMap.ABSENT && rows.has(number)) {
+            Row row = rows.get(number);
+            pending.add(row, -1);
+            textBytes -= textBytesOf(row);
+            rows.remove(number);
+            size--;
+        }
+    }
+
+    /** With the keys' texts, which the stages' rows share with these. */
+    long heapBytes() {
+        return partitions.values().stream().mapToLong(RowMap::heapBytes).sum()
+                + textBytes
+                + pending.size() * pending.rowBytes();
+    }
+
+    private long textBytesOf(Row row) {
+        long bytes = 0;
+        for (int column : textKeys) {
+            bytes += row.isNull(column) ? 0 : STRING_BYTES + row.text(column).length();
+        }
+        return bytes;
+    }
+
+    boolean isEmpty() {
+        return size == 0;
+    }
+
+    int pendingChanges() {
+        return pending.size();
+    }
+
+    Changes takeChanges() {
+        Changes taken = pending;
+        pending = new Changes();
+        return taken;
+    }
+}

@@ -1,0 +1,133 @@
+package io.surety.operators.rows;
+
+import io.surety.operators.Slice;
+import io.surety.operators.expression.Failure;
+import io.surety.operators.expression.Scalars;
+import io.surety.operators.stage.Changes;
+import io.surety.operators.stage.Pipeline;
+import io.surety.query.plan.Expression;
+import io.surety.query.plan.KeyedPlan;
+import io.surety.query.plan.QueryPlan;
+import io.surety.query.plan.Stage;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All of a keyed plan that comes after its window aggregations: runs the feeds' stages and encodes the items that
+ * {@link RowView} reads. An item's bytes depend only on the rows now and at the previous {@link #take}.
+ */
+public final class PartitionRows {
+    private final KeyedPlan plan;
+    private final List<Pipeline> pipelines;
+    private final List<RowTable> tables;
+    private final Pipeline projection;
+    private @Nullable String takenFailure;
+    private boolean changed;
+
+    /** Starts with no rows. */
+    public PartitionRows(QueryPlan query) {
+        plan = Objects.requireNonNull(query.keyed());
+        projection = new Pipeline(ProjectionCheck.stagesOf(query));
+        pipelines =
+                plan.feeds().stream().map(feed -> new Pipeline(feed.stages())).toList();
+        tables =
+                plan.feeds().stream().map(feed -> new RowTable(feed.keyCount())).toList();
+    }
+
+    /** Whether rows can change at a slide where no window's rows and no globals do. If so, skip no slide with rows. */
+    public static boolean readsWindowEnd(KeyedPlan plan) {
+        return plan.feeds().stream()
+                .flatMap(feed -> feed.stages().stream())
+                .anyMatch(stage -> stage instanceof Stage.Select(Expression filter, List<Expression> columns)
+                        && (readsWindowEnd(filter) || columns.stream().anyMatch(PartitionRows::readsWindowEnd)));
+    }
+
+    private static boolean readsWindowEnd(@Nullable Expression expression) {
+        return expression != null && expression.contains(Expression.WindowEnd.class::isInstance);
+    }
+
+    /** Works towards a slide's scalars, ahead of its changes, and says whether that is done. */
+    public boolean rebind(Scalars scalars, Slice slice) {
+        if (!projection.rebind(scalars, slice, _ -> {})) {
+            return false;
+        }
+        for (int feed = 0; feed < pipelines.size(); feed++) {
+            RowTable table = tables.get(feed);
+            if (!pipelines.get(feed).rebind(scalars, slice, changes -> publish(table, changes, scalars))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /**
+     * Takes changes to the rows of one of the plan's window aggregations. Before each {@link #take}, call it for every
+     * window, with the slide's scalars, even if nothing changed. Many changes may be split over several calls.
+     */
+    public void apply(int window, Changes changes, Scalars scalars) {
+        for (int feed = 0; feed < pipelines.size(); feed++) {
+            if (plan.feeds().get(feed).window() == window) {
+                publish(tables.get(feed), pipelines.get(feed).apply(changes, scalars), scalars);
+            }
+        }
+    }
+
+    /**
+     * Ends a slide, and returns its item, or null if a reader needs none. After loading the rows that a reader already
+     * has, call it once and drop the item.
+     *
+     * @param windowFailure why the window aggregations fail at this slide, if they do
+     */
+    public byte @Nullable [] take(@Nullable String windowFailure) {
+        String failure = windowFailure == null ? stageFailure() : windowFailure;
+        List<RowChanges.Delta> deltas =
+                tables.stream().map(RowTable::takeChanges).toList();
+        changed = !Objects.equals(failure, takenFailure)
+                || deltas.stream()
+                        .anyMatch(delta -> !delta.upserted().isEmpty()
+                                || !delta.removedKeys().isEmpty());
+        takenFailure = failure;
+        return changed ? new RowChanges(false, rowCount(), failure, deltas).encode(plan) : null;
+    }
+
+    /** In place of the item just taken, one that also serves a reader who has no earlier one. */
+    public byte @Nullable [] base() {
+        if (!changed && rowCount() == 0 && takenFailure == null) {
+            return null;
+        }
+        List<SortedRows> whole = IntStream.range(0, tables.size())
+                .mapToObj(feed ->
+                        tables.get(feed).rows(RowItem.shapeOf(plan.feeds().get(feed))))
+                .toList();
+        return RowChanges.encodeBase(plan, rowCount(), takenFailure, whole);
+    }
+
+    public int rowCount() {
+        return tables.stream().mapToInt(RowTable::size).sum();
+    }
+
+    public long heapBytes() {
+        return projection.heapBytes()
+                + pipelines.stream().mapToLong(Pipeline::heapBytes).sum()
+                + tables.stream().mapToLong(RowTable::heapBytes).sum();
+    }
+
+    /** A plan whose projection is tried here has one feed. */
+    private void publish(RowTable table, Changes changes, Scalars scalars) {
+        table.apply(changes);
+        var _ = projection.apply(changes, scalars);
+    }
+
+    private @Nullable String stageFailure() {
+        for (Pipeline pipeline : pipelines) {
+            Failure failure = pipeline.failure();
+            if (failure != null) {
+                return failure.detail();
+            }
+        }
+        Failure failure = projection.failure();
+        return failure == null ? null : failure.detail();
+    }
+}

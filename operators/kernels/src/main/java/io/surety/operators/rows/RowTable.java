@@ -1,0 +1,123 @@
+package io.surety.operators.rows;
+
+import io.surety.operators.expression.Vector;
+import io.surety.operators.stage.Changes;
+import io.surety.operators.stage.Row;
+import io.surety.operators.stage.RowMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+
+/** Rows by their key, which can tell their net change since it was last taken. */
+final class RowTable {
+    /** A row as the last take saw it. */
+    private record Taken(int number, Row row) {}
+
+    /** A row's places in the lists and bit sets that hold it while it is written out. */
+    private static final int LISTED_BYTES = 16;
+
+    private final int keyCount;
+    // Also holds the rows that have left since the last take.
+    private final RowMap rows;
+    private final BitSet present = new BitSet();
+    private final BitSet added = new BitSet();
+    private final BitSet altered = new BitSet();
+    // The rows that have changed or left since, in that order, which tends to be that of their numbers and their keys.
+    private List<Taken> taken = new ArrayList<>();
+    private int size;
+    private long rowBytes;
+
+    RowTable(int keyCount) {
+        this.keyCount = keyCount;
+        this.rows = new RowMap(keyCount);
+    }
+
+    int size() {
+        return size;
+    }
+
+    /** With room for a copy of all its rows, which is made whenever they are written out. */
+    long heapBytes() {
+        return rows.heapBytes() + Math.max(size * rowBytes, taken.size() * (rowBytes + LISTED_BYTES));
+    }
+
+    void apply(Changes changes) {
+        rowBytes = Math.max(rowBytes, changes.rowBytes());
+        for (int index = 0; index < changes.size(); index++) {
+            Row row = changes.row(index);
+
+            if (changes.sign(index) > 0) {
+                enter(row);
+            } else {
+                leave(row);
+            }
+            size += changes.sign(index);
+        }
+    }
+
+    private void enter(Row row) {
+        int number = rows.find(row);
+        if (number == RowMap.ABSENT) {
+            number = rows.add(row);
+            added.set(number);
+        } else if (present.get(number)) {
+            throw new IllegalStateException(row + " entered a table with " + rows.get(number));
+        } else {
+            rows.replace(number, row);
+        }
+        present.set(number);
+    }
+
+    private void leave(Row row) {
+        int number = rows.find(row);
+        if (number == RowMap.ABSENT || !present.get(number) || !row.equals(rows.get(number))) {
+            throw new IllegalStateException(row + " left a table that does not have it");
+        }
+        present.clear(number);
+        // A row that came and went between two takes leaves nothing, however rarely they come.
+        if (added.get(number)) {
+            added.clear(number);
+            rows.remove(number);
+        } else if (!altered.get(number)) {
+            altered.set(number);
+            taken.add(new Taken(number, row));
+        }
+    }
+
+    RowChanges.Delta takeChanges() {
+        List<Row> upserted = new ArrayList<>();
+        List<Row> removedKeys = new ArrayList<>();
+        added.stream().forEach(number -> upserted.add(rows.get(number)));
+        for (Taken entry : taken) {
+            Row row = rows.get(entry.number());
+            if (!present.get(entry.number())) {
+                rows.remove(entry.number());
+                removedKeys.add(row.key(keyCount));
+            } else if (!row.equals(entry.row())) {
+                upserted.add(row);
+            }
+        }
+        added.clear();
+        altered.clear();
+        taken = new ArrayList<>();
+        Collections.sort(upserted);
+        Collections.sort(removedKeys);
+        return new RowChanges.Delta(upserted, removedKeys);
+    }
+
+    /** Every row, in key order. */
+    List<Row> rows() {
+        return present.stream().mapToObj(rows::get).sorted().toList();
+    }
+
+    /** The same in columns, which is several times quicker for many. */
+    SortedRows rows(SortedRows.Shape shape) {
+        Vector[] columns =
+                shape.types().stream().map(type -> Vector.allocate(type, size)).toArray(Vector[]::new);
+        for (int number = present.nextSetBit(0), index = 0; number >= 0; number = present.nextSetBit(number + 1)) {
+            rows.copy(number, columns, index++);
+        }
+        return SortedRows.sort(shape, columns, size);
+    }
+}

@@ -1,0 +1,256 @@
+package io.surety.operators.rows;
+
+import io.surety.operators.Globals;
+import io.surety.operators.counts.GroupTable;
+import io.surety.operators.expression.Failure;
+import io.surety.operators.expression.Scalars;
+import io.surety.operators.stage.Changes;
+import io.surety.operators.stage.Row;
+import io.surety.protocol.Column;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.HashRange;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.query.Json;
+import io.surety.query.plan.Gather;
+import io.surety.query.plan.QueryPlan;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A copy of a task's rows, kept from the partitions' changes. Any number of subscribers read it, each through a {@link Selection}. */
+public final class RowView {
+    /** Past this many, changes go through the stages without waiting for a result, so a long replay stays bounded. */
+    private static final int MAX_PENDING_CHANGES = 1 << 18;
+
+    private final QueryPlan plan;
+    private final List<FeedCopy> feeds = new ArrayList<>();
+    private final Map<Integer, String> partitionFailures = new TreeMap<>();
+    private final List<BranchRows> summaries = new ArrayList<>();
+    private final BranchRows rows;
+    /** Where the gather is no more than this, its rows go from the items straight to a part for each partition. */
+    private final @Nullable Projection projection;
+
+    private final HashRange share;
+    private final SortedMap<Integer, ResultPart> parts = new TreeMap<>();
+    /** Those of the published result: none while the guard hides its rows. */
+    private final List<ResultPart> visibleParts = new ArrayList<>();
+
+    private final JsonRows json;
+    private final Map<Row, Selection> selections = new LinkedHashMap<>();
+    private final String columnsJson;
+    private Scalars scalars;
+    private byte[] heading = {};
+
+    /** Starts with no rows, and keeps only those whose keys hash into a share. */
+    public RowView(QueryPlan plan, HashRange share) {
+
+        this.plan = plan;
+        Gather gather = plan.gather();
+        this.share = share;
+        this.projection = Projection.of(plan);
+        if (plan.keyed() != null) {
+            plan.keyed().feeds().forEach(feed -> feeds.add(new FeedCopy(feed)));
+        }
+
+        gather.summaries().forEach(summary -> summaries.add(new BranchRows(summary.branch(), 0)));
+        rows = new BranchRows(gather.rows(), gather.keys().size());
+        json = new JsonRows(plan);
+        columnsJson = Json.MAPPER.writeValueAsString(
+                plan.columns().stream().map(Column::name).toList());
+        scalars = new Scalars(0, Globals.ofEmptyWindows(plan).values());
+    }
+
+    /** Throws unless a task's rows can be picked by these leading key columns, and by this share. */
+    public static void requireFit(QueryPlan plan, List<String> key, HashRange share) {
+        if (!share.equals(HashRange.ALL) && !plan.rowsCanBeShared()) {
+            throw new SuretyException(
+                    ErrorCode.BAD_REQUEST,
+                    "this task's rows cannot be shared out: that needs a query that is grouped by the stream's first key column, with no LIMIT and no aggregate over its own rows");
+        }
+        var _ = RowKeys.prefixOf(plan.gather().keys(), key);
+    }
+
+    /** Applies one item that {@link PartitionRows} made. Each partition's items come in order, from a base slide on. */
+    public void apply(int partition, byte[] changes) {
+        RowItem item = new RowItem(Objects.requireNonNull(plan.keyed()), changes);
+        partitionFailures.compute(partition, (_, _) -> item.failure());
+        if (projection != null) {
+            parts.computeIfAbsent(partition, _ -> new ResultPart(json.shape(), projection::apply))
+                    .apply(item.rowsOf(rows.feed(), share), item.isBase());
+            return;
+        }
+        for (int feed = 0; feed < feeds.size(); feed++) {
+            feeds.get(feed).apply(partition, item.isBase(), item.rowsOf(feed, share));
+        }
+        if (feeds.stream().anyMatch(feed -> feed.pendingChanges() > MAX_PENDING_CHANGES)) {
+            digest();
+        }
+    }
+
+    /** Passes what has been applied through the stages now, which leaves less for {@link #settle}. */
+    public void digest() {
+        advance(scalars.windowEnd(), scalars.globals().subList(0, plan.globals().size()), scalars.tables());
+        parts.values().forEach(ResultPart::prepare);
+    }
+
+    /**
+     * Fixes the rows of a result, once every partition's items up to it are applied.
+     *
+     * @param reported the failure in the result's header
+     * @return why the query fails at this slide, or null. Either way the view can go on to later ones.
+     */
+    public @Nullable String settle(long windowEnd, Globals globals, @Nullable String reported) {
+        if (globals.failure() != null) {
+            return globals.failure();
+        }
+        advance(windowEnd, globals.values(), globals.tables());
+        // A partition's failure counts only where its rows do. The gather's own report has allowed for that.
+        if (reported != null && (rows.isOpen() || plan.gathersAcrossPartitions())) {
+            return reported;
+        }
+        return Stream.concat(
+                        Stream.concat(summaries.stream(), Stream.of(rows)).map(this::failureOf),
+                        plan.gather().shown().stream()
+                                .map(shown ->
+                                        detailOf(scalars.evaluate(shown.value()).failure(0))))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Why a decided result fails, or null: what {@link #settle} tells every reader of it. */
+    public static @Nullable String failureOf(
+            QueryPlan plan, long windowEnd, Globals globals, @Nullable String reported) {
+        if (plan.gathersAcrossPartitions()) {
+            return globals.failure() == null ? reported : globals.failure();
+        }
+        return new RowView(plan, HashRange.ALL).settle(windowEnd, globals, reported);
+    }
+
+    /** Makes the settled result, which has not failed, the one that is written. It stays so while later changes are applied. */
+    public void publish() {
+        boolean summed = selections.values().stream().anyMatch(Selection::needsReplacedRows);
+        if (projection == null) {
+            parts.computeIfAbsent(0, _ -> new ResultPart(json.shape(), UnaryOperator.identity()))
+                    .apply(rows.takeChanges(json.shape()), false);
+        }
+        for (ResultPart ending :
+                parts.values().stream().filter(ResultPart::isEnding).toList()) {
+            parts.values().forEach(part -> part.inherit(ending));
+        }
+        List<ResultPart.Difference> differences = publishParts(summed);
+        selections.values().forEach(selection -> selection.update(differences));
+
+        heading = renderHeading();
+    }
+
+    /**
+     * The rows whose keys start with some columns, until {@link #release}.
+     *
+     * @param sum if given, gains the changes of each result that is published from now on
+     */
+    public Selection select(List<String> key, @Nullable NetChanges sum) {
+        Selection selection = selections.computeIfAbsent(
+                RowKeys.prefixOf(plan.gather().keys(), key), prefix -> new Selection(plan, visibleParts, json, prefix));
+        selection.join(sum);
+        return selection;
+    }
+
+    public void release(Selection selection, @Nullable NetChanges sum) {
+        if (selection.leave(sum)) {
+            selections.remove(selection.prefix());
+        }
+    }
+
+    public long heapBytes() {
+        return feeds.stream().mapToLong(FeedCopy::heapBytes).sum()
+                + summaries.stream().mapToLong(BranchRows::heapBytes).sum()
+                + rows.heapBytes()
+                + parts.values().stream().mapToLong(ResultPart::heapBytes).sum()
+                + selections.values().stream().mapToLong(Selection::heapBytes).sum();
+    }
+
+    /** Whether no partition has a row, not even one that the gather leaves out. For a gather across partitions. */
+    public boolean hasNoInput() {
+        return partitionFailures.isEmpty() && feeds.stream().allMatch(FeedCopy::isEmpty);
+    }
+
+    /** Writes {@code "globals":{...},"columns":[...]} for the published result. */
+    public void writeHeading(ByteWriter out) {
+        JsonValues.write(out, heading);
+    }
+
+    private List<ResultPart.Difference> publishParts(boolean withReplaced) {
+        SortedRows none = SortedRows.none(json.shape());
+        List<ResultPart.Difference> differences = new ArrayList<>();
+        boolean staysOpen = rows.isOpen() && !visibleParts.isEmpty();
+        for (ResultPart part : parts.values()) {
+            if (!rows.isOpen() && !visibleParts.isEmpty()) {
+                differences.add(new ResultPart.Difference(none, part.published().where(_ -> true), none));
+            }
+            ResultPart.Difference difference = part.hasChanges() ? part.publish(withReplaced) : null;
+            if (staysOpen && difference != null) {
+                differences.add(difference);
+            } else if (!staysOpen && rows.isOpen()) {
+                differences.add(new ResultPart.Difference(part.published(), none, none));
+            }
+        }
+        visibleParts.clear();
+        visibleParts.addAll(rows.isOpen() ? parts.values() : List.of());
+        return differences;
+    }
+
+    private void advance(long windowEnd, List<@Nullable Long> globals, Map<Integer, GroupTable> tables) {
+        List<Changes> changes = feeds.stream().map(FeedCopy::takeChanges).toList();
+        List<@Nullable Long> values = new ArrayList<>(globals);
+        scalars = new Scalars(windowEnd, values, tables);
+        for (int index = 0; index < summaries.size(); index++) {
+            summaries.get(index).advance(changes, scalars);
+            List<Row> summary = summaries.get(index).rows();
+            for (int column = 0; column < plan.gather().summaries().get(index).width(); column++) {
+                boolean absent = summary.isEmpty() || summary.getFirst().isNull(column);
+                values.add(absent ? null : Long.valueOf(summary.getFirst().number(column)));
+            }
+        }
+        rows.advance(changes, scalars);
+    }
+
+    private byte[] renderHeading() {
+        ByteWriter out = new ByteWriter();
+        JsonValues.write(out, "\"globals\":{");
+        int start = out.size();
+        for (Gather.Shown shown : plan.gather().shown()) {
+            JsonValues.writeText(shown.name(), out.size() == start ? out : out.putByte(','));
+            json.values()
+                    .write(scalars.evaluate(shown.value()), 0, shown.value().type(), out.putByte(':'));
+        }
+        JsonValues.write(out, "},\"columns\":" + columnsJson);
+        return out.toBytes();
+    }
+
+    private @Nullable String failureOf(BranchRows branch) {
+        return branch.isOpen() && !partitionFailures.isEmpty()
+                ? partitionFailures.values().iterator().next()
+                : detailOf(projection == null || !branch.isOpen() ? branch.failure() : projectionFailure());
+    }
+
+    private @Nullable Failure projectionFailure() {
+        return Arrays.stream(Failure.values())
+                .filter(failure -> parts.values().stream().anyMatch(part -> part.fails(failure)))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static @Nullable String detailOf(@Nullable Failure failure) {
+        return failure == null ? null : failure.detail();
+    }
+}

@@ -1,0 +1,121 @@
+package io.surety.operators.stage;
+
+import io.surety.operators.expression.Vector;
+import io.surety.storage.HeapSize;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Objects;
+
+/**
+ * Rows by their first {@code keyCount} columns. Each has a dense number, by which its owner can keep more in arrays.
+ * A removed row's number is reused.
+ */
+public final class RowMap {
+    public static final int ABSENT = -1;
+
+    /** Looking at so many neighbouring rows costs less than the cache misses of one look-up by hash. */
+    private static final int NEARBY = 16;
+
+    private final int keyCount;
+    private final RowSlots rows = new RowSlots();
+    private final Int2IntOpenHashMap firstWithHash = new Int2IntOpenHashMap();
+    private final IntArrayList nextWithHash = new IntArrayList();
+    private final IntArrayList free = new IntArrayList();
+    private int lastFound;
+    private boolean inOrder;
+
+    public RowMap(int keyCount) {
+        this.keyCount = keyCount;
+        firstWithHash.defaultReturnValue(ABSENT);
+    }
+
+    /** Every number is below this. */
+    public int limit() {
+        return nextWithHash.size();
+    }
+
+    /** Without the texts, as for a {@link Row}. */
+    public long heapBytes() {
+        return rows.heapBytes()
+                + HeapSize.ofHashTable(limit(), 2 * Integer.BYTES)
+                + HeapSize.of(nextWithHash)
+                + HeapSize.of(free);
+    }
+
+    public boolean has(int number) {
+        return rows.has(number);
+    }
+
+    /** The number of the row with the same key, or {@link #ABSENT}. */
+    public int find(Row row) {
+        // A changed row leaves and enters in turn, and many changes often come in the order of their numbers.
+        for (int near = lastFound, last = lastFound + (inOrder ? NEARBY : 0); near <= last; near++) {
+            if (rows.has(near) && rows.startsLike(near, row, keyCount)) {
+                lastFound = near;
+                return near;
+            }
+        }
+        int number = firstWithHash.get(row.hashOfPrefix(keyCount));
+        while (number != ABSENT && !rows.startsLike(number, row, keyCount)) {
+            number = nextWithHash.getInt(number);
+        }
+        inOrder = number > lastFound && number - lastFound <= 2 * NEARBY;
+        lastFound = Math.max(0, number);
+        return number;
+    }
+
+    /** Adds a row whose key is absent, and returns its number. */
+    public int add(Row row) {
+        if (free.isEmpty()) {
+            free.add(limit());
+            nextWithHash.add(ABSENT);
+        }
+        int number = free.popInt();
+        rows.set(number, row);
+        nextWithHash.set(number, firstWithHash.put(row.hashOfPrefix(keyCount), number));
+        return number;
+    }
+
+    /** For a map of keys alone: the number of a row's key, which is added if it is absent. */
+    public int numberOfKey(Row row) {
+        int number = find(row);
+        return number == ABSENT ? add(row.key(keyCount)) : number;
+    }
+
+    public Row get(int number) {
+        return Objects.requireNonNull(rows.get(number));
+    }
+
+    /** A new row of {@code width} columns that starts with a row's key. */
+    public Row key(int number, int width) {
+        return rows.prefix(number, keyCount, width);
+    }
+
+    /** Copies a row into one row of some columns. */
+    public void copy(int number, Vector[] columns, int index) {
+        rows.copy(number, columns, index);
+    }
+
+    /** Puts a row in the place of one with the same key. */
+    public void replace(int number, Row row) {
+        rows.set(number, row);
+    }
+
+    public void remove(int number) {
+        int hash = get(number).hashOfPrefix(keyCount);
+        int next = nextWithHash.getInt(number);
+        int previous = firstWithHash.get(hash);
+        if (previous != number) {
+            while (nextWithHash.getInt(previous) != number) {
+                previous = nextWithHash.getInt(previous);
+            }
+            nextWithHash.set(previous, next);
+        } else if (next == ABSENT) {
+            firstWithHash.remove(hash);
+        } else {
+            firstWithHash.put(hash, next);
+        }
+        rows.clear(number);
+        free.add(number);
+    }
+}

@@ -1,0 +1,272 @@
+package io.surety.operators.keyed;
+
+import static io.surety.protocol.ColumnType.BIGINT;
+
+import io.surety.operators.Globals;
+import io.surety.operators.counts.RankBounds;
+import io.surety.operators.counts.SlideCounts;
+import io.surety.platform.host.HostPlatform;
+import io.surety.protocol.ReadingBatch;
+import io.surety.query.manifest.Manifest;
+import io.surety.query.plan.Expression;
+import io.surety.query.plan.KeyedPlan;
+import io.surety.query.plan.Measure;
+import io.surety.query.plan.QueryPlan;
+import io.surety.query.plan.Stage;
+import io.surety.query.plan.WindowAggregate;
+import io.surety.query.plan.WindowAggregate.Kind;
+import io.surety.sql.ManifestCompiler;
+import io.surety.storage.SlideLog;
+import io.surety.storage.Span;
+import io.surety.storage.block.Block;
+import io.surety.storage.block.BlockStore;
+import io.surety.workload.PlugStream;
+import io.surety.workload.Profile;
+import io.surety.workload.Trace;
+import io.surety.workload.TraceSpec;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.math.BigDecimal;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntToLongFunction;
+
+/**
+ * Times one partition's operators on real block files: loading a full hour, then sliding it. Run it in the repository's root. Arguments: an empty
+ * directory, a free port, a profile, plugs, then cases (see {@link #run}).
+ */
+public final class KeyedBenchmark {
+    private static final int WINDOW = Integer.getInteger("window", 3600);
+    private static final int TIMED_SLIDES = 600;
+    private static final int CHECKPOINT_AGE = 90;
+
+    private static final int LAST = WINDOW + TIMED_SLIDES;
+
+    private final BlockStore blocks;
+    private final long[] medians = new long[LAST + 1];
+    private double keyError;
+    private final long[] readingsThrough = new long[LAST + 1];
+    private final long[] histogram = new long[Trace.MAX_LOAD + 1];
+    private long longestCallNs;
+
+    private KeyedBenchmark(SlideLog log) {
+        blocks = new BlockStore(PlugStream.SCHEMA, () -> log, 0, 1);
+    }
+
+    public static void main(String[] args) throws IOException {
+        InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), Integer.parseInt(args[1]));
+        try (HostPlatform platform = new HostPlatform(Path.of(args[0]), address);
+                SlideLog log = SlideLog.open(platform.disk(), "blocks", platform.mainLoop())) {
+            KeyedBenchmark benchmark = new KeyedBenchmark(log);
+            int plugs = Integer.parseInt(args[3]);
+            benchmark.fill(Trace.of(new TraceSpec(7, Profile.valueOf(args[2]), plugs * 3 / 20, plugs, 0)));
+            for (int i = 4; i < args.length; i++) {
+                System.out.printf("%-10s %-14s %s%n", args[2], args[i], benchmark.run(args[i]));
+            }
+        }
+    }
+
+    /** A case may end in a rank error for its keys' quantiles, as in {@code plug-rows@0.01}. */
+    private String run(String nameAndError) throws IOException {
+        String[] parts = nameAndError.split("@", -1);
+        String name = parts[0];
+        keyError = parts.length == 1 ? 0 : Double.parseDouble(parts[1]);
+        String manifest = read("voltline");
+        QueryPlan outliers = outliersOf(manifest);
+        // Written so, the comparison cannot be planned as a threshold, and every plug's median is kept.
+        QueryPlan kept = outliersOf(manifest.replace("plug_median > fleet_median", "plug_median - fleet_median > 0"));
+        return switch (name) {
+            case "decode" -> timeDecoding();
+            case "count" -> timeCounting();
+            case "median" -> time(outliers, slide -> medians[slide]);
+
+            case "kept" -> time(kept, slide -> keyError == 0 ? medians[slide] : roundest(slide));
+
+            // A median's rank moves by at most one slide's readings in a slide.
+            case "drift" -> time(outliers, slide -> valueAt(0.6 + (slide - WINDOW) / (double) WINDOW));
+            case "creep" -> time(outliers, slide -> valueAt(0.6 + 0.1 * (slide - WINDOW) / WINDOW));
+            case "jump" -> time(outliers, slide -> valueAt(slide / 60 % 2 == 0 ? 0.6 : 0.7));
+            case "flap" -> time(outliers, slide -> medians[LAST] - slide % 2);
+            case "plug-rows" ->
+                time(taskOf(manifest + read("plug-medians").replace("tasks:", ""), "plug_medians"), _ -> 0);
+            case "silent_plugs", "top_homes" ->
+                time(taskOf(manifest + read("home-reports").replace("tasks:", ""), name), _ -> 0);
+            case "earliest" -> time(plan(Kind.MIN, PlugStream.TIME), _ -> 0);
+            case String select when select.contains("(") -> time(planOf(manifest, select), _ -> 0);
+            default -> time(plan(Kind.valueOf(name), PlugStream.LOAD), _ -> 0);
+        };
+    }
+
+    private static String read(String example) throws IOException {
+        return Files.readString(Path.of("examples", example + ".yaml"))
+                .replace("'1' HOUR", "'" + WINDOW + "' SECOND(9)");
+    }
+
+    private static QueryPlan outliersOf(String manifest) {
+        return taskOf(manifest, "outliers_1h");
+    }
+
+    private static QueryPlan taskOf(String manifest, String name) {
+        return ManifestCompiler.compile(manifest, new Manifest(List.of(), List.of())).tasks().stream()
+                .filter(task -> task.name().equals(name))
+                .findFirst()
+                .orElseThrow()
+                .plan();
+    }
+
+    /** Takes aggregates, and after a semicolon each key column. */
+    private static QueryPlan planOf(String manifest, String aggregatesAndKeys) {
+        String[] parts = aggregatesAndKeys.split(";", -1);
+        parts[0] = "SELECT " + parts[0] + " FROM HOP(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '"
+                + WINDOW + "' SECOND(9)) GROUP BY window_end";
+        return taskOf(
+                manifest + "  own: {sql: \"" + String.join(", ", parts) + "\", contract: {ceiling: 6s}}\n", "own");
+    }
+
+    /** An aggregate for each plug, summed by home. */
+    private static QueryPlan plan(Kind kind, int column) {
+        Expression input = new Expression.Input(column, BIGINT);
+        QueryPlan plain = Plans.of(1, List.of(Plans.byKey(WINDOW, kind, input)));
+        Stage byHome = new Stage.Regroup(
+                1, List.of(new Stage.Aggregate(WindowAggregate.Kind.SUM, 2, -1, BigDecimal.ZERO, BIGINT)));
+        KeyedPlan.Feed feed = new KeyedPlan.Feed(0, List.of(byHome), List.of(BIGINT, BIGINT), 1, 0);
+        KeyedPlan keyed = new KeyedPlan(plain.keyed().windows(), List.of(feed));
+        return new QueryPlan(1, plain.globals(), keyed, plain.gather(), List.of());
+    }
+
+    private void fill(Trace trace) {
+        ReadingBatch batch = new ReadingBatch(PlugStream.SCHEMA, trace.plugCount());
+        int median = 0;
+        long below = 0;
+        for (int slide = 1; slide <= LAST; slide++) {
+            batch.truncate(0);
+            trace.addReadings(slide - 1, 0, trace.plugCount(), batch);
+            blocks.addAll(batch);
+            readingsThrough[slide] = readingsThrough[slide - 1] + blocks.rowsIn(slide);
+            blocks.closeThrough(slide);
+            below += count(slide, 1, median) + (slide > WINDOW ? count(slide - WINDOW, -1, median) : 0);
+            long rank = Math.ceilDiv(readingsThrough[slide] - readingsThrough[Math.max(0, slide - WINDOW)], 2);
+            while (below >= rank) {
+                below -= histogram[--median];
+            }
+            while (below + histogram[median] < rank) {
+                below += histogram[median++];
+            }
+            medians[slide] = median;
+        }
+        Arrays.parallelPrefix(histogram, Long::sum);
+    }
+
+    /** Counts a block in or out, and returns the change in the readings below {@code median}. */
+    private long count(int slide, int delta, int median) {
+        Block block = blocks.read(slide);
+        long[] loads = block.column(PlugStream.LOAD);
+        long below = 0;
+        for (int i = 0; i < block.size(); i++) {
+            histogram[(int) loads[i]] += delta;
+            below += loads[i] < median ? delta : 0;
+        }
+        return below;
+    }
+
+    /** Takes the last window's spread of values for that of every slide's. */
+    private long roundest(int slide) {
+        long reach = (valueAt(0.5 + keyError) - valueAt(0.5 - keyError)) / 2;
+        return RankBounds.roundest(medians[slide] - reach, medians[slide] + reach);
+    }
+
+    private long valueAt(double fraction) {
+        int found = Arrays.binarySearch(histogram, (long) (fraction * histogram[Trace.MAX_LOAD]));
+        return found >= 0 ? found : -found - 1;
+    }
+
+    /** What every case but a threshold pays for its blocks: once in a load, and twice in a slide. */
+    private String timeDecoding() {
+        long ns = repeat(() -> {
+            for (int slide = 1; slide <= WINDOW; slide++) {
+                Block block = blocks.read(slide);
+                block.keyIds();
+                block.column(PlugStream.LOAD);
+            }
+            return false;
+        });
+        return "%.2f ns".formatted((double) ns / readingsThrough[WINDOW]);
+    }
+
+    private String timeCounting() {
+        Measure load = new Measure(new Expression.Input(PlugStream.LOAD, BIGINT), null);
+        long ns = repeat(() -> {
+            for (int slide = 1; slide <= WINDOW; slide++) {
+                var _ = SlideCounts.of(load, PlugStream.SCHEMA, blocks.read(slide), blocks.keys());
+            }
+            return false;
+        });
+        return "%.2f ns".formatted((double) ns / readingsThrough[WINDOW]);
+    }
+
+    private String time(QueryPlan plan, IntToLongFunction threshold) {
+        long heapBefore = usedHeap();
+        KeyedOperators operators = new KeyedOperators(plan, blocks, 0, 1, WINDOW, globals(threshold, WINDOW));
+        long loadNs = repeat(operators::prepare);
+        longestCallNs = 0;
+        long prepareNs = 0;
+        byte[] checkpoint = {};
+        long[] advanceNs = new long[TIMED_SLIDES];
+        for (int slide = WINDOW + 1; slide <= LAST; slide++) {
+            Span span = new Span(
+                    slide - 1,
+                    slide,
+                    List.of(new Span.Item(slide, globals(threshold, slide).encode())));
+            advanceNs[slide - WINDOW - 1] = repeat(() -> operators.advance(span).through() < span.through());
+            if (slide == LAST - CHECKPOINT_AGE) {
+                checkpoint = operators.checkpoint();
+            }
+            prepareNs += repeat(operators::prepare);
+        }
+        long heap = usedHeap() - heapBefore;
+        operators.prepare(); // Keeps them reachable while the heap is measured.
+        KeyedOperators restarted = new KeyedOperators(plan, blocks, 0, 1, LAST, globals(threshold, LAST));
+        restarted.restore(checkpoint);
+        long restoreNs = repeat(restarted::prepare);
+        Arrays.sort(advanceNs);
+        return "restore %d ms; load %.2f ns; slide %.1f ns; globals to rows p50 %.2f ms, p99 %.1f, max %.1f; longest call %.1f ms; %d MB"
+                .formatted(
+                        restoreNs / 1_000_000,
+                        (double) loadNs / readingsThrough[WINDOW],
+                        (double) (prepareNs + Arrays.stream(advanceNs).sum())
+                                / (readingsThrough[LAST] - readingsThrough[WINDOW]),
+                        advanceNs[TIMED_SLIDES / 2] / 1e6,
+                        advanceNs[TIMED_SLIDES * 99 / 100] / 1e6,
+                        advanceNs[TIMED_SLIDES - 1] / 1e6,
+                        longestCallNs / 1e6,
+                        heap >> 20);
+    }
+
+    private Globals globals(IntToLongFunction threshold, int slide) {
+        return new Globals(List.of(threshold.applyAsLong(slide)), 0, keyError, null, true, new TreeMap<>());
+    }
+
+    /** Calls until there is no more to do, and returns this thread's CPU time for that. */
+    private long repeat(BooleanSupplier call) {
+        long totalNs = 0;
+        for (boolean more = true; more; ) {
+            long startNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+            more = call.getAsBoolean();
+            long callNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNs;
+            longestCallNs = Math.max(longestCallNs, callNs);
+            totalNs += callNs;
+        }
+        return totalNs;
+    }
+
+    private static long usedHeap() {
+        System.gc();
+        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    }
+}

@@ -1,0 +1,162 @@
+package io.surety.operators.keyed.ordered;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.operators.Slice;
+import io.surety.operators.keyed.aggregate.GroupedValues;
+import io.surety.query.plan.Quantile;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntToLongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OrderedCountsTest {
+    /** Enough readings for three levels of branches, which then drain away. The spread is also the seed. */
+    @ParameterizedTest
+    @ValueSource(longs = {5, 20_000, 1L << 30, Long.MAX_VALUE})
+    void aDeepTreeMatchesASortedWindow(long spread) {
+        SplittableRandom random = new SplittableRandom(spread);
+        OrderedCounts counts = new OrderedCounts();
+        List<Quantile> quantiles = LongStream.rangeClosed(0, 40)
+                .mapToObj(step -> new Quantile(step * 25_000_000))
+                .toList();
+        List<IntToLongFunction> answers = quantiles.stream().map(counts::select).toList();
+        counts.grow(1);
+        Deque<GroupedValues> window = new ArrayDeque<>();
+        for (int slide = 0; slide < 30; slide++) {
+            int size = slide < 18 ? 8000 : 1;
+            long[] values = random.longs(size, -spread, slide < 9 ? 0 : spread).toArray();
+            window.add(new GroupedValues.OfArrays(size, new int[size], values));
+            counts.add(slide, window.getLast());
+            assertThat(counts.digest(new Slice(Long.MAX_VALUE))).isTrue();
+            if (window.size() > 8) {
+                counts.remove(slide - 8, window.removeFirst());
+                assertThat(counts.digest(new Slice(Long.MAX_VALUE))).isTrue();
+            }
+            assertThat(counts.catchUp(new Slice(Long.MAX_VALUE))).isTrue();
+            long[] sorted = window.stream()
+                    .flatMapToLong(readings -> Arrays.stream(readings.values()))
+                    .sorted()
+                    .toArray();
+            for (int i = 0; i < quantiles.size(); i++) {
+                assertThat(answers.get(i).applyAsLong(0))
+                        .isEqualTo(sorted[(int) quantiles.get(i).rank(sorted.length) - 1]);
+            }
+        }
+    }
+
+    @Test
+    void aValueMayRepeatMoreOftenThanSixteenBitsCount() {
+        OrderedCounts counts = new OrderedCounts();
+        IntToLongFunction median = counts.select(new Quantile(500_000_000));
+        counts.grow(1);
+        long[] values =
+                LongStream.range(0, 100_000).map(row -> row < 70_000 ? 5 : row).toArray();
+
+        counts.add(0, new GroupedValues.OfArrays(values.length, new int[values.length], values));
+
+        assertThat(counts.digest(new Slice(Long.MAX_VALUE))).isTrue();
+        assertThat(counts.catchUp(new Slice(Long.MAX_VALUE))).isTrue();
+        assertThat(median.applyAsLong(0)).isEqualTo(5);
+    }
+
+    /** The allowed error comes and goes, and the answers must depend only on the window. The spread is also the seed. */
+    @ParameterizedTest
+    @ValueSource(longs = {3, 1000, 1L << 40, Long.MAX_VALUE})
+    void aRoundedQuantileIsTheRoundestValueWithinItsError(long spread) {
+        SplittableRandom random = new SplittableRandom(spread);
+        OrderedCounts counts = new OrderedCounts();
+        List<Quantile> quantiles = LongStream.of(0, 20_000_000, 500_000_000, 950_000_000)
+                .mapToObj(Quantile::new)
+                .toList();
+        List<IntToLongFunction> answers = quantiles.stream().map(counts::select).toList();
+        counts.grow(1);
+        Slice endless = new Slice(Long.MAX_VALUE);
+        Deque<GroupedValues> window = new ArrayDeque<>();
+        for (int slide = 0; slide < 4000; slide++) {
+            if (window.size() == 200) {
+                counts.remove(slide - 200, window.removeFirst());
+                assertThat(counts.digest(endless)).isTrue();
+            }
+            int size = slide % 1500 > 1250 ? 0 : random.nextInt(4);
+            long[] values = (slide % 1000 < 500
+                            ? random.longs(size, spread / 3, spread)
+                            : random.longs(size, -spread - 1, spread / 2))
+                    .toArray();
+            window.add(new GroupedValues.OfArrays(size, new int[size], values));
+            counts.add(slide, window.getLast());
+            assertThat(counts.digest(endless)).isTrue();
+            int percent = slide % 330 < 300 ? 5 + slide / 330 : 0;
+            counts.allow(new Quantile(percent * 10_000_000L));
+            assertThat(counts.catchUp(endless)).isTrue();
+
+            long[] sorted = window.stream()
+                    .flatMapToLong(readings -> Arrays.stream(readings.values()))
+                    .sorted()
+                    .toArray();
+            for (int i = 0; i < quantiles.size() && sorted.length > 0; i++) {
+                int slack = i == 0 || sorted.length * percent < 800 ? 0 : sorted.length * percent / 100;
+                int index = (int) quantiles.get(i).rank(sorted.length) - 1;
+                assertThat(answers.get(i).applyAsLong(0))
+                        .isEqualTo(roundest(
+                                sorted[Math.max(0, index - slack)],
+                                sorted[Math.min(sorted.length - 1, index + slack)]));
+            }
+        }
+    }
+
+    private static long roundest(long low, long high) {
+        long value = 0;
+        for (int bit = 63; value < low || value > high; bit--) {
+            value = high >> bit << bit;
+        }
+        return value;
+    }
+
+    /** A reading or two a slide, whose level wanders, jumps and falls silent. The spread is also the seed. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 3, 40, 1000, 1L << 40})
+    void slowQuantilesAreFollowedThroughTheirBands(long spread) {
+        SplittableRandom random = new SplittableRandom(spread);
+        OrderedCounts counts = new OrderedCounts();
+        List<Quantile> quantiles = LongStream.of(0, 500_000_000, 990_000_000, 1_000_000_000)
+                .mapToObj(Quantile::new)
+                .toList();
+        List<IntToLongFunction> answers = quantiles.stream().map(counts::select).toList();
+        counts.grow(1);
+        Slice endless = new Slice(Long.MAX_VALUE);
+        Deque<GroupedValues> window = new ArrayDeque<>();
+        long level = 0;
+        for (int slide = 0; slide < 6000; slide++) {
+            if (window.size() == 200) {
+                counts.remove(slide - 200, window.removeFirst());
+                assertThat(counts.digest(endless)).isTrue();
+            }
+            level += random.nextInt(150) == 0 ? random.nextLong(-9, 10) * spread : random.nextLong(-2, 3);
+            int size = slide % 1500 > 1250 ? 0 : random.nextInt(4);
+            long[] values = random.longs(size, level, level + spread).toArray();
+            window.add(new GroupedValues.OfArrays(size, new int[size], values));
+            counts.add(slide, window.getLast());
+            assertThat(counts.digest(endless)).isTrue();
+            if (random.nextInt(5) == 0) {
+                continue;
+            }
+            assertThat(counts.catchUp(endless)).isTrue();
+            long[] sorted = window.stream()
+                    .flatMapToLong(readings -> Arrays.stream(readings.values()))
+                    .sorted()
+                    .toArray();
+            assertThat(counts.isEmpty(0)).isEqualTo(sorted.length == 0);
+            for (int i = 0; i < quantiles.size() && sorted.length > 0; i++) {
+                assertThat(answers.get(i).applyAsLong(0))
+                        .isEqualTo(sorted[(int) quantiles.get(i).rank(sorted.length) - 1]);
+            }
+        }
+    }
+}

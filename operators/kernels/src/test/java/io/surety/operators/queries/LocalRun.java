@@ -1,0 +1,222 @@
+package io.surety.operators.queries;
+
+import io.surety.operators.Globals;
+import io.surety.operators.counts.GroupKey;
+import io.surety.operators.counts.GroupTable;
+import io.surety.operators.counts.RangeWindow;
+import io.surety.operators.counts.SlideCounts;
+import io.surety.operators.counts.ValueRange;
+import io.surety.operators.counts.WindowTotal;
+import io.surety.operators.keyed.KeyedOperators;
+import io.surety.operators.rows.NetChanges;
+import io.surety.operators.rows.RowView;
+import io.surety.operators.rows.Selection;
+import io.surety.platform.sim.SingleMachine;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.HashRange;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.query.plan.GlobalAggregate;
+import io.surety.query.plan.Quantile;
+import io.surety.query.plan.QueryPlan;
+import io.surety.storage.SlideLog;
+import io.surety.storage.Span;
+import io.surety.storage.block.BlockStore;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Runs a plan over the slides (origin, last] through the real blocks, counts and keyed operators, with no cluster. */
+final class LocalRun {
+    private final SingleMachine machine = new SingleMachine(1);
+    private final QueryPlan plan;
+    private final long origin;
+    private final long last;
+    private final List<BlockStore> partitions = new ArrayList<>();
+    private final NavigableMap<Long, Globals> globals = new TreeMap<>();
+    private final List<List<Span.Item>> changes = new ArrayList<>();
+
+    LocalRun(QueryPlan plan, List<Reading> readings, int partitionCount, long origin, long last) {
+        this.plan = plan;
+        this.origin = origin;
+        this.last = last;
+        store(readings, partitionCount);
+        List<RangeWindow> windows = new ArrayList<>();
+        for (GlobalAggregate global : plan.globals()) {
+            windows.add(new RangeWindow(ring(global, windows.size()), origin, global.windowSeconds(), true));
+        }
+        for (long end = origin + 1; end <= last; end++) {
+            if (plan.resultThrough(end) == end) {
+                globals.put(end, globalsAt(windows, end));
+            }
+        }
+        if (plan.keyed() != null) {
+            partitions.forEach(blocks -> changes.add(runKeyed(blocks)));
+        }
+    }
+
+    List<Long> windowEnds() {
+        return List.copyOf(globals.keySet());
+    }
+
+    /** A subscriber who asks for the results from {@code from} on. */
+    final class Subscriber {
+        private final RowView view;
+        private final NetChanges sum = new NetChanges();
+        private final Selection selection;
+        private long applied;
+
+        Subscriber(long from, List<String> key) {
+            view = new RowView(plan, HashRange.ALL);
+            selection = view.select(key, sum);
+            applied = KeyedOperators.baseOf(plan, globals.firstKey(), from) - 1;
+        }
+
+        /** Returns whether the result has any of its rows. */
+        boolean settle(long windowEnd) {
+            for (int partition = 0; partition < changes.size(); partition++) {
+                for (Span.Item item : changes.get(partition)) {
+                    if (item.slide() > applied && item.slide() <= windowEnd) {
+                        view.apply(partition, item.value());
+                    }
+                }
+            }
+            applied = windowEnd;
+            String failure = view.settle(windowEnd, globals.get(windowEnd), null);
+            if (failure != null) {
+                throw new SuretyException(
+                        ErrorCode.QUERY_FAILED, "the query failed at window_end " + windowEnd + ": " + failure);
+            }
+            view.publish();
+            return !selection.isEmpty();
+        }
+
+        String write(boolean changesOnly) {
+            ByteWriter json = new ByteWriter().putByte('{');
+            view.writeHeading(json);
+            json.putByte(',');
+            if (changesOnly) {
+                selection.writeChanges(sum, List.of(), json);
+            } else {
+                selection.writeAll(json);
+                sum.clear();
+            }
+            return new String(json.putByte('}').toBytes(), StandardCharsets.UTF_8);
+        }
+    }
+
+    private void store(List<Reading> readings, int partitionCount) {
+        ReadingBatch all = new ReadingBatch(Reading.SCHEMA, readings.size());
+        for (Reading reading : readings) {
+            int row = all.addRow();
+            all.longs(0)[row] = reading.timeMs();
+            all.strings(1)[row] = reading.site();
+            all.longs(2)[row] = reading.rack();
+            all.longs(3)[row] = reading.device();
+            all.longs(4)[row] = reading.load();
+            all.longs(5)[row] = reading.level();
+        }
+        for (int partition = 0; partition < partitionCount; partition++) {
+            ReadingBatch own = new ReadingBatch(Reading.SCHEMA, readings.size());
+            for (int row = 0; row < all.size(); row++) {
+                if (all.partitionOf(row, partitionCount) == partition) {
+                    own.addRow(all, row);
+                }
+            }
+            SlideLog log = SlideLog.open(machine.disk(), "blocks-" + partition, machine.loop());
+            BlockStore blocks = new BlockStore(Reading.SCHEMA, () -> log, origin, partition);
+            blocks.addAll(own);
+            blocks.closeThrough(last);
+            partitions.add(blocks);
+        }
+    }
+
+    private SlideLog ring(GlobalAggregate global, int index) {
+        NavigableMap<Long, List<byte[]>> parts = new TreeMap<>();
+        for (BlockStore blocks : partitions) {
+            for (long slide = blocks.nextBlock(origin); slide <= last; slide = blocks.nextBlock(slide)) {
+                byte[] counts = SlideCounts.of(global.measure(), Reading.SCHEMA, blocks.read(slide), blocks.keys());
+                for (ValueRange range :
+                        counts == null ? List.<ValueRange>of() : ValueRange.split(global.measure(), 7)) {
+                    byte[] slice = SlideCounts.slice(counts, range);
+                    if (slice != null) {
+                        parts.computeIfAbsent(slide, _ -> new ArrayList<>()).add(slice);
+                    }
+                }
+            }
+        }
+        List<Span.Item> items = new ArrayList<>();
+        parts.forEach((slide, counts) -> items.add(new Span.Item(slide, SlideCounts.merge(counts))));
+        SlideLog ring = SlideLog.open(machine.disk(), "ring-" + index, machine.loop());
+        ring.append(new Span(origin, last, items));
+        return ring;
+    }
+
+    private Globals globalsAt(List<RangeWindow> windows, long end) {
+        List<Long> values = new ArrayList<>();
+        String failure = null;
+        SortedMap<Integer, GroupTable> tables = new TreeMap<>();
+        for (GlobalAggregate global : plan.globals()) {
+            RangeWindow window = windows.get(values.size());
+            if (global.isTable()) {
+                tables.put(values.size(), tableAt(window, end, Quantile.of(global.quantile())));
+                values.add(null);
+                continue;
+            }
+            seek(window, end);
+            WindowTotal total = window.total();
+            failure = total.failures() > 0 ? "a reading failed" : failure;
+            values.add(
+                    switch (global.kind()) {
+                        case COUNT -> Long.valueOf(total.count());
+                        case SUM, AVG ->
+                            total.count() == 0
+                                    ? null
+                                    : Long.valueOf(Globals.ofTotal(global, total.count(), total.sum()));
+                        case QUANTILE ->
+                            total.count() == 0
+                                    ? null
+                                    : Long.valueOf(window.ranksOf(GroupKey.NONE)
+                                            .valueAtRank(Quantile.of(global.quantile())
+                                                    .rank(total.count())));
+                    });
+        }
+        return new Globals(values, 0, 0, failure, false, tables);
+    }
+
+    private static GroupTable tableAt(RangeWindow window, long end, Quantile quantile) {
+        seek(window, end - 1);
+        GroupTable readings = window.totals(end).changes().getFirst().groups();
+        seek(window, end);
+        GroupTable.Builder table = new GroupTable.Builder();
+        readings.forEach(
+                (group, count) -> table.add(group, window.ranksOf(group).valueAtRank(quantile.rank(count))));
+        return table.build();
+    }
+
+    private static void seek(RangeWindow window, long end) {
+        boolean arrived = false;
+        while (!arrived) {
+            arrived = window.seek(end);
+        }
+    }
+
+    private List<Span.Item> runKeyed(BlockStore blocks) {
+        List<Span.Item> encoded = new ArrayList<>();
+        globals.forEach((end, values) -> encoded.add(new Span.Item(end, values.encode())));
+        Span input = new Span(origin, last, encoded);
+        KeyedOperators operators =
+                new KeyedOperators(plan, blocks, origin, globals.firstKey(), origin, Globals.ofEmptyWindows(plan));
+        List<Span.Item> items = new ArrayList<>();
+        for (long position = origin; position < last; ) {
+            Span made = operators.advance(input.slice(position, last));
+            items.addAll(made.items());
+            position = made.through();
+        }
+        return items;
+    }
+}

@@ -1,0 +1,30 @@
+package io.surety.stages.combine;
+
+import io.surety.control.catalog.ClusterMap;
+import io.surety.control.catalog.PartitionEntry;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.operators.counts.ValueRange;
+import io.surety.protocol.HashRange;
+import io.surety.stages.shared.PartitionCalls;
+import io.surety.stages.tree.Branch;
+import io.surety.stages.tree.CombiningTree;
+import java.util.List;
+
+/** Whose counts are gathered: one measure of some of a stream's keys. A range owner gathers all keys. */
+public record CountsScope(long streamId, long countsId, HashRange keys) {
+    /** Empty if this map has no partitions that hold exactly these keys then. */
+    List<PartitionEntry> ownersOf(ClusterMap map, long slide) {
+        return map.stream(streamId)
+                .map(stream -> CombiningTree.ownersOf(stream, keys, slide))
+                .orElse(List.of());
+    }
+
+    /** The feed whose replicas answer for a branch. */
+    FeedId hostOf(Branch branch) {
+        return FeedId.blocks(streamId, branch.first());
+    }
+
+    PartitionCalls.CountsRequest request(Branch branch, ValueRange range, long after) {
+        return new PartitionCalls.CountsRequest(hostOf(branch), countsId, range, after);
+    }
+}

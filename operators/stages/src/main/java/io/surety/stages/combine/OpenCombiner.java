@@ -1,0 +1,81 @@
+package io.surety.stages.combine;
+
+import io.surety.mesh.Async;
+import io.surety.operators.counts.SlideCounts;
+import io.surety.operators.counts.ValueRange;
+import io.surety.platform.Loop;
+import io.surety.stages.shared.NodeServices;
+import io.surety.stages.shared.PartitionCalls.Piece;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Merges what a branch has saved so far of open slides, once for all the owners that ask at about the same time. A
+ * merged piece's version is how many readings it counts, so an owner keeps the fullest, whichever combiner made it.
+ */
+final class OpenCombiner {
+    /** Long enough for all owners to ask on behalf of one estimate, and shorter than the root's wait before the next. */
+    private static final long FRESH_MS = 40;
+
+    /** Owners that are this far behind the one that asks are still served from what is kept. */
+    private static final int KEPT_SLIDES = 2;
+
+    private static final int MERGED_BYTES_PER_REPLY = 4 << 20;
+
+    private final NodeServices services;
+    private final Loop loop;
+    private final OpenInputs inputs;
+    private final NavigableMap<Long, Piece> merged = new TreeMap<>();
+    private final List<Refresh> refreshes = new ArrayList<>();
+
+    private record Refresh(long after, long through, long atMs, CompletableFuture<List<Boolean>> answered) {}
+
+    OpenCombiner(NodeServices services, Loop loop, CountsScope scope) {
+        this.services = services;
+        this.loop = loop;
+        this.inputs = new OpenInputs(services, loop, scope);
+    }
+
+    /** The slides past {@code after} of which more is known here than the asker has, oldest first. */
+    CompletableFuture<List<Piece>> changedPieces(ValueRange range, long after, List<Long> knownVersions) {
+        return Async.map(loop, refresh(after, after + knownVersions.size()), _ -> {
+            List<Piece> pieces = new ArrayList<>();
+            long mergedBytes = 0;
+            for (int index = 0; index < knownVersions.size() && mergedBytes < MERGED_BYTES_PER_REPLY; index++) {
+                long slide = after + 1 + index;
+                List<byte[]> parts = inputs.countsOf(slide);
+                long readings = parts.stream().mapToLong(SlideCounts::readings).sum();
+                if (readings > knownVersions.get(index)) {
+                    Piece whole = merged.compute(
+                            slide,
+                            (_, old) -> old != null && old.version() >= readings
+                                    ? old
+                                    : new Piece(slide, readings, SlideCounts.merge(parts)));
+                    byte[] slice = SlideCounts.slice(whole.counts(), range);
+                    pieces.add(new Piece(slide, whole.version(), slice == null ? new byte[0] : slice));
+                    mergedBytes += parts.stream().mapToLong(part -> part.length).sum();
+                }
+            }
+            return pieces;
+        });
+    }
+
+    private CompletableFuture<List<Boolean>> refresh(long after, long through) {
+        long nowMs = services.links().platform().clock().monotonicMs();
+        refreshes.removeIf(refresh -> refresh.answered.isDone() && nowMs - refresh.atMs > FRESH_MS);
+        for (Refresh refresh : refreshes) {
+            if (refresh.after <= after && through <= refresh.through) {
+                return refresh.answered;
+            }
+        }
+        long unneeded = refreshes.stream().mapToLong(Refresh::after).reduce(after, Math::min) - KEPT_SLIDES;
+        inputs.forget(slide -> slide <= unneeded);
+        merged.headMap(unneeded, true).clear();
+        refreshes.add(
+                new Refresh(after, through, nowMs, Async.all(loop, inputs.refresh(after, through, ValueRange.ALL))));
+        return refreshes.getLast().answered;
+    }
+}

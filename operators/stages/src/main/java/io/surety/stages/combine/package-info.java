@@ -1,0 +1,2 @@
+/** Gathers counts from partitions, through combiners where there are many. */
+package io.surety.stages.combine;

@@ -1,0 +1,170 @@
+package io.surety.stages.partition;
+
+import io.surety.control.catalog.CountsEntry;
+import io.surety.dataflow.feed.Feed;
+import io.surety.ingest.Partition;
+import io.surety.operators.counts.SlideCounts;
+import io.surety.operators.counts.ValueRange;
+import io.surety.platform.HeapBudget;
+import io.surety.protocol.SuretyException;
+import io.surety.stages.shared.PartitionCalls;
+import io.surety.storage.Span;
+import io.surety.storage.block.Block;
+import io.surety.storage.block.BlockSource;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a partition's blocks into value counts for the range owners. Each block is counted once for all of them. */
+final class BlockCounter {
+    private static final int MAX_READINGS_PER_REPLY = 1 << 19;
+    private static final int MAX_SLIDES_PER_REPLY = 1_024;
+    private static final int RECOUNT_AT_ONE_IN = 64;
+    private static final int CACHE_BYTES = 2 << 20;
+
+    /** So the caches shrink before readings are refused. */
+    private static final int CACHE_SHARE_OF_FREE_HEAP = 128;
+
+    private static final int ENTRY_OVERHEAD_BYTES = 128;
+
+    private final Partition partition;
+    private final Feed blocks;
+    private final HeapBudget heap;
+    private final LinkedHashMap<Key, Counted> cache = new LinkedHashMap<>();
+    private long cachedBytes;
+
+    private record Key(long countsId, long slide, boolean open) {}
+
+    private record Counted(int readings, byte @Nullable [] counts) {
+        byte @Nullable [] slice(ValueRange range) {
+            return counts == null ? null : SlideCounts.slice(counts, range);
+        }
+
+        int bytes() {
+            return ENTRY_OVERHEAD_BYTES + (counts == null ? 0 : counts.length);
+        }
+    }
+
+    BlockCounter(Partition partition, Feed blocks, HeapBudget heap) {
+        this.heap = heap;
+        this.partition = partition;
+        this.blocks = blocks;
+    }
+
+    CompletableFuture<Span> counts(CountsEntry counts, ValueRange range, long after) {
+        return whenClosedPast(after, through -> count(counts, range, after, through));
+    }
+
+    long cachedBytes() {
+        return cachedBytes;
+    }
+
+    void trimCache() {
+        long mostBytes = Math.min(CACHE_BYTES, heap.room(HeapBudget.Use.READINGS) / CACHE_SHARE_OF_FREE_HEAP);
+        while (cachedBytes > mostBytes) {
+            cachedBytes -= cache.pollFirstEntry().getValue().bytes();
+        }
+    }
+
+    /** Waits until blocks past a slide can be read, then answers from how far they reach. */
+    <T> CompletableFuture<T> whenClosedPast(long after, Function<Long, T> answer) {
+        return blocks.whenPast(after, held -> {
+            if (after < partition.floor()) {
+                throw SuretyException.unavailable("slide " + (after + 1) + " is past retention");
+            }
+            // After a restart the log can be ahead of the key table, which filters may need.
+            long through = Math.min(held, partition.closedThrough());
+            return through > after ? answer.apply(through) : null;
+        });
+    }
+
+    /** The slides past {@code after} that hold notably more than the asker knows of, oldest first. */
+    List<PartitionCalls.Piece> changedPieces(
+            CountsEntry counts, ValueRange range, long after, List<Long> knownVersions) {
+        List<PartitionCalls.Piece> pieces = new ArrayList<>();
+        int readings = 0;
+        for (int index = 0; index < knownVersions.size() && readings < MAX_READINGS_PER_REPLY; index++) {
+            long slide = after + 1 + index;
+            long known = knownVersions.get(index);
+            boolean open = slide > partition.closedThrough();
+            if (open ? hasOutgrown(slide, known) : known != PartitionCalls.Piece.CLOSED && slide > partition.floor()) {
+                Counted counted = countedAt(counts, slide, open);
+                byte[] slice = counted.slice(range);
+                pieces.add(new PartitionCalls.Piece(
+                        slide,
+                        open ? counted.readings : PartitionCalls.Piece.CLOSED,
+                        slice == null ? new byte[0] : slice));
+                readings += counted.readings;
+            }
+        }
+        return pieces;
+    }
+
+    /** Sorts and counts an open slide in full, which spares doing so at its close unless more readings come. */
+    void countAhead(CountsEntry counts, long openSlide) {
+        dropOpenUnless(counts, openSlide, counted -> counted.readings == partition.readingsIn(openSlide));
+        countedAt(counts, openSlide, true);
+    }
+
+    private @Nullable Counted dropOpenUnless(CountsEntry counts, long slide, Predicate<Counted> stillGood) {
+        Key key = new Key(counts.id(), slide, true);
+        Counted counted = cache.get(key);
+        if (counted == null || stillGood.test(counted)) {
+            return counted;
+        }
+        cache.remove(key);
+        cachedBytes -= counted.bytes();
+        return null;
+    }
+
+    /** Counting an open slide means sorting it, which a few stragglers are not worth. */
+    private boolean hasOutgrown(long openSlide, long countedReadings) {
+        int readings = partition.readingsIn(openSlide);
+        return readings - readings / RECOUNT_AT_ONE_IN > countedReadings;
+    }
+
+    private Span count(CountsEntry counts, ValueRange range, long after, long through) {
+        List<Span.Item> items = new ArrayList<>();
+        int readings = 0;
+        int slides = 0;
+        for (long slide = blocks.log().nextItem(after);
+                slide <= through;
+                slide = blocks.log().nextItem(slide)) {
+            Counted counted = countedAt(counts, slide, false);
+            byte[] slice = counted.slice(range);
+            if (slice != null) {
+                items.add(new Span.Item(slide, slice));
+            }
+            readings += counted.readings;
+            if (readings >= MAX_READINGS_PER_REPLY || ++slides == MAX_SLIDES_PER_REPLY) {
+                return new Span(after, slide, items);
+            }
+        }
+        return new Span(after, through, items);
+    }
+
+    private Counted countedAt(CountsEntry counts, long slide, boolean open) {
+        Key key = new Key(counts.id(), slide, open);
+        Counted counted =
+                open ? dropOpenUnless(counts, slide, known -> !hasOutgrown(slide, known.readings)) : cache.get(key);
+        if (counted == null) {
+            BlockSource source = partition.blocks();
+            Block block = open ? Objects.requireNonNull(partition.openSlide(slide)) : source.read(slide);
+            // Readings are only ever added, so equal numbers of them are the same readings.
+            counted = dropOpenUnless(counts, slide, known -> known.readings == block.size());
+            if (counted == null) {
+                counted = new Counted(
+                        block.size(), SlideCounts.of(counts.measure(), source.schema(), block, source.keys()));
+            }
+            trimCache();
+            cache.put(key, counted);
+            cachedBytes += counted.bytes();
+        }
+        return counted;
+    }
+}

@@ -1,0 +1,168 @@
+package io.surety.stages.partition;
+
+import io.surety.control.ControlCalls;
+import io.surety.control.HeldSlides;
+import io.surety.control.catalog.ClusterMap;
+import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.PartitionEntry;
+import io.surety.control.catalog.StreamEntry;
+import io.surety.dataflow.feed.Feed;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.ingest.Hold;
+import io.surety.ingest.PartitionContext;
+import io.surety.ingest.Room;
+import io.surety.ingest.Terms;
+import io.surety.mesh.Async;
+import io.surety.mesh.Leaders;
+import io.surety.mesh.Links;
+import io.surety.platform.Timings;
+import io.surety.query.plan.KeyedPlan;
+import io.surety.stages.shared.PartitionCalls;
+import io.surety.stages.shared.PartitionHeap;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What a partition needs of the control state. The clock and the terms always come from the same version. */
+final class ClusterContext implements PartitionContext {
+
+    private final Links links;
+    private final PartitionHeap.Account heap;
+    private final int number;
+    private ControlState state;
+    private StreamEntry stream;
+    private long blocksFloor;
+    private long followedVersion = -1;
+    private List<String> hosts = List.of();
+    private long holdSlides;
+    private int bytesPerKey;
+    private boolean toldOfHold;
+    private long nextNoticeMs = Long.MIN_VALUE;
+
+    ClusterContext(Links links, PartitionHeap.Account heap, ControlState state, StreamEntry stream, int number) {
+        this.heap = heap;
+        this.number = number;
+        this.links = links;
+        this.state = state;
+        this.stream = stream;
+        this.blocksFloor = state.startedStream(stream.id())
+                .map(started -> started.blocks().floor())
+                .orElse(Objects.requireNonNull(stream.start()).origin());
+    }
+
+    void update(ControlState newer) {
+        if (newer.version() > state.version()) {
+            newer.startedStream(stream.id()).ifPresent(current -> {
+                state = newer;
+                stream = current.entry();
+                blocksFloor = current.blocks().floor();
+            });
+        }
+    }
+
+    StreamEntry stream() {
+        return stream;
+    }
+
+    @Override
+    public long clockMs() {
+        return state.clockMs(stream, links.clock().nowMs());
+    }
+
+    @Override
+    public boolean wallClock() {
+        return stream.definition().wallClock();
+    }
+
+    @Override
+    public List<Terms> terms() {
+        return stream.rateLimits();
+    }
+
+    @Override
+    public long floor() {
+        followMap();
+        return blocksFloor - holdSlides;
+    }
+
+    @Override
+    public Room room(int keys) {
+        followMap();
+        PartitionHeap.Amount most = heap.allowance(hosts);
+        return Room.within(stream.schema(), most.bytes(), keys, most.keyBytes() / bytesPerKey);
+    }
+
+    @Override
+    public void holds(@Nullable Hold hold) {
+        long nowMs = links.platform().clock().monotonicMs();
+        if (toldOfHold != (hold != null) || (toldOfHold && nowMs >= nextNoticeMs)) {
+            toldOfHold = hold != null;
+            nextNoticeMs = nowMs + Timings.HOLD_NOTICE_GAP_MS;
+            // One that is lost is followed by the next, or lapses.
+            links.platform()
+                    .mainLoop()
+                    .when(
+                            links.leaders()
+                                    .call(
+                                            ControlCalls.GROUP,
+                                            state.map().control().replicas(),
+                                            Timings.HOLD_NOTICE_GAP_MS,
+                                            HeldSlides.NOTICE,
+                                            new HeldSlides.Notice(stream.id(), number, hold)),
+                            _ -> {},
+                            Async::expected);
+        }
+    }
+
+    /** Charges the replica's present size. */
+    void hold(long bytes, int keys) {
+        followMap();
+        heap.hold(new PartitionHeap.Amount(bytes, (long) keys * bytesPerKey));
+    }
+
+    void close() {
+        heap.close();
+    }
+
+    private void followMap() {
+        ClusterMap map = state.map();
+        if (followedVersion == map.version()) {
+            return;
+        }
+        followedVersion = map.version();
+        hosts = stream.partition(number)
+                .map(entry -> List.copyOf(entry.placement().hosts()))
+                .orElse(List.of());
+        List<KeyedPlan> keyed = map.tasksOf(stream.id()).stream()
+                .flatMap(task -> Stream.ofNullable(task.plan().keyed()))
+                .toList();
+        bytesPerKey = Room.bytesPerKey(keyed.size());
+        // A replica whose operators lag, or start from a checkpoint, holds blocks past the floor, whose key ids should
+        // still
+        // be good. Half a window behind, it does better to start afresh.
+        long longestWindow =
+                keyed.stream().mapToLong(KeyedPlan::longestWindowSeconds).max().orElse(0);
+        holdSlides = Math.min(Feed.MAX_HOLD_SLIDES, longestWindow / 2);
+    }
+
+    @Override
+    public List<Integer> partitionsAfter(long slide) {
+        return stream.partitions().stream()
+                .filter(partition -> !partition.pending() && partition.through() > slide)
+                .map(PartitionEntry::number)
+                .toList();
+    }
+
+    @Override
+    public CompletableFuture<byte[]> borrow(int partition, byte[] request) {
+        List<String> replicas = state.map().replicasOf(FeedId.blocks(stream.id(), partition));
+        if (replicas.isEmpty()) {
+            return Async.unavailable("partition " + partition + " is gone");
+        }
+        return links.leaders()
+                .call(stream.groupOf(partition), replicas, Timings.NO_LEADER_MS, PartitionCalls.LEND, request)
+                .thenApply(Leaders.Reply::value);
+    }
+}

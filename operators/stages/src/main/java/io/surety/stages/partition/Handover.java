@@ -1,0 +1,197 @@
+package io.surety.stages.partition;
+
+import io.surety.control.ControlCalls;
+import io.surety.control.catalog.PartitionEntry;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.dataflow.load.BackgroundPace;
+import io.surety.dataflow.load.PartLoop;
+import io.surety.ingest.Extract;
+import io.surety.ingest.Partition;
+import io.surety.mesh.Answer;
+import io.surety.mesh.Async;
+import io.surety.platform.Timings;
+import io.surety.stages.shared.NodeServices;
+import io.surety.stages.shared.PartitionCalls;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+
+/**
+ * A partition's side of a split, done by whichever replica leads. A child imports its parent's slides and takes over at
+ * the fence; a parent tells the controller where its fence is. Each step may be repeated, so none is remembered.
+ */
+final class Handover {
+
+    /** A split's children are all made at once, and a first step runs cold code, so they take turns to begin. */
+    private static final int START_TURNS = 16;
+
+    private static final long START_GAP_MS = 300;
+
+    /** With the child's rest and the parent's both this long, an import still gains on the live slides. */
+    private static final long MAX_REST_MS_PER_SLIDE = 350;
+
+    private static final long MAX_REST_MS = 1_000;
+
+    /** A leader takes an extract in and sends it to two followers, and its node follows twice as many children as it leads. */
+    private static final int COPIES_PER_EXTRACT = 5;
+
+    private enum Step {
+        IMPORT,
+        INHERIT,
+        REPORT
+    }
+
+    private final NodeServices services;
+    private final PartLoop loop;
+    private final long streamId;
+    private final Partition partition;
+    private final Set<Step> running = new HashSet<>();
+
+    private final long firstImportAtMs;
+    private PartitionEntry entry;
+    private boolean polling;
+    private boolean stopped;
+
+    Handover(NodeServices services, PartLoop loop, long streamId, PartitionEntry entry, Partition partition) {
+        this.services = services;
+        this.loop = loop;
+        this.streamId = streamId;
+        this.entry = entry;
+        this.partition = partition;
+        this.firstImportAtMs = nowMs() + START_GAP_MS * (1 + entry.number() % START_TURNS);
+    }
+
+    void update(PartitionEntry newer) {
+        entry = newer;
+        wake();
+    }
+
+    CompletableFuture<Long> fence(long atLeast) {
+        return Async.map(loop, partition.fence(atLeast), slide -> {
+            wake();
+            return slide;
+        });
+    }
+
+    /** A parent's slides for one of its children. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The inner future is composed at once.
+    CompletableFuture<Extract> extract(BlockCounter blocks, PartitionCalls.ExtractRequest request) {
+        return blocks.whenClosedPast(request.after(), through -> {
+                    long startedMs = nowMs();
+                    Extract extract =
+                            Extract.of(partition.blocks(), request.keys(), request.after(), request.skipped(), through);
+                    return Async.after(
+                            loop, restMs(extract, pace -> pace.restAfter((double) (nowMs() - startedMs))), extract);
+                })
+                .thenCompose(rested -> rested);
+    }
+
+    /** Looks soon at what there is to do, and keeps looking until nothing is left, since this replica may come to lead. */
+    void wake() {
+        if (!polling && !stopped && (mustImport() || mustInherit() || mustReport())) {
+            polling = true;
+            loop.schedule(Timings.RETRY_MS, () -> {
+                polling = false;
+                work();
+            });
+        }
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    private boolean mustImport() {
+        return partition.closedThrough() < Math.min(entry.after(), partition.ownsAfter());
+    }
+
+    private boolean mustInherit() {
+        return entry.after() < partition.ownsAfter();
+    }
+
+    private boolean mustReport() {
+        return partition.ownsThrough() < entry.through();
+    }
+
+    private void work() {
+        if (!stopped && partition.group().leads()) {
+            run(Step.INHERIT, mustInherit(), () -> partition.inherit(entry.after()));
+            run(Step.IMPORT, mustImport() && (!entry.pending() || nowMs() >= firstImportAtMs), this::importNext);
+            run(
+                    Step.REPORT,
+                    mustReport(),
+                    () -> services.control()
+                            .edit(
+                                    ControlCalls.FENCED,
+                                    new ControlCalls.Fenced(streamId, entry.number(), partition.ownsThrough())));
+        }
+        wake();
+    }
+
+    private void run(Step step, boolean wanted, Supplier<CompletableFuture<?>> action) {
+        if (wanted && running.add(step)) {
+            loop.when(
+                    action.get(),
+                    _ -> {
+                        running.remove(step);
+                        if (step == Step.IMPORT) {
+                            work();
+                        } else {
+                            wake();
+                        }
+                    },
+                    failure -> {
+                        Async.expected(failure);
+                        running.remove(step);
+                        wake();
+                    });
+        }
+    }
+
+    private CompletableFuture<?> importNext() {
+        FeedId parent =
+                FeedId.blocks(streamId, Objects.requireNonNull(entry.parent()).number());
+        CompletableFuture<Answer<Extract>> asked = services.links()
+                .rpc()
+                .askAny(
+                        services.control().replicas(parent),
+                        Timings.PATIENCE_FOR_NEW_MS,
+                        PartitionCalls.EXTRACT,
+                        new PartitionCalls.ExtractRequest(
+                                parent,
+                                entry.keys(),
+                                partition.closedThrough(),
+                                partition.readingsIn(partition.closedThrough() + 1)));
+        return Async.then(loop, asked, answer -> {
+            DiskSpace.requireRoom(services.links().platform());
+            Extract extract = answer.value();
+            // Priced by its size, since the time that a commit takes is mostly waiting.
+            long bytes =
+                    extract.batches().stream().mapToLong(batch -> batch.length).sum();
+            return Async.then(
+                    loop,
+                    partition.takeIn(extract),
+                    _ -> Async.delay(loop, restMs(extract, pace -> pace.restAfterCopying(COPIES_PER_EXTRACT * bytes))));
+        });
+    }
+
+    /** Only a backlog is background work. A child that has caught up must stay so, or the fence would never come. */
+    private long restMs(Extract extract, ToLongFunction<BackgroundPace> charge) {
+        if (!extract.more()) {
+            return 0;
+        }
+        BackgroundPace pace = services.pace();
+        long mostMs = pace.isStopped()
+                ? MAX_REST_MS
+                : Math.min(MAX_REST_MS, MAX_REST_MS_PER_SLIDE * (extract.through() - extract.after()));
+        // A rest that is cut short is not charged, or the debt would grow without end.
+        return pace.backlogMs() > mostMs ? mostMs : Math.min(mostMs, charge.applyAsLong(pace));
+    }
+
+    private long nowMs() {
+        return services.links().platform().clock().monotonicMs();
+    }
+}

@@ -1,0 +1,83 @@
+package io.surety.stages.range;
+
+import io.surety.control.catalog.CountsEntry;
+import io.surety.control.catalog.StreamEntry;
+import io.surety.mesh.Async;
+import io.surety.platform.Loop;
+import io.surety.protocol.HashRange;
+import io.surety.protocol.SuretyException;
+import io.surety.stages.combine.CountsScope;
+import io.surety.stages.combine.OpenInputs;
+import io.surety.stages.shared.NodeServices;
+import io.surety.storage.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What a value range has been told of the slides that are not yet in its ring. Any subset of the saved readings will do,
+ * since the root counts the rest as missing. None of it ever enters the ring or a tree.
+ */
+final class OpenCounts {
+    static final int MAX_SLIDES = 600;
+
+    private final Loop loop;
+    private final int range;
+    private final OpenInputs inputs;
+    private CountsEntry counts;
+
+    OpenCounts(NodeServices services, Loop loop, StreamEntry stream, CountsEntry counts, int range) {
+        this.loop = loop;
+        this.inputs = new OpenInputs(services, loop, new CountsScope(stream.id(), counts.id(), HashRange.ALL));
+        this.counts = counts;
+        this.range = range;
+    }
+
+    /** Forgets what it has of the slides whose boundaries have changed. */
+    void follow(CountsEntry current) {
+        if (current.movedAfter() != counts.movedAfter()) {
+            inputs.forget(slide -> !sameLayout(counts, current, slide));
+        }
+        counts = current;
+    }
+
+    /** Where the layout starts by which a slide is sliced here. */
+    long layoutAt(long slide) {
+        return counts.layoutAt(slide)
+                .orElseThrow(() -> SuretyException.unavailable("slide " + slide + " is long closed"))
+                .after();
+    }
+
+    /** Finds out what has changed in (after, through], as far as it can in a short while. */
+    CompletableFuture<List<Boolean>> refresh(long after, long through) {
+        dropThrough(after);
+        List<CompletableFuture<Boolean>> answers = new ArrayList<>();
+        for (long from = after; from < through; ) {
+            CountsEntry.Layout layout = counts.layoutAt(from + 1).orElseThrow();
+            answers.addAll(inputs.refresh(
+                    from, Math.min(through, layout.through()), layout.values().get(range)));
+            from = layout.through();
+        }
+        return Async.all(loop, answers);
+    }
+
+    private static boolean sameLayout(CountsEntry one, CountsEntry other, long slide) {
+        return one.layoutAt(slide)
+                .map(CountsEntry.Layout::after)
+                .equals(other.layoutAt(slide).map(CountsEntry.Layout::after));
+    }
+
+    List<Span.Item> between(long after, long through) {
+        List<Span.Item> items = new ArrayList<>();
+        for (long slide = after + 1; slide <= through; slide++) {
+            for (byte[] part : inputs.countsOf(slide)) {
+                items.add(new Span.Item(slide, part));
+            }
+        }
+        return items;
+    }
+
+    void dropThrough(long last) {
+        inputs.forget(slide -> slide <= last);
+    }
+}

@@ -1,0 +1,72 @@
+package io.surety.stages.range;
+
+import io.surety.dataflow.feed.Feed;
+import io.surety.operators.counts.RangeWindow;
+import io.surety.operators.counts.SlideCounts;
+import io.surety.operators.counts.WindowOverlay;
+import io.surety.protocol.SuretyException;
+import io.surety.stages.shared.RangeCalls;
+import io.surety.storage.Span;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Disposable views of one window at slides that have not closed, kept between the root's questions about each. */
+final class Overlays {
+    private static final int KEPT = 8;
+    private static final int MAX_RING_SLIDES_AHEAD = 16;
+
+    private final Feed ring;
+    private final RangeWindow window;
+    private final RandomGenerator random;
+    private final LinkedHashMap<Long, WindowOverlay> byToken = new LinkedHashMap<>();
+
+    Overlays(Feed ring, RangeWindow window, RandomGenerator random) {
+        this.ring = ring;
+        this.window = window;
+        this.random = random;
+    }
+
+    /** The window must be at rest. */
+    RangeCalls.Overlay build(long slide, long seconds, long ringEnd, OpenCounts open) {
+        long base = window.total().slide();
+        long complete = Math.min(ringEnd, slide);
+        if (base > complete || complete - base > MAX_RING_SLIDES_AHEAD) {
+            throw SuretyException.unavailable("this owner's window is at slide " + base);
+        }
+        List<Span.Item> items = open.between(Math.max(complete, slide - seconds), slide);
+        long openCount = items.stream()
+                .mapToLong(item -> SlideCounts.readings(item.value()))
+                .sum();
+        if (complete > base) {
+            Span closed = ring.log().read(base, complete, Integer.MAX_VALUE);
+            if (closed.through() < complete) {
+                throw SuretyException.unavailable(ring.id() + " has a hole");
+            }
+            items.addAll(closed.items());
+        }
+        WindowOverlay overlay = window.overlay(slide, items);
+        if (overlay.total().failures() > 0) {
+            throw SuretyException.unavailable("the window holds readings that cannot be measured");
+        }
+        long token = random.nextLong();
+        byToken.put(token, overlay);
+        if (byToken.size() > KEPT) {
+            byToken.pollFirstEntry();
+        }
+        return new RangeCalls.Overlay(token, overlay.total().count(), complete, openCount, open.layoutAt(slide));
+    }
+
+    List<List<RangeCalls.Ranked>> ranked(long token, List<RangeCalls.Question> questions) {
+        WindowOverlay overlay = byToken.get(token);
+        if (overlay == null) {
+            throw SuretyException.unavailable("the window has moved on");
+        }
+        return questions.stream().map(question -> question.answer(overlay)).toList();
+    }
+
+    /** Called whenever the window moves. */
+    void discard() {
+        byToken.clear();
+    }
+}

@@ -1,0 +1,80 @@
+package io.surety.stages.results;
+
+import io.surety.control.ResultHeader;
+import io.surety.control.catalog.PartitionEntry;
+import io.surety.control.catalog.TaskEntry;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.operators.Globals;
+import io.surety.operators.rows.RowView;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.HashRange;
+import io.surety.protocol.SuretyException;
+import java.util.List;
+import java.util.Objects;
+
+/** Puts results together from a task's feeds: the header, the globals and each partition's rows. */
+final class ResultAssembler {
+    private final TaskEntry task;
+    private final boolean readsRows;
+
+    private final TaskRows rows;
+    private FeedCursor headers;
+
+    ResultAssembler(TaskFeeds feeds, TaskEntry task, HashRange share, boolean readsRows) {
+        this.task = task;
+        this.readsRows = readsRows;
+
+        this.rows = new TaskRows(feeds, task, share);
+        this.headers = feeds.cursor(FeedId.results(task.id()), task.start());
+    }
+
+    RowView view() {
+        return rows.view();
+    }
+
+    /** No result before this slide can be made any more. */
+    long earliest() {
+        return rows.earliest();
+    }
+
+    /** Whether a result can be made. If not, starts the reads that it needs. */
+    boolean gather(long windowEnd, List<PartitionEntry> owners) {
+        headers = headers.at(windowEnd);
+        // A header stands at the last slide of its run, and a read that meets a hole can stop short of it.
+        if (awaitsHeader()) {
+            headers.reaches(headers.through() + 1, FeedCursor.Need.KNOWN);
+            rows.readAhead(windowEnd);
+            return false;
+        }
+        return rows.read(windowEnd, readsRows ? owners : List.of(), header().coverage()::withholds);
+    }
+
+    boolean awaitsHeader() {
+        return headers.peek() == null;
+    }
+
+    /** Publishes a result that needs no more reads. Throws if the query fails there; later ones can still be made. */
+    ResultLines make(long windowEnd) {
+        RowView view = view();
+        ResultHeader header = header();
+        Globals globals = rows.globalsAt(windowEnd);
+        String failure = view.settle(windowEnd, globals, header.failure());
+        if (failure != null) {
+            throw new SuretyException(
+                    ErrorCode.QUERY_FAILED, "the query failed at window_end " + windowEnd + ": " + failure);
+        }
+        view.publish();
+        // The next header may tell of a failure among rows that are not read here.
+        long nextChange = Math.min(
+                rows.nextPossibleItem(), Objects.requireNonNull(headers.peek()).slide() + 1);
+        return new ResultLines(task.name(), windowEnd, header, globals, view, nextChange);
+    }
+
+    long heapBytes() {
+        return rows.heapBytes() + headers.heapBytes();
+    }
+
+    private ResultHeader header() {
+        return ResultHeader.decode(Objects.requireNonNull(headers.peek()).value());
+    }
+}

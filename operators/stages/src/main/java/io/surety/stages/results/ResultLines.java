@@ -1,0 +1,109 @@
+package io.surety.stages.results;
+
+import io.surety.api.ResultQuery;
+import io.surety.control.ResultHeader;
+import io.surety.operators.Globals;
+import io.surety.operators.rows.NetChanges;
+import io.surety.operators.rows.RowView;
+import io.surety.operators.rows.Selection;
+import io.surety.protocol.HashRange;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.query.Json;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Writes a view's published result as the JSON lines that subscribers get. Those who want the same line share its bytes. */
+final class ResultLines {
+    private record Form(Selection selection, ResultQuery.Rows rows) {}
+
+    private final long windowEnd;
+    private final long nextChange;
+    private final List<HashRange> withheld;
+    private final byte[] opening;
+    private final Map<Form, byte[]> written = new HashMap<>();
+    private long writtenBytes;
+
+    ResultLines(String task, long windowEnd, ResultHeader header, Globals globals, RowView view, long nextChange) {
+        this.windowEnd = windowEnd;
+        this.nextChange = nextChange;
+        this.withheld = header.coverage().withheld().stream()
+                .map(ResultHeader.Withheld::keys)
+                .toList();
+        ByteWriter out = new ByteWriter();
+        text(
+                out,
+                "{\"task\":" + Json.MAPPER.writeValueAsString(task) + ",\"window_end\":" + windowEnd
+                        + ",\"quality\":{" + quality(header, globals) + "},\"decided_at\":"
+                        + BigDecimal.valueOf(header.decidedAtMs(), 3).toPlainString() + ",\"slide_readings\":"
+                        + header.slideReadings(globals) + ",");
+        view.writeHeading(out);
+        this.opening = out.toBytes();
+    }
+
+    long windowEnd() {
+        return windowEnd;
+    }
+
+    boolean isComplete() {
+        return withheld.isEmpty();
+    }
+
+    /** The first slide whose result may have other rows than this one. It is what makes idle years cheap to skip. */
+    long nextChange() {
+        return nextChange;
+    }
+
+    /** With every row of a selection, with none, or with those that changed since the view's result before. */
+    byte[] line(Selection selection, ResultQuery.Rows rows) {
+        return written.computeIfAbsent(new Form(selection, rows), _ -> {
+            byte[] line = write(out -> {
+                switch (rows) {
+                    case ALL -> selection.writeAll(out.putByte(','));
+                    case CHANGES -> selection.writeChanges(null, withheld, out.putByte(','));
+                    case RESUME, NONE -> {}
+                }
+            });
+            writtenBytes += line.length;
+            return line;
+        });
+    }
+
+    /** With the changes that one subscriber has yet to be sent. */
+    byte[] line(Selection selection, NetChanges sum) {
+        return write(out -> selection.writeChanges(sum, withheld, out.putByte(',')));
+    }
+
+    long heapBytes() {
+        return writtenBytes;
+    }
+
+    private byte[] write(Consumer<ByteWriter> rows) {
+        ByteWriter out = new ByteWriter().putRaw(opening, 0, opening.length);
+        rows.accept(out);
+        return out.putByte('}').putByte('\n').toBytes();
+    }
+
+    private String quality(ResultHeader header, Globals globals) {
+        boolean delayed = header.delayed(windowEnd);
+        boolean degraded = header.degraded(globals);
+        ResultHeader.Coverage coverage = header.coverage();
+        return "\"level\":\"" + (header.exact(globals) ? "exact" : "approximate") + "\",\"rank_error\":"
+                + number(globals.rankError())
+                + ",\"complete\":" + coverage.complete() + ",\"coverage\":" + number(coverage.share())
+                + ",\"degraded\":" + degraded + ",\"delayed\":" + delayed
+                + (delayed || degraded ? ",\"cause\":" + Json.MAPPER.writeValueAsString(header.shownCause()) : "");
+    }
+
+    private static String number(double value) {
+        return BigDecimal.valueOf(value).stripTrailingZeros().toPlainString();
+    }
+
+    private static void text(ByteWriter out, String text) {
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        out.putRaw(bytes, 0, bytes.length);
+    }
+}

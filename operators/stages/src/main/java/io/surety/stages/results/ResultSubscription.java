@@ -1,0 +1,186 @@
+package io.surety.stages.results;
+
+import io.surety.api.ResultQuery;
+import io.surety.api.ResultsGoneException;
+import io.surety.api.Subscription;
+import io.surety.control.catalog.ControlState;
+import io.surety.mesh.Nudge;
+import io.surety.platform.Loop;
+import io.surety.platform.Timings;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import io.surety.stages.shared.NodeServices;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Hands one subscriber its lines, for as long as this node may serve. Runs on a subscriber loop. */
+final class ResultSubscription implements Subscription {
+
+    private final NodeServices services;
+    private final Loop loop;
+    private final TaskViews views;
+    private final long taskId;
+    private final ResultQuery query;
+    private final long from;
+    private final Consumer<ResultSubscription> onClose;
+    private final UnsentLines.Queue queue;
+    private final Nudge serve;
+    private final CompletableFuture<Boolean> dropped = new CompletableFuture<>();
+    private @Nullable Reader reader;
+    private @Nullable CompletableFuture<byte[]> pending;
+    private volatile @Nullable CompletableFuture<byte[]> latestReply;
+    private volatile @Nullable SuretyException endCause;
+    private boolean polling;
+
+    /** {@code from} is as for {@link WantedSlides}. */
+    ResultSubscription(
+            NodeServices services,
+            TaskViews views,
+            long taskId,
+            ResultQuery query,
+            long from,
+            Consumer<ResultSubscription> onClose) {
+        this.services = services;
+        this.views = views;
+        this.loop = views.loop();
+        this.taskId = taskId;
+        this.query = query;
+        this.from = from;
+        this.onClose = onClose;
+        this.serve = new Nudge(loop, this::serve);
+        this.queue = views.unsent().new Queue(() -> {
+            boolean isWriting = pending == null;
+            end(views.shortage());
+            if (isWriting) {
+                dropped.complete(true);
+            }
+        });
+    }
+
+    /** Refuses a slide whose result was dropped. */
+    static void requireRetained(ControlState.StartedTask task, long from) {
+        long oldest = task.oldestResult();
+        if (oldest > task.entry().start() + 1
+                && from <= oldest - task.entry().plan().slideSeconds()) {
+            throw new ResultsGoneException(oldest);
+        }
+    }
+
+    static SuretyException taskDeleted() {
+        return new SuretyException(ErrorCode.NOT_FOUND, "the task was deleted");
+    }
+
+    TaskViews views() {
+        return views;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> next() {
+        CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        latestReply = reply;
+        tellIfEnded();
+        loop.execute(() -> {
+            queue.passedOn();
+            pending = reply;
+            serve();
+        });
+        return reply;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> dropped() {
+        return dropped;
+    }
+
+    @Override
+    public void close() {
+        end(SuretyException.unavailable("the subscription was closed"));
+    }
+
+    /** Any loop may call. */
+    void end(SuretyException cause) {
+        endCause = Objects.requireNonNullElse(endCause, cause);
+        tellIfEnded();
+        onClose.accept(this);
+        loop.execute(this::serve);
+    }
+
+    /** Bypasses the loop, which under overload may be seconds behind. */
+    private void tellIfEnded() {
+        CompletableFuture<byte[]> reply = latestReply;
+        SuretyException cause = endCause;
+        if (reply != null && cause != null) {
+            reply.completeExceptionally(cause);
+        }
+    }
+
+    private void serve() {
+        SuretyException cause = endCause;
+        if (cause != null) {
+            queue.close();
+            if (reader != null) {
+                reader.fail(cause);
+            }
+        } else if (pending != null) {
+            try {
+                answer(pending);
+            } catch (SuretyException failure) {
+                end(failure);
+            }
+        }
+        views.unsent().charge();
+    }
+
+    private void answer(CompletableFuture<byte[]> reply) {
+        ControlState.StartedTask task = servedTask();
+        if (task == null) {
+            pollSoon();
+            return;
+        }
+        if (reader == null) {
+            reader = new Reader(query, new WantedSlides(task.entry(), query, from), queue, serve);
+        }
+        boolean waits = queue.isEmpty() && !reader.isDone();
+        reader.setWaiting(waits);
+        SharedView view = reader.view();
+        if (waits && view == null) {
+            views.place(reader, task);
+        } else if (waits && view != null) {
+            view.wake();
+        } else {
+            pending = null;
+            reply.complete(queue.isEmpty() ? finish(reader) : queue.take());
+        }
+    }
+
+    /** Null until the task has started, and while this node cannot know that it still exists. */
+    private ControlState.@Nullable StartedTask servedTask() {
+        ControlState state = services.control().currentOrNull();
+        if (state != null && state.map().task(taskId).isEmpty()) {
+            throw taskDeleted();
+        }
+        return state == null ? null : state.startedTask(taskId).orElse(null);
+    }
+
+    private byte[] finish(Reader done) {
+        SuretyException failure = done.failure();
+        if (failure != null) {
+            throw failure;
+        }
+        onClose.accept(this);
+        return new byte[0];
+    }
+
+    private void pollSoon() {
+        if (!polling) {
+            polling = true;
+            loop.schedule(Timings.RETRY_MS, () -> {
+                polling = false;
+                serve();
+            });
+        }
+    }
+}

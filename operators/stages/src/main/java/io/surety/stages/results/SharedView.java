@@ -1,0 +1,185 @@
+package io.surety.stages.results;
+
+import io.surety.api.ResultsGoneException;
+import io.surety.control.catalog.ControlState;
+import io.surety.control.catalog.PartitionEntry;
+import io.surety.control.catalog.TaskEntry;
+import io.surety.dataflow.feed.FeedId;
+import io.surety.dataflow.load.Lane;
+import io.surety.mesh.Nudge;
+import io.surety.operators.rows.NetChanges;
+import io.surety.operators.rows.Selection;
+import io.surety.platform.Clock;
+import io.surety.platform.HeapBudget;
+import io.surety.platform.Loop;
+import io.surety.protocol.HashRange;
+import io.surety.protocol.SuretyException;
+import io.surety.stages.shared.Milestone;
+import io.surety.stages.shared.NodeServices;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One copy of a task's rows, which goes forward through the results that its readers want, at the pace of the quickest.
+ * Each is given its own lines from it. Used on a subscriber loop.
+ */
+final class SharedView {
+    private static final int MAX_RESULTS_PER_TURN = 2_048;
+    private static final long TURN_MS = 2;
+    /** Readers who take nothing for this long give up their view, and find one again when they go on. */
+    private static final long IDLE_MS = 10_000;
+
+    private final NodeServices services;
+    private final TaskViews views;
+    private final TaskEntry task;
+    private final Lane lane;
+    private final Nudge advance;
+    private final ResultAssembler assembler;
+    private final HeapBudget.Claim claim;
+    private final Set<Reader> readers = new LinkedHashSet<>();
+    private @Nullable ResultLines published;
+    private Loop.@Nullable Timer idle;
+
+    SharedView(NodeServices services, TaskViews views, TaskEntry task, HashRange share, boolean readsRows) {
+        this.services = services;
+        this.views = views;
+        this.task = task;
+        this.lane = views.newLane();
+        this.advance = new Nudge(lane, this::advance);
+        this.assembler = new ResultAssembler(new TaskFeeds(services, lane, task.id(), advance), task, share, readsRows);
+        this.claim = services.links()
+                .platform()
+                .heap()
+                .claim(HeapBudget.Use.SUBSCRIBERS, () -> views.loop().execute(advance));
+    }
+
+    /** The newest result that it has made, or Long.MIN_VALUE. */
+    long position() {
+        return published == null ? Long.MIN_VALUE : published.windowEnd();
+    }
+
+    /** The result that it makes next. */
+    long target() {
+        return readers.stream().mapToLong(Reader::wanted).min().orElse(WantedSlides.NO_MORE);
+    }
+
+    /** It cannot go back. */
+    boolean canMake(long windowEnd) {
+        return windowEnd == position() || windowEnd >= assembler.earliest();
+    }
+
+    long heapBytes() {
+        return assembler.heapBytes() + (published == null ? 0 : published.heapBytes());
+    }
+
+    List<Reader> readers() {
+        return List.copyOf(readers);
+    }
+
+    void wake() {
+        advance.run();
+    }
+
+    Selection join(Reader reader, List<String> key, @Nullable NetChanges sum) {
+        readers.add(reader);
+        rank();
+        wake();
+        return assembler.view().select(key, sum);
+    }
+
+    void leave(Reader reader, Selection selection, @Nullable NetChanges sum) {
+        readers.remove(reader);
+        assembler.view().release(selection, sum);
+        wake();
+        if (readers.isEmpty()) {
+            stopIdling();
+            claim.release();
+            views.remove(this);
+        }
+    }
+
+    private void advance() {
+        handOut();
+        Clock clock = services.links().platform().clock();
+        long endMs = clock.monotonicMs() + TURN_MS;
+        int turn = 0;
+        while (!claim.isEvicted() && readers.stream().anyMatch(Reader::wantsMore) && makeNext()) {
+            if (++turn == MAX_RESULTS_PER_TURN || clock.monotonicMs() >= endMs) {
+                wake();
+                break;
+            }
+        }
+        if (readers.isEmpty()) {
+            return;
+        }
+        rank();
+        if (!claim.hold(heapBytes(), views.priorityOf(this))) {
+            readers().forEach(reader -> reader.fail(views.shortage()));
+        } else if (readers.stream().anyMatch(Reader::wantsMore)) {
+            stopIdling();
+            if (assembler.awaitsHeader()) {
+                views.merge(this);
+            }
+        } else if (idle == null) {
+            idle = views.loop().schedule(IDLE_MS, () -> readers().forEach(Reader::leave));
+        }
+    }
+
+    /** Says whether it came to an end with a result, well or not. */
+    private boolean makeNext() {
+        stopIdling();
+        ControlState state = services.control().state();
+        ControlState.StartedTask started = state.startedTask(task.id()).orElse(null);
+        if (started == null) {
+            readers().forEach(reader -> reader.fail(ResultSubscription.taskDeleted()));
+            return false;
+        }
+        long windowEnd = target();
+        try {
+            List<PartitionEntry> owners =
+                    state.map().stream(task.streamId()).orElseThrow().ownersOf(windowEnd);
+            if (owners.isEmpty() && task.plan().keyed() != null) {
+                throw new ResultsGoneException(started.oldestResult());
+            }
+            if (!assembler.gather(windowEnd, owners)) {
+                ResultSubscription.requireRetained(started, windowEnd);
+                return false;
+            }
+            Milestone.GATHERED.passed(services, FeedId.results(task.id()), windowEnd);
+            published = assembler.make(windowEnd);
+            handOut();
+            Milestone.WRITTEN.passed(services, FeedId.results(task.id()), windowEnd);
+        } catch (SuretyException failure) {
+            readers().stream().filter(reader -> reader.wanted() == windowEnd).forEach(reader -> reader.fail(failure));
+        }
+        return true;
+    }
+
+    /** A newcomer may want the published result, and then some that this view has passed over. */
+    private void handOut() {
+        for (Reader reader : readers()) {
+            if (published != null && reader.wanted() == published.windowEnd()) {
+                reader.accept(published);
+            }
+            if (reader.view() == this && !canMake(reader.wanted())) {
+                reader.leave();
+            }
+        }
+    }
+
+    private void rank() {
+        services.control()
+                .state()
+                .startedTask(task.id())
+                .ifPresent(started -> lane.setPrecedence(views.precedenceOf(this, started)));
+    }
+
+    private void stopIdling() {
+        if (idle != null) {
+            idle.cancel();
+            idle = null;
+        }
+    }
+}

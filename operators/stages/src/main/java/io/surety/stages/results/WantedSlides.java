@@ -1,0 +1,55 @@
+package io.surety.stages.results;
+
+import io.surety.api.ResultQuery;
+import io.surety.control.catalog.TaskEntry;
+import java.util.Objects;
+
+/** Counts through the results that a query asks for. */
+final class WantedSlides {
+    /** In place of a slide, once no more are wanted. */
+    static final long NO_MORE = Long.MAX_VALUE;
+
+    /** Later than any clock can show, and small enough to add steps to. */
+    private static final long FAR_FUTURE = 1L << 40;
+
+    private final TaskEntry task;
+    private final ResultQuery query;
+    private final long step;
+    private final long origin;
+    private long sent;
+    private long next;
+
+    /** {@code from} is the first slide wanted, and the one that steps count from; Long.MIN_VALUE for the task's first. */
+    WantedSlides(TaskEntry task, ResultQuery query, long from) {
+        this.task = task;
+        this.query = query;
+        this.step = Math.min(query.step(), 2 * FAR_FUTURE);
+        this.origin = Math.floorMod(from == Long.MIN_VALUE ? task.start() + 1 : from, step);
+        skipTo(from);
+    }
+
+    long next() {
+        return next;
+    }
+
+    void countSent() {
+        sent++;
+        skipTo(next + 1);
+    }
+
+    /** Goes on to the first window_end from a slide on that falls on a step. Steps and slides may never meet. */
+    void skipTo(long earliest) {
+        long first = task.resultAfter(Math.max(Math.min(earliest, FAR_FUTURE), task.start() + 1) - 1);
+        long last = Math.min(FAR_FUTURE, Objects.requireNonNullElse(query.until(), FAR_FUTURE));
+        long slide = first + Math.floorMod(origin - first, step);
+        next = NO_MORE;
+        for (long tries = 0;
+                sent < query.limit() && tries < task.plan().slideSeconds() && slide <= last;
+                tries++, slide += step) {
+            if (task.resultThrough(slide) == slide) {
+                next = slide;
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Joins headers, globals and rows into the lines that subscribers get. */
+package io.surety.stages.results;

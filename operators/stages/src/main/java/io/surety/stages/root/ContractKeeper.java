@@ -1,0 +1,256 @@
+package io.surety.stages.root;
+
+import io.surety.control.ResultHeader;
+import io.surety.control.catalog.StreamEntry;
+import io.surety.control.catalog.TaskEntry;
+import io.surety.dataflow.FailedSlides;
+import io.surety.dataflow.Quality;
+import io.surety.operators.Globals;
+import io.surety.platform.Loop;
+import io.surety.query.manifest.Contract;
+import io.surety.query.plan.GlobalAggregate;
+import io.surety.storage.Span;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one task's contract: the one place that decides when a result may be less than exact, and that labels it. It is
+ * consulted about the oldest undecided result while the exact answer to that is not in, and about every exact answer,
+ * which may be more than an overloaded cluster can afford.
+ */
+final class ContractKeeper {
+    /** Input that moved this recently is catching up, and will soon give the exact answer. */
+    private static final long CATCHING_UP_MS = 100;
+
+    private static final long USUAL_WORK_MS = 1_000;
+    private static final long RETRY_MS = 100;
+    private static final long COUNT_RETRY_MS = 10;
+    private static final long OVERDUE_RETRY_MS = 300;
+
+    /** Where a task's globals come from. */
+    interface Windows {
+        String waitingFor();
+
+        long progressedAtMs();
+
+        /** Exact globals with their quantiles rounded within a rank error. With 0 they stay as they are. */
+        Globals rounded(long taskId, long slide, Globals exact, double error);
+
+        /** The globals as far as they can be seen now; empty if nothing is proven about one of them. */
+        CompletableFuture<Optional<Globals>> estimate(Loop loop, StreamEntry stream, long slide);
+    }
+
+    /** Where its rows come from. */
+    interface Rows {
+        String waitingFor(long slide);
+
+        /** When the most stubborn of the partitions that lack a slide last moved. */
+        long laggardsProgressedAtMs(long slide);
+
+        /** What a result would have if it were decided now; empty if some partition cannot say. */
+        CompletableFuture<Optional<Tally>> tallyAt(long slide, boolean countsReadings);
+
+        List<Long> countsAt(TaskEntry task, long slide);
+    }
+
+    private final Loop loop;
+    private final Windows windows;
+    private final Rows rows;
+    private final Alarm alarm;
+    private final Causes causes;
+    private final Circumstances seen;
+
+    private final Inquiry<Globals> estimates;
+    private final Inquiry<Tally> coverages;
+    private final Inquiry<Tally> counts;
+
+    /** {@code wake} runs when there may be more to decide. */
+    ContractKeeper(Loop loop, Windows windows, Rows rows, Circumstances seen, Runnable wake) {
+        this.seen = seen;
+        this.loop = loop;
+        this.windows = windows;
+        this.rows = rows;
+        this.alarm = new Alarm(seen::nowMs, loop, wake);
+        this.causes = new Causes(seen);
+
+        this.estimates = new Inquiry<>(loop, alarm, Comparator.comparingDouble(Globals::rankError));
+        this.coverages = new Inquiry<>(
+                loop,
+                alarm,
+                Comparator.comparingDouble(tally -> -tally.coverage().share()));
+        this.counts = new Inquiry<>(loop, alarm, (_, _) -> 0);
+    }
+
+    /** The globals to decide, given the exact ones. They differ only for a task that is on its fallback. */
+    Globals affordable(TaskEntry task, long windowEnd, Globals exact, boolean onFallback) {
+        Contract.Fallback fallback = task.contractAt(windowEnd).contract().fallback();
+        double error = fallback != null && onFallback ? fallback.rankError() : 0;
+        if (error > 0) {
+            causes.noteFallback(windowEnd);
+        }
+        return windows.rounded(task.id(), windowEnd, exact, error);
+    }
+
+    /** Globals that the contract allows now, or null. Arranges to wake the root when that may change. */
+    @Nullable
+    Globals approximateGlobals(StreamEntry stream, TaskEntry task, long windowEnd) {
+        Contract contract = task.contractAt(windowEnd).contract();
+        Deadlines deadlines = Deadlines.of(windowEnd, stream.timetable().latenessMs(windowEnd), contract);
+        if (!alarm.hasCome(deadlines.estimateAtMs())) {
+            return null;
+        }
+        boolean open = alarm.nowMs() < deadlines.closeAtMs();
+        // A result that was due before its close is late for that, and not for the usual moment's work that follows.
+        boolean dueWhileOpen = contract.ceilingMs() <= stream.timetable().latenessMs(windowEnd);
+        boolean waitedForClose = alarm.nowMs() < deadlines.closeAtMs() + (dueWhileOpen ? USUAL_WORK_MS : 0);
+        String waitingFor = waitedForClose ? "its window to close" : windows.waitingFor();
+        if (!mayEstimate(task, contract) || rowsMustWait(stream, task, contract, windowEnd)) {
+            causes.noteWait(stream, windowEnd, waitingFor);
+            return null;
+        }
+        Globals best = estimates.bestFor(windowEnd);
+        causes.noteWait(
+                stream,
+                windowEnd,
+                waitingFor,
+                whatWasProven(stream, best) + (waitedForClose ? whatLimitsIt(stream) : ""));
+        Contract.Fallback fallback = contract.fallback();
+        double allowed = fallback != null && alarm.hasCome(deadlines.degradeAtMs())
+                ? fallback.rankError()
+                : contract.rankError();
+        if (best != null && best.rankError() <= allowed) {
+            return best;
+        }
+        estimates.pursue(
+                windowEnd,
+                open ? Long.MIN_VALUE : windows.progressedAtMs() + CATCHING_UP_MS,
+                alarm.nowMs() > deadlines.withholdAtMs() ? OVERDUE_RETRY_MS : RETRY_MS,
+                () -> windows.estimate(loop, stream, windowEnd));
+        return null;
+    }
+
+    /** The rows that the contract allows a result to go without now, or null. */
+    @Nullable
+    Tally partialCoverage(StreamEntry stream, TaskEntry task, long windowEnd, BooleanSupplier uncounted) {
+        Contract contract = task.contractAt(windowEnd).contract();
+        Deadlines deadlines = Deadlines.of(windowEnd, stream.timetable().latenessMs(windowEnd), contract);
+        if (!alarm.hasCome(deadlines.withholdAtMs())) {
+            return null;
+        }
+        causes.noteWait(stream, windowEnd, rows.waitingFor(windowEnd));
+        Contract.Fallback fallback = contract.fallback();
+        if (fallback == null || !mayWithhold(task, contract)) {
+            return null;
+        }
+        Tally best = coverages.bestFor(windowEnd);
+        if (best != null && best.coverage().share() >= fallback.minCoverage()) {
+            return best;
+        }
+        coverages.pursue(
+                windowEnd,
+                rows.laggardsProgressedAtMs(windowEnd) + CATCHING_UP_MS,
+                OVERDUE_RETRY_MS,
+                () -> rows.tallyAt(windowEnd, uncounted.getAsBoolean()));
+        return null;
+    }
+
+    /** For a result that has all its rows, but whose globals did not count its readings. Null until the partitions have. */
+    @Nullable
+    Tally count(long windowEnd) {
+        Tally tally = counts.bestFor(windowEnd);
+        if (tally == null) {
+            counts.pursue(windowEnd, Long.MIN_VALUE, COUNT_RETRY_MS, () -> rows.tallyAt(windowEnd, true));
+        }
+        return tally;
+    }
+
+    /** Notes what a result waits for once it has all its rows, if that may make it late. */
+    void awaitsGather(StreamEntry stream, TaskEntry task, long windowEnd, String waitingFor) {
+        Contract contract = task.contractAt(windowEnd).contract();
+        if (alarm.hasCome(Deadlines.of(windowEnd, stream.timetable().latenessMs(windowEnd), contract)
+                .withholdAtMs())) {
+            causes.noteWait(stream, windowEnd, waitingFor);
+        }
+    }
+
+    /**
+     * The headers of the results past a slide, decided now: one for each run with the same contract and failure.
+     *
+     * @param inputs the fold of all that the results are made from
+     * @param tally only for a lone result
+     */
+    Span label(StreamEntry stream, TaskEntry task, long after, Quality inputs, @Nullable Tally tally) {
+        long through = inputs.through();
+        List<FailedSlides> failures = inputs.failures();
+        List<Span.Item> headers = new ArrayList<>();
+        long done = after;
+        while (done < through) {
+            long first = done + 1;
+            TaskEntry.EarlierContract terms = task.contractAt(first);
+            Contract contract = terms.contract();
+            long ceilingMs = stream.definition().wallClock() ? contract.ceilingMs() : 0;
+            String cause = ceilingMs == 0 ? "" : causes.of(stream, task.resultAfter(done), ceilingMs);
+            String failure = failures.stream()
+                    .filter(run -> run.contains(first))
+                    .map(FailedSlides::cause)
+                    .findFirst()
+                    .orElse(null);
+            done = failures.stream()
+                    .flatMapToLong(run -> LongStream.of(run.after(), run.through()))
+                    .filter(edge -> edge >= first)
+                    .reduce(Math.min(through, terms.through()), Math::min);
+            ResultHeader.Coverage covered = tally != null
+                    ? tally.coverage()
+                    : ResultHeader.Coverage.of(
+                            List.of(), mayWithhold(task, contract) ? rows.countsAt(task, done) : List.of());
+            long readings = tally == null ? Globals.UNCOUNTED : tally.slideReadings();
+            headers.add(new Span.Item(
+                    done,
+                    new ResultHeader(alarm.nowMs(), ceilingMs, contract.rankError(), cause, covered, failure, readings)
+                            .encode()));
+        }
+        return new Span(after, through, headers);
+    }
+
+    /** While too many partitions hold a slide for its rows to come, an estimate would cost quality and gain no time. */
+    private boolean rowsMustWait(StreamEntry stream, TaskEntry task, Contract contract, long windowEnd) {
+        Contract.Fallback fallback = contract.fallback();
+        double leastCoverage = fallback != null && mayWithhold(task, contract) ? fallback.minCoverage() : 1;
+        // The alarm makes the root look again.
+        return task.plan().keyed() != null
+                && 1 - seen.shareHeld(stream, windowEnd) < leastCoverage
+                && !alarm.hasCome(alarm.nowMs() + OVERDUE_RETRY_MS);
+    }
+
+    private static boolean mayWithhold(TaskEntry task, Contract contract) {
+        return contract.fallback() != null
+                && contract.fallback().minCoverage() < 1
+                && task.plan().rowsStandAlone();
+    }
+
+    static boolean mayEstimate(TaskEntry task, Contract contract) {
+        return (contract.rankError() > 0 || contract.fallback() != null)
+                && task.plan().globals().stream().allMatch(GlobalAggregate::mayBeApproximate);
+    }
+
+    private static String whatLimitsIt(StreamEntry stream) {
+        return "; an early answer's bound must allow for the max_rate of "
+                + stream.definition().maxRate() + " readings a second, so lower it if the stream has far fewer";
+    }
+
+    private static String whatWasProven(StreamEntry stream, @Nullable Globals best) {
+        if (stream.definition().maxRate() == 0) {
+            return "; with no max_rate, no rank error could be proven";
+        }
+        return best == null || best.rankError() >= 1
+                ? ""
+                : String.format(Locale.ROOT, "; the best proven rank error was %.2g", best.rankError());
+    }
+}

@@ -1,0 +1,2 @@
+/** Finds global ranks, and decides and labels results. */
+package io.surety.stages.root;

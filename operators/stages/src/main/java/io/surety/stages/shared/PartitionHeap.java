@@ -1,0 +1,161 @@
+package io.surety.stages.shared;
+
+import io.surety.control.ControlView;
+import io.surety.mesh.Async;
+import io.surety.mesh.Links;
+import io.surety.mesh.Method;
+import io.surety.platform.HeapBudget;
+import io.surety.platform.Network;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Charges partitions to the node's budget, and says how far each may grow: to a few times what is still free. So an idle
+ * partition costs the others nothing, a busy one can take most of the heap, and a flood always leaves room for smaller
+ * neighbours. Any loop may call.
+ *
+ * <p>A follower must hold whatever its leader lets in, so a node that is running short tells those that it shares
+ * partitions with.
+ */
+public final class PartitionHeap {
+    /** One partition alone can take four fifths. */
+    private static final int TIMES_FREE = 4;
+
+    /** Keys are counted with what their tasks will need. They may take this share of the budget. */
+    private static final double KEYS_SHARE = 0.6;
+
+    /** Shared out equally, and never refused, since a stream with a manual clock may hold all the rest for ever. */
+    private static final double FLOOR_SHARE = 0.1;
+
+    private static final long TICK_MS = 250;
+
+    /** What readings held at their peak is forgotten by half in about three minutes. */
+    private static final double PEAK_KEPT_A_TICK = 0.999;
+
+    private static final long WARNING_LASTS_MS = 1_500;
+
+    private static final Method<Warning, Boolean> WARN = new Method<>("heap.short", Network.Lane.URGENT) {};
+
+    /** Bytes of heap, and bytes as keys are counted against their share. */
+    public record Amount(long bytes, long keyBytes) {
+        static final Amount NONE = new Amount(0, 0);
+
+        Amount least(Amount other) {
+            return new Amount(Math.min(bytes, other.bytes), Math.min(keyBytes, other.keyBytes));
+        }
+
+        Amount atLeast(long floor) {
+            return new Amount(Math.max(bytes, floor), Math.max(keyBytes, floor));
+        }
+    }
+
+    /** What a node has left for its partitions, and what each may hold regardless. */
+    record Spare(Amount free, long floorBytes) {}
+
+    record Warning(String node, Spare spare) {}
+
+    private record Heard(Spare spare, long untilMs) {}
+
+    private final Links links;
+    private final ControlView control;
+    private final HeapBudget budget;
+    private final AtomicLong keyBytes = new AtomicLong();
+    private final AtomicInteger accounts = new AtomicInteger();
+    private final Map<String, Heard> warnings = new ConcurrentHashMap<>();
+    private long peakBytes;
+
+    /** Called on the main loop. */
+    public PartitionHeap(Links links, ControlView control) {
+        this.links = links;
+        this.control = control;
+        this.budget = links.platform().heap();
+        links.rpc().serve(WARN, warning -> {
+            warnings.put(warning.node, new Heard(warning.spare, nowMs() + WARNING_LASTS_MS));
+            return CompletableFuture.completedFuture(true);
+        });
+        links.platform().mainLoop().schedule(TICK_MS, this::tick);
+    }
+
+    /** One replica's account, used on its loop. */
+    public final class Account {
+        private Amount held = Amount.NONE;
+
+        public Account() {
+            accounts.incrementAndGet();
+        }
+
+        public void close() {
+            hold(Amount.NONE);
+            accounts.decrementAndGet();
+        }
+
+        public void hold(Amount amount) {
+            budget.charge(HeapBudget.Use.READINGS, amount.bytes - held.bytes);
+            keyBytes.addAndGet(amount.keyBytes - held.keyBytes);
+            held = amount;
+        }
+
+        /** The most that the partition may hold now, given the nodes that it is on. */
+        public Amount allowance(Collection<String> hosts) {
+            Amount most = grownBy(spare(), 1);
+            for (String host : hosts) {
+                Heard heard = warnings.get(host);
+                if (heard != null && heard.untilMs > nowMs()) {
+                    // Other leaders have the same news, and do not see what this one takes.
+                    most = most.least(grownBy(heard.spare, TIMES_FREE));
+                }
+            }
+            return most;
+        }
+
+        private Amount grownBy(Spare spare, int takers) {
+            Amount free = spare.free;
+            return new Amount(held.bytes + free.bytes / takers, held.keyBytes + free.keyBytes / takers)
+                    .least(new Amount(TIMES_FREE * free.bytes, TIMES_FREE * free.keyBytes))
+                    .atLeast(spare.floorBytes);
+        }
+    }
+
+    private Spare spare() {
+        return new Spare(
+                new Amount(budget.room(HeapBudget.Use.READINGS), Math.max(0, mostKeyBytes() - keyBytes.get())),
+                (long) (FLOOR_SHARE * budget.limitBytes()) / Math.max(1, accounts.get()));
+    }
+
+    private long mostKeyBytes() {
+        return (long) (KEYS_SHARE * budget.limitBytes());
+    }
+
+    private void tick() {
+        peakBytes = Math.max(budget.usedBytes(HeapBudget.Use.READINGS), (long) (peakBytes * PEAK_KEPT_A_TICK));
+        budget.keepForReadings(peakBytes + peakBytes / 2);
+        warnIfShort();
+        links.platform().mainLoop().schedule(TICK_MS, this::tick);
+    }
+
+    private void warnIfShort() {
+        Spare spare = spare();
+        Amount free = spare.free;
+        if (free.bytes < budget.mostForIngest() / 2 || free.keyBytes < mostKeyBytes() / 2) {
+            Warning warning = new Warning(links.self(), spare);
+            control.map().startedStreams().stream()
+                    .flatMap(stream -> stream.partitions().stream())
+                    .map(partition -> partition.placement().hosts())
+                    .filter(hosts -> hosts.contains(links.self()))
+                    .flatMap(Collection::stream)
+                    .distinct()
+                    .filter(node -> !node.equals(links.self()) && links.peers().reachable(node))
+                    .forEach(node -> links.platform()
+                            .mainLoop()
+                            .when(links.rpc().call(node, WARN, warning), _ -> {}, Async::expected));
+        }
+    }
+
+    private long nowMs() {
+        return links.platform().clock().monotonicMs();
+    }
+}

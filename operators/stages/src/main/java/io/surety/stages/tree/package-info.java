@@ -1,0 +1,2 @@
+/** The combining tree, which keeps any one node from talking to every partition. */
+package io.surety.stages.tree;

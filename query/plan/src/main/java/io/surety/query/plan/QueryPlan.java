@@ -1,0 +1,92 @@
+package io.surety.query.plan;
+
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import io.surety.protocol.Column;
+import io.surety.protocol.ColumnType;
+import io.surety.query.Json;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A planned query, as plain data that survives {@link Json}. It has a result every {@code slideSeconds}, made in three
+ * steps: the globals, from value-range counts; then the keyed plan, at each partition; then the gather, wherever the rows
+ * are read.
+ *
+ * @param version of the stored form. The first release's plans leave it out, and so have version 0.
+ * @param offsetSeconds how far past a multiple of the slide each window ends; less than the slide
+ * @param keyed null if the rows follow from the globals alone
+ * @param columns the result's columns
+ */
+public record QueryPlan(
+        @JsonSetter(nulls = Nulls.AS_EMPTY) int version,
+        long slideSeconds,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) long offsetSeconds,
+        List<GlobalAggregate> globals,
+        @Nullable KeyedPlan keyed,
+        Gather gather,
+        List<Column> columns) {
+    public static final int VERSION = 1;
+
+    /** A plan whose windows end at multiples of the slide. */
+    public QueryPlan(
+            long slideSeconds,
+            List<GlobalAggregate> globals,
+            @Nullable KeyedPlan keyed,
+            Gather gather,
+            List<Column> columns) {
+        this(VERSION, slideSeconds, 0, globals, keyed, gather, columns);
+    }
+
+    /** The last window_end at or before a slide. */
+    public long resultThrough(long slide) {
+        return slide - Math.floorMod(slide - offsetSeconds, slideSeconds);
+    }
+
+    /** The first window_end past a slide. */
+    public long resultAfter(long slide) {
+        return resultThrough(slide) + slideSeconds;
+    }
+
+    /** Whether each row of a result is one partition's row, so that the others stay right when some are withheld. */
+    public boolean rowsStandAlone() {
+        return keyed != null
+                && gather.summaries().isEmpty()
+                && gather.rows().stages().stream().allMatch(stage -> stage instanceof Stage.Select);
+    }
+
+    /** Whether the gather does more than project each partition's rows, and so needs them all in one place. */
+    public boolean gathersAcrossPartitions() {
+        return keyed != null && !rowsStandAlone();
+    }
+
+    /** Whether its partitions find their groups' own quantiles, and do not only compare them. */
+    public boolean findsQuantilesByKey() {
+        return keyed != null
+                && keyed.windows().stream()
+                        .flatMap(window -> window.aggregates().stream())
+                        .anyMatch(aggregate -> aggregate.kind() == WindowAggregate.Kind.QUANTILE
+                                && !Quantile.of(aggregate.quantile()).isExtreme());
+    }
+
+    /** Whether some stage goes over all its rows whenever a global quantile moves. */
+    public boolean followsGlobalQuantiles() {
+        return keyed != null
+                && Stream.concat(
+                                keyed.feeds().stream().flatMap(feed -> feed.stages().stream()),
+                                gather.rows().stages().stream())
+                        .flatMap(stage -> stage instanceof Stage.Select select
+                                ? Stream.concat(Stream.ofNullable(select.filter()), select.columns().stream())
+                                : Stream.empty())
+                        .anyMatch(value -> value.readsInput()
+                                && value.contains(part -> part instanceof Expression.Global(int index, ColumnType _)
+                                        && index < globals.size()
+                                        && globals.get(index).mayBeApproximate()));
+    }
+
+    /** Whether subscribers can divide the rows among them by the hash of the stream's first key column. */
+    public boolean rowsCanBeShared() {
+        return keyed != null && rowsStandAlone() && keyed.feeds().stream().allMatch(feed -> feed.routingColumn() >= 0);
+    }
+}

@@ -1,0 +1,20 @@
+package io.surety.query.plan;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Groups one partition's readings in a window. A group has a row while it has a reading that passes {@code where}. The
+ * row holds the key columns, then the value groups, then the aggregates.
+ *
+ * @param keyPositions the key columns to group by, as ascending positions in the stream's key; any subset of it
+ * @param valueGroups exact numbers or texts, perhaps null, that are taken from each reading and grouped by as well. Empty,
+ *     except where the groups of a distinct count span partitions (or of a quantile, in plans stored before counts had groups): each partition then publishes its values,
+ *     and there are no QUANTILE or QUANTILE_EXCEEDS aggregates.
+ */
+public record WindowAggregation(
+        long windowSeconds,
+        @Nullable Expression where,
+        List<Integer> keyPositions,
+        List<Expression> valueGroups,
+        List<WindowAggregate> aggregates) {}

@@ -1,0 +1,91 @@
+package io.surety.bench.shard;
+
+import io.surety.bench.Voltline;
+import io.surety.workload.Profile;
+import io.surety.workload.Trace;
+import io.surety.workload.TraceSpec;
+import java.util.function.LongToIntFunction;
+
+/**
+ * What all the shards of one run must agree on. A run has a rise, a fill, then the timing.
+ *
+ * @param partitions 0 leaves them to the cluster
+ * @param startSecond that of the first readings
+ * @param historySeconds from that second, which are sent as fast as the cluster takes them. The rest is live.
+ * @param riseSeconds in which the plugs come on, evenly
+ * @param fillSeconds live and at the full rate before the timing
+ * @param homeStep the rows of one home in so many are checked
+ */
+public record Plan(
+        long seed,
+        Profile profile,
+        int homes,
+        int plugs,
+        int batchPlugs,
+        int shards,
+        int nodes,
+        int partitions,
+        int windowSeconds,
+        int daySeconds,
+        long startSecond,
+        int historySeconds,
+        int riseSeconds,
+        int fillSeconds,
+        int timedSeconds,
+        int homeStep) {
+    static final int LATENESS_SECONDS = 5;
+
+    /** What a node may be sent ahead of a manual clock. The more it is, the less the shards wait for each other. */
+    private static final long READINGS_AHEAD = 25_000_000;
+
+    public Plan {
+        Trace.requireShard(0, shards);
+        if (windowSeconds < 1 || daySeconds < 1 || timedSeconds < 1 || batchPlugs < 1 || homeStep < 1) {
+            throw new IllegalArgumentException("the windows, seconds, batch and step of homes must be at least 1");
+        }
+        if (historySeconds < 0 || riseSeconds < 0 || fillSeconds < 0 || partitions < 0) {
+            throw new IllegalArgumentException("the history, the rise, the fill and the partitions cannot be negative");
+        }
+    }
+
+    Voltline voltline() {
+        int aheadSeconds = historySeconds == 0 ? 10 : Math.clamp(READINGS_AHEAD * nodes / (3L * plugs), 10, 60);
+        return new Voltline(plugs, windowSeconds, daySeconds, LATENESS_SECONDS, aheadSeconds, false, partitions);
+    }
+
+    Trace trace(int shard) {
+        return Trace.alignedShard(new TraceSpec(seed, profile, homes, plugs, startSecond), shard, shards);
+    }
+
+    /** The second by which the stream follows the wall clock. */
+    long liveSecond() {
+        return startSecond + historySeconds;
+    }
+
+    /** How many of a shard's plugs report in each second, in whole batches. */
+    LongToIntFunction plugsSent(Trace trace) {
+        return second -> {
+            long risen = trace.plugCount() * Math.min(second - startSecond + 1, riseSeconds + 1) / (riseSeconds + 1);
+            return (int) Math.min(trace.plugCount(), Math.ceilDiv(risen, batchPlugs) * batchPlugs);
+        };
+    }
+
+    /** The first window_end that is recorded. Its result is due a second after the start. */
+    long firstEnd() {
+        return startSecond - LATENESS_SECONDS + 1;
+    }
+
+    /** The first window_end that is timed. */
+    long firstTimedEnd() {
+        return startSecond + Math.max(historySeconds, riseSeconds) + fillSeconds + 1;
+    }
+
+    long lastEnd() {
+        return firstTimedEnd() + timedSeconds - 1;
+    }
+
+    /** The load goes on until the last timed slide has closed, and a second more. */
+    long endSecond() {
+        return lastEnd() + LATENESS_SECONDS + 1;
+    }
+}

@@ -1,0 +1,89 @@
+package io.surety.bench.shard;
+
+import io.surety.bench.check.Answer;
+import io.surety.bench.check.Task;
+import io.surety.reference.Standing;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipException;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * All that one shard learnt, stored as gzipped JSON.
+ *
+ * @param seconds one for each second from the plan's live one
+ * @param standings of every result's median, among this shard's readings
+ * @param ackDelaysMs how many timed batches had each delay
+ */
+public record ShardRecord(
+        int version,
+        Plan plan,
+        int shard,
+        List<Second> seconds,
+        List<Followed> tasks,
+        List<Standing> standings,
+        Map<Long, Long> ackDelaysMs,
+        Outcome outcome) {
+    static final int VERSION = 2;
+
+    /**
+     * What happened in one second, at the shard and at the nodes that it meters.
+     *
+     * @param clockOffsetMs how far the cluster's time was ahead of the shard's clock
+     * @param clockSpreadMs how far the nodes differed on the cluster's time
+     */
+    public record Second(
+            long saved, long ackMaxMs, double serverCpuSeconds, double clockOffsetMs, double clockSpreadMs) {}
+
+    /**
+     * One task's results, from the plan's first.
+     *
+     * @param delaysMicros from the close, or from the window_end for a task that answers before the close, in the cluster's time
+     */
+    public record Followed(Task task, List<Answer> answers, List<Long> delaysMicros) {}
+
+    /**
+     * How the shard ended.
+     *
+     * @param finished whether it had every verdict and result. If not, it has checked nothing.
+     * @param wrong results with a wrong row
+     * @param problems some of those, or why it did not finish
+     */
+    public record Outcome(
+            boolean finished,
+            long refused,
+            long refusedOnTime,
+
+            double residentBytes,
+            int homesChecked,
+            int wrong,
+            List<String> problems) {}
+
+    public void write(Path file) throws IOException {
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
+            JsonMapper.shared().writeValue(out, this);
+        }
+    }
+
+    public static ShardRecord read(Path file) throws IOException {
+        try (InputStream in = new GZIPInputStream(Files.newInputStream(file))) {
+            JsonNode json = JsonMapper.shared().readTree(in);
+            if (json.path("version").asInt(0) != VERSION) {
+                throw new IOException(file + " is not a shard's record of version " + VERSION);
+            }
+            return JsonMapper.shared().treeToValue(json, ShardRecord.class);
+        } catch (JacksonException | ZipException | EOFException e) {
+            throw new IOException(file + " is not a shard's record, or its shard failed to start: " + e, e);
+        }
+    }
+}

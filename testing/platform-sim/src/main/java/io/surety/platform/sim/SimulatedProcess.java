@@ -1,0 +1,224 @@
+package io.surety.platform.sim;
+
+import io.surety.platform.Clock;
+import io.surety.platform.Cpu;
+import io.surety.platform.Disk;
+import io.surety.platform.HeapBudget;
+import io.surety.platform.Loop;
+import io.surety.platform.Network;
+import io.surety.platform.Platform;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One life of a node's process. Once it is dead, none of its tasks run and nothing that it does has an effect. */
+final class SimulatedProcess implements Platform, Clock, Cpu, Network {
+    private static final int MAIN_LOOP = 0;
+    private static final int DECISION_LOOP = 1;
+    private static final int DISK_LOOP = 2;
+    private static final int CONTROLLER_LOOP = 3;
+    private static final int FIRST_WORKER = 4;
+
+    private final SimulatedMachine machine;
+    private final long heapBytes;
+    private final HeapBudget heap;
+    private final EventQueue events;
+    private final SimulatedNetwork network;
+    private final RandomGenerator random;
+    private final List<SimulatedLoop> loops;
+    private final Disk disk;
+    private final long monotonicOriginMs;
+    private boolean alive = true;
+    private long computedUs;
+    private @Nullable Throwable haltCause;
+    private @Nullable SimulatedLoop running;
+    private @Nullable Consumer<byte[]> receiver;
+
+    SimulatedProcess(
+            SimulatedMachine machine,
+            EventQueue events,
+            SplittableRandom seeds,
+            SimulatedNetwork network,
+            int workers) {
+        this.machine = machine;
+        this.heapBytes = machine.heapBytes();
+        this.heap = new HeapBudget(heapBytes);
+        this.events = events;
+        this.network = network;
+        this.random = seeds.split();
+        this.monotonicOriginMs = seeds.nextLong(1_000_000_000);
+        this.loops = Stream.generate(() -> new SimulatedLoop(this, events, seeds))
+                .limit(FIRST_WORKER + workers)
+                .toList();
+        this.disk = new ProcessDisk(machine.disk(), events, this::alive, loops.get(DISK_LOOP));
+    }
+
+    boolean alive() {
+        return alive;
+    }
+
+    @Nullable
+    Throwable haltCause() {
+        return haltCause;
+    }
+
+    void kill() {
+        alive = false;
+        receiver = null;
+    }
+
+    void pause(long ms) {
+        loops.forEach(loop -> loop.stall(ms));
+    }
+
+    void run(SimulatedLoop loop, Runnable task) {
+        running = loop;
+        try {
+            task.run();
+        } catch (Throwable failure) {
+            halt(failure);
+        } finally {
+            running = null;
+        }
+    }
+
+    void deliver(byte[] message) {
+        Consumer<byte[]> target = receiver;
+        if (target != null) {
+            mainLoop().execute(() -> target.accept(message));
+        }
+    }
+
+    @Override
+    public void contained(Throwable cause) {
+        if (!machine.outlivesDefects()) {
+            halt(cause);
+        }
+    }
+
+    @Override
+    public void halt(Throwable cause) {
+        if (alive) {
+            haltCause = cause;
+            kill();
+        }
+    }
+
+    @Override
+    public Clock clock() {
+        return this;
+    }
+
+    @Override
+    public Cpu cpu() {
+        return this;
+    }
+
+    @Override
+    public int cores() {
+        return loops.size() - FIRST_WORKER;
+    }
+
+    @Override
+    public long processNanos() {
+        return computedUs * 1_000;
+    }
+
+    /** Only timed tasks cost more than a loop's few microseconds, and they hold their loop for that long. */
+    @Override
+    public long timeNanos(Runnable task, boolean heavy) {
+        task.run();
+        long costUs = machine.taskCostUs(heavy);
+        if (running != null) {
+            running.occupy(costUs);
+        }
+        computedUs += costUs;
+        return costUs * 1_000;
+    }
+
+    @Override
+    public long wallMs() {
+        return Simulation.START_MS + events.nowUs() / 1_000 + machine.clockSkewMs();
+    }
+
+    @Override
+    public long monotonicMs() {
+        return monotonicOriginMs + events.nowUs() / 1_000;
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    @Override
+    public Loop mainLoop() {
+        return loops.get(MAIN_LOOP);
+    }
+
+    @Override
+    public SimulatedLoop workerLoop(int number) {
+        return loops.get(FIRST_WORKER + Math.floorMod(number, loops.size() - FIRST_WORKER));
+    }
+
+    @Override
+    public SimulatedLoop controllerLoop() {
+        return loops.get(CONTROLLER_LOOP);
+    }
+
+    @Override
+    public Loop subscriberLoop(int number) {
+        return workerLoop(number);
+    }
+
+    @Override
+    public long heapBytes() {
+        return heapBytes;
+    }
+
+    @Override
+    public HeapBudget heap() {
+        return heap;
+    }
+
+    @Override
+    public Loop diskLoop() {
+        return loops.get(DISK_LOOP);
+    }
+
+    @Override
+    public Loop decisionLoop() {
+        return loops.get(DECISION_LOOP);
+    }
+
+    @Override
+    public Disk disk() {
+        return disk;
+    }
+
+    @Override
+    public Network network() {
+        return this;
+    }
+
+    @Override
+    public void send(String address, Lane lane, byte[] message) {
+        if (running != null && running != loops.get(MAIN_LOOP)) {
+            throw new IllegalStateException("messages must be sent from the main loop");
+        }
+        if (message.length > MAX_MESSAGE_BYTES) {
+            throw new IllegalArgumentException("a message of " + message.length + " bytes is over the limit");
+        }
+        if (alive) {
+            network.send(machine, address, lane, message);
+        }
+    }
+
+    @Override
+    public void listen(Consumer<byte[]> receiver) {
+        this.receiver = receiver;
+    }
+}

@@ -1,0 +1,128 @@
+package io.surety.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.reference.Window.OutlierRow;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The checker for full scale agrees with the plain model. */
+class FleetCheckTest {
+    private static final long START = 1_000;
+
+    private record Fleet(int[] firstPlugs, int[][] loadsBySecond, int maxLoad, StreamModel model)
+            implements SavedLoads {
+        static Fleet random(SplittableRandom random, int homes, int seconds) {
+            int[] firstPlugs = new int[homes + 1];
+            int maxLoad = random.nextBoolean() ? 3 : 9_000;
+            for (int home = 0; home < homes; home++) {
+                firstPlugs[home + 1] = firstPlugs[home] + random.nextInt(1, 6);
+            }
+            Fleet fleet = new Fleet(firstPlugs, new int[seconds][firstPlugs[homes]], maxLoad, new StreamModel(0));
+            for (int second = 0; second < seconds; second++) {
+                double silent = random.nextDouble(1.4);
+                for (int home = 0; home < homes; home++) {
+                    for (int plug = firstPlugs[home]; plug < firstPlugs[home + 1]; plug++) {
+                        int load = random.nextDouble() < silent ? NONE : random.nextInt(maxLoad + 1);
+                        fleet.loadsBySecond[second][plug] = load;
+                        if (load != NONE) {
+                            fleet.model.save(Reading.of(home, plug, (START + second) * 1000, load));
+                        }
+                    }
+                }
+            }
+            return fleet;
+        }
+
+        @Override
+        public int homeCount() {
+            return firstPlugs.length - 1;
+        }
+
+        @Override
+        public int firstPlug(int home) {
+            return firstPlugs[home];
+        }
+
+        @Override
+        public long firstSecond() {
+            return START;
+        }
+
+        @Override
+        public void loads(long second, int fromPlug, int toPlug, int[] into) {
+            System.arraycopy(loadsBySecond[(int) (second - START)], fromPlug, into, 0, toPlug - fromPlug);
+        }
+    }
+
+    static IntStream seeds() {
+        return IntStream.range(0, 40);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void globalAnswersAgree(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        // The first fleet is large enough to be split between threads.
+        int seconds = seed == 0 ? 6 : 60;
+        Fleet fleet = Fleet.random(random, seed == 0 ? 15_000 : random.nextInt(1, 80), seconds);
+        int size = random.nextInt(1, 20);
+        List<FleetStandings.Claim> claims = new ArrayList<>();
+        for (long end = START - 2; end <= START + seconds; end += random.nextInt(1, 5)) {
+            claims.add(new FleetStandings.Claim(
+                    end, size, fleet.model.window(end, size).median().orElse(0)));
+            if (seed % 2 == 0) {
+                claims.add(new FleetStandings.Claim(end, size, random.nextInt(-2, fleet.maxLoad + 3)));
+            }
+        }
+        List<Standing> standings = FleetStandings.of(fleet, claims);
+        for (int index = 0; index < claims.size(); index++) {
+            FleetStandings.Claim claim = claims.get(index);
+            Standing standing = standings.get(index);
+            Window expected = fleet.model.window(claim.windowEnd(), size);
+            assertThat(standing.count()).isEqualTo(expected.count());
+            assertThat(standing.newest())
+                    .isEqualTo(fleet.model.window(claim.windowEnd(), 1).count());
+            assertThat(standing.medianRankError()).isEqualTo(expected.rankError(0.5, claim.value()));
+            assertThat(standing.medianRankError() == 0)
+                    .isEqualTo(expected.median().equals(OptionalLong.of(claim.value())));
+        }
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void outlierRowsAgree(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Fleet fleet = Fleet.random(random, random.nextInt(1, 80), 60);
+        int size = random.nextInt(1, 20);
+        long firstEnd = START + random.nextInt(-5, 30);
+        int results = 30;
+        List<long[]> series = Stream.generate(
+                        () -> random.longs(results, -1, fleet.maxLoad + 2).toArray())
+                .limit(2)
+                .toList();
+        Map<List<Integer>, Map<Object, OutlierRow>> actual = new ConcurrentHashMap<>();
+        new FleetOutliers(fleet, size, firstEnd, series).forEachHome(_ -> true, (home, above, plugs) -> {
+            for (int result = 0; result < results; result++) {
+                for (int which = 0; which < 2 && plugs[result] > 0; which++) {
+                    actual.computeIfAbsent(List.of(which, result), _ -> new ConcurrentHashMap<>())
+                            .put((long) home, new OutlierRow(above[which][result], plugs[result]));
+                }
+            }
+        });
+        for (int result = 0; result < results; result++) {
+            for (int which = 0; which < 2; which++) {
+                assertThat(actual.getOrDefault(List.of(which, result), Map.of()))
+                        .isEqualTo(fleet.model.window(firstEnd + result, size).outliers(series.get(which)[result]));
+            }
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package io.surety.simulation;
+
+import io.surety.api.ClusterStatus;
+import io.surety.api.FileSizes;
+import io.surety.api.Gateway;
+import io.surety.api.NodeAddress;
+import io.surety.api.NodeSettings;
+import io.surety.cluster.Node;
+import io.surety.platform.sim.SimulatedMachine;
+import io.surety.platform.sim.Simulation;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Real nodes on simulated machines. */
+public final class SimulatedCluster {
+    private static final long START_TIMEOUT_MS = 60_000;
+
+    private final Simulation simulation;
+    private final FileSizes fileSizes;
+    private final int fanOut;
+    private final int fanIn;
+    private final List<NodeAddress> addresses = new ArrayList<>();
+    private final List<Gateway> gateways = new ArrayList<>();
+
+    public SimulatedCluster(long seed, int nodes) {
+        this(seed, nodes, FileSizes.DEFAULT);
+    }
+
+    public SimulatedCluster(long seed, int nodes, FileSizes fileSizes) {
+        this(seed, nodes, fileSizes, NodeSettings.FAN_OUT, NodeSettings.FAN_IN);
+    }
+
+    public SimulatedCluster(long seed, int nodes, FileSizes fileSizes, int fanOut, int fanIn) {
+        this(new Simulation(seed), Collections.nCopies(nodes, ""), fileSizes, fanOut, fanIn);
+    }
+
+    /** Starts and forms a cluster with a node for each entry of {@code zones}, and runs until every node serves. */
+    public SimulatedCluster(Simulation simulation, List<String> zones, FileSizes fileSizes, int fanOut, int fanIn) {
+        this.fanIn = fanIn;
+        this.fanOut = fanOut;
+        this.fileSizes = fileSizes;
+        this.simulation = simulation;
+        zones.forEach(this::addNode);
+        simulation.await(gateway(0).form(List.copyOf(addresses), false));
+        awaitServing();
+    }
+
+    public Simulation simulation() {
+        return simulation;
+    }
+
+    public int size() {
+        return addresses.size();
+    }
+
+    public String id(int node) {
+        return addresses.get(node).id();
+    }
+
+    public SimulatedMachine machine(int node) {
+        return simulation.machine(addresses.get(node).peer());
+    }
+
+    /** The node's latest process. If that is dead, its futures never complete. */
+    public Gateway gateway(int node) {
+        return gateways.get(node);
+    }
+
+    /** Starts a node on a new machine, which joins the cluster if there is one. Returns its number. */
+    public int addNode() {
+        return addNode("");
+    }
+
+    public int addNode(String zone) {
+        String id = "n" + (addresses.size() + 1);
+        addresses.add(new NodeAddress(id, "http://" + id + ":7400", id + ":7401", id + ":7402", zone));
+        gateways.add(boot(addresses.size() - 1));
+        return addresses.size() - 1;
+    }
+
+    /** Starts a new process on a machine that is down. */
+    public void restart(int node) {
+        gateways.set(node, boot(node));
+    }
+
+    public ClusterStatus status(int node) {
+        return simulation.await(gateway(node).status());
+    }
+
+    /** Runs until every node that is up has caught up. */
+    public void awaitServing() {
+        long deadlineMs = simulation.elapsedMs() + START_TIMEOUT_MS;
+        for (int node = 0; node < size(); node++) {
+            simulation.requireNoHalt();
+            while (machine(node).isUp() && !status(node).serving()) {
+                if (simulation.elapsedMs() > deadlineMs) {
+                    throw new IllegalStateException("seed " + simulation.seed() + ": " + id(node) + " does not serve: "
+                            + status(node).reasons());
+                }
+                simulation.runFor(100);
+                simulation.requireNoHalt();
+            }
+        }
+    }
+
+    private Gateway boot(int node) {
+        List<String> seeds = addresses.stream().map(NodeAddress::peer).toList();
+        return Node.start(machine(node).boot(), new NodeSettings(addresses.get(node), seeds, fileSizes, fanOut, fanIn));
+    }
+}

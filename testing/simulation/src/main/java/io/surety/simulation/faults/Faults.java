@@ -1,0 +1,267 @@
+package io.surety.simulation.faults;
+
+import io.surety.api.ClusterStatus;
+import io.surety.platform.sim.NetworkConditions;
+import io.surety.platform.sim.SimulatedDisk;
+import io.surety.protocol.ErrorCode;
+import io.surety.simulation.clients.Calls;
+import io.surety.simulation.setup.Dice;
+import io.surety.stages.shared.RangeCalls;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/** Strikes at random moments, whether or not the cluster has recovered from the last blow. */
+public final class Faults {
+    /** Longer than the controller waits before it rebuilds an absent node's copies. */
+    private static final int MINUTES_MS = 130_000;
+
+    private final Calls calls;
+    private final Dice dice;
+    private final Machines machines;
+    private final Destruction destruction;
+    private final Dice drainDice;
+    private final Reshaping reshaping;
+    private final Dice laggardDice;
+    private final Noise noise;
+    private final Dice controlDice;
+    private final Dice ranksDice;
+    private final List<Fault> kinds;
+    private final int meanGapMs;
+    private final int nodeWithBadClock;
+    private final Map<Fault, Long> struck = new EnumMap<>(Fault.class);
+    private long lastStrikeMs;
+    private long overAtMs;
+    private boolean longOutageDue;
+
+    /** The schedule has randomness of its own, so that a seed keeps its faults when the code under test changes. */
+    public Faults(Calls calls, Machines machines, SplittableRandom random) {
+        this.calls = calls;
+        this.dice = new Dice(random.split());
+        this.machines = machines;
+        this.destruction = new Destruction(calls, machines, new Dice(random.split()));
+        this.drainDice = new Dice(random.split());
+        this.reshaping = new Reshaping(calls, machines, new Dice(random.split()));
+        this.laggardDice = new Dice(random.split());
+        this.noise = new Noise(calls, machines, new Dice(random.split()));
+        this.controlDice = new Dice(random.split());
+        this.ranksDice = new Dice(random.split());
+        // A few kinds in each scenario meet each other more often than all kinds would.
+        this.kinds = dice.shuffled(Fault.brief()).subList(0, dice.between(2, 10));
+        this.meanGapMs = dice.roughlyBetween(700, 5_000);
+        this.nodeWithBadClock = dice.pick(machines.nodes());
+        this.longOutageDue = dice.chance(machines.nodes().size() > 3 ? 0.06 : 0.01);
+    }
+
+    /** Returns for how long faults will strike, long outages apart. */
+    public int start(boolean snapshotsAreFrequent) {
+        int forMs = dice.chance(0.05) ? 60_000 : dice.between(8_000, 22_000);
+        lastStrikeMs = calls.nowMs() + forMs;
+        planNext();
+        if (machines.nodes().size() > 3 && drainDice.chance(machines.hasLongHistory() ? 0.7 : 0.4)) {
+            calls.after(drainDice.between(0, forMs / 2), this::drain);
+        }
+        if (snapshotsAreFrequent && laggardDice.chance(0.7)) {
+            calls.after(laggardDice.between(0, 4_000), this::strikeBehindLaggards);
+        }
+        for (int blow = 0; blow < 2; blow++) {
+            calls.after(controlDice.between(0, forMs), this::strikeTwoControlNodes);
+        }
+        if (ranksDice.chance(0.5)) {
+            calls.after(ranksDice.between(0, forMs), this::cutControllerFromRanks);
+        }
+        if (noise.start()) {
+            calls.tell(Fault.NOISY_CPU.toString());
+            struck.put(Fault.NOISY_CPU, 1L);
+        }
+        reshaping.start(forMs, machines.hasLongHistory());
+        return forMs;
+    }
+
+    /** Whether the last fault has struck and ended. Recovery may have a long way to go. */
+    public boolean over() {
+        return calls.nowMs() > Math.max(lastStrikeMs, overAtMs) && destruction.over() && reshaping.over();
+    }
+
+    public Map<Fault, Long> struck() {
+        return struck;
+    }
+
+    /** No fault, but it has replicas move while faults strike. It is refused if the node or its successors are lost. */
+    private void drain() {
+        String id = calls.cluster().id(drainDice.pick(machines.nodes()));
+        calls.tell("drain " + id);
+        calls.insist(gateway -> gateway.drainNode(id, true), _ -> {}, refusal -> {
+            if (refusal.code() != ErrorCode.CONFLICT && refusal.code() != ErrorCode.NOT_FOUND) {
+                throw Calls.unexpected(refusal);
+            }
+        });
+    }
+
+    /** Only where the control group has five members, as far as some node knows. */
+    private void strikeTwoControlNodes() {
+        int asked = controlDice.pick(machines.nodes());
+        int ms = controlDice.between(1_000, 7_000);
+        calls.once(
+                calls.cluster().gateway(asked).status(),
+                status -> {
+                    List<String> ids = status.nodes().stream()
+                            .filter(ClusterStatus.NodeStatus::control)
+                            .map(ClusterStatus.NodeStatus::id)
+                            .toList();
+                    List<Integer> control = machines.nodes().stream()
+                            .filter(node -> ids.contains(calls.cluster().id(node)))
+                            .toList();
+                    if (control.size() > 3 && calls.nowMs() < lastStrikeMs) {
+                        List<Integer> two = controlDice.shuffled(control).subList(0, 2);
+                        calls.tell(Fault.TWO_CONTROL_NODES_DOWN + " for " + ms + " ms: "
+                                + two.stream().map(calls.cluster()::id).toList());
+                        struck.merge(Fault.TWO_CONTROL_NODES_DOWN, 1L, Long::sum);
+                        overAtMs = Math.max(overAtMs, calls.nowMs() + ms);
+                        two.forEach(node -> machines.losePower(node, ms));
+                    }
+                },
+                _ -> {});
+    }
+
+    /** The other roots then hand out exact globals for slides that the controller decides by a fallback. */
+    private void cutControllerFromRanks() {
+        int ms = ranksDice.between(1_000, 4_000);
+        String calledFor = ranksDice.pick(List.of("range.", RangeCalls.TOTALS.name()));
+        calls.once(
+                calls.cluster().gateway(ranksDice.pick(machines.nodes())).status(),
+                status -> {
+                    String controller = status.controller();
+                    if (controller != null && calls.nowMs() < lastStrikeMs) {
+                        calls.tell(Fault.CONTROLLER_WITHOUT_RANKS + " for " + ms + " ms: " + controller);
+                        struck.merge(Fault.CONTROLLER_WITHOUT_RANKS, 1L, Long::sum);
+                        overAtMs = Math.max(overAtMs, calls.nowMs() + ms);
+                        var network = calls.cluster().simulation().network();
+                        network.lose(LostCalls.from(controller, calledFor));
+                        calls.after(ms, () -> network.lose(_ -> false));
+                    }
+                },
+                _ -> {});
+    }
+
+    private void strikeBehindLaggards() {
+        Fault fault = Fault.EMPTY_DISK_BEHIND_LAGGARDS;
+        if (destruction.intact()) {
+            calls.tell(fault.toString());
+            struck.merge(fault, 1L, Long::sum);
+            overAtMs = Math.max(overAtMs, calls.nowMs() + destruction.emptyBehindLaggards(laggardDice));
+        }
+    }
+
+    private void planNext() {
+        long atMs = calls.nowMs() + dice.between(0, 2 * meanGapMs);
+        if (dice.chance(0.4)) {
+            // Most of the dataflow's work is done in the moments after a second closes.
+            atMs = Math.ceilDiv(atMs, 1000) * 1000 + dice.between(0, 25);
+        }
+        if (atMs < lastStrikeMs) {
+            calls.after(atMs - calls.nowMs(), () -> {
+                strike(dice.pick(kinds));
+                planNext();
+            });
+        }
+    }
+
+    private void strike(Fault wanted) {
+        Fault fault = wanted.destroys() && !destruction.allows(wanted) ? Fault.KILL : wanted;
+        List<Integer> order = dice.shuffled(machines.nodes());
+        int ms = dice.chance(0.5) ? dice.roughlyBetween(100, 3_000) : dice.between(2_000, 7_000);
+        if (longOutageDue
+                && EnumSet.of(Fault.KILL, Fault.PAUSE, Fault.ISOLATION).contains(fault)) {
+            longOutageDue = false;
+            ms = MINUTES_MS;
+            lastStrikeMs += MINUTES_MS;
+        }
+        calls.tell(fault + " for " + ms + " ms, nodes in the order "
+                + order.stream().map(calls.cluster()::id).toList());
+        struck.merge(fault, 1L, Long::sum);
+        overAtMs = Math.max(overAtMs, calls.nowMs() + ms);
+        inflict(fault, order, ms);
+    }
+
+    private void inflict(Fault fault, List<Integer> order, int ms) {
+        int node = order.getFirst();
+        List<Integer> one = List.of(node);
+        List<Integer> some = order.subList(0, dice.between(1, order.size() - 1));
+        SimulatedDisk disk = machines.get(node).disk();
+        switch (fault) {
+            case NOISY_CPU, CONTROLLER_WITHOUT_RANKS, TWO_CONTROL_NODES_DOWN ->
+                throw new IllegalArgumentException(fault + " has a schedule of its own");
+            case KILL -> machines.kill(node, ms);
+            case CRASH_LOOP -> crashRepeatedly(node, calls.nowMs() + ms, new Dice(new SplittableRandom(ms)));
+            case PAUSE -> machines.pause(node, ms);
+            case STALLED_WORKER -> machines.stallWorker(node, dice.between(0, 1), ms);
+            case POWER_LOSS -> machines.losePower(node, ms);
+            case POWER_LOSS_ON_ALL -> order.forEach(each -> machines.losePower(each, dice.between(0, ms / 2)));
+            case ISOLATION -> machines.split(one, machines.allBut(one), ms);
+            case SPLIT -> machines.split(some, machines.allBut(some), ms);
+            case ONE_WAY_CUT -> machines.cut(some, machines.allBut(some), ms);
+            case BRIDGE -> {
+                int middle = order.size() / 2;
+                machines.split(order.subList(0, middle), order.subList(middle + 1, order.size()), ms);
+            }
+            case PARTIAL_CUT ->
+                machines.split(one, order.subList(1, dice.between(2, Math.max(2, order.size() - 1))), ms);
+            case CUT_FROM_CONTROL -> {
+                // The control group starts on the first three nodes. Two of them can commit until their lease ends.
+                List<Integer> control =
+                        dice.shuffled(machines.nodes().stream().limit(3).toList());
+                List<Integer> inner = control.subList(0, dice.between(2, control.size()));
+                List<Integer> outer =
+                        order.stream().filter(each -> !inner.contains(each)).toList();
+                machines.split(inner, outer.subList(dice.between(0, outer.size() / 2), outer.size()), ms);
+            }
+            case PARTITION_QUORUM_LOST -> {
+                // Neighbours share partitions, and the control group starts on the first three nodes.
+                List<Integer> last = machines.nodes().reversed().subList(0, (order.size() - 1) / 2);
+                machines.split(last, machines.allBut(last), ms);
+            }
+            case BAD_NETWORK -> degradeNetwork(ms);
+            case SLOW_DISK -> disk.slowForces(5, dice.roughlyBetween(20, 800));
+            case HUNG_DISK -> disk.hangForces(ms);
+            case FULL_DISK -> disk.fill(dice.roughlyBetween(1, 200_000));
+            case WRONG_CLOCK ->
+                machines.get(nodeWithBadClock).skewClock(dice.pick(List.of(3_600_000, -3_600_000, 2_500, -2_500)));
+            case EMPTY_DISK,
+                    OLD_DISK,
+                    OLD_DISK_WHILE_ANOTHER_IS_DOWN,
+                    CORRUPTION,
+                    LOST_FOR_GOOD,
+                    EMPTY_DISK_BEHIND_LAGGARDS -> destruction.inflict(fault, order, ms);
+        }
+        if (fault == Fault.SLOW_DISK || fault == Fault.FULL_DISK) {
+            calls.after(ms, disk::heal);
+        } else if (fault == Fault.WRONG_CLOCK && dice.chance(0.5)) {
+            calls.after(ms, () -> machines.get(nodeWithBadClock).skewClock(0));
+        }
+    }
+
+    private void crashRepeatedly(int node, long untilMs, Dice own) {
+        if (calls.nowMs() < untilMs) {
+            if (own.chance(0.5)) {
+                machines.kill(node, 0);
+            } else {
+                machines.losePower(node, 0);
+            }
+            calls.after(own.roughlyBetween(50, 1_500), () -> crashRepeatedly(node, untilMs, own));
+        }
+    }
+
+    private void degradeNetwork(int ms) {
+        var network = calls.cluster().simulation().network();
+        network.setConditions(new NetworkConditions(
+                50,
+                dice.roughlyBetween(1_000, 60_000),
+                dice.pick(List.of(0.0, 0.03, 0.2)),
+                dice.pick(List.of(0.0, 0.2)),
+                dice.pick(List.of(0.0, 0.1))));
+        calls.after(ms, () -> network.setConditions(NetworkConditions.HEALTHY));
+    }
+}

@@ -1,0 +1,101 @@
+package io.surety.simulation;
+
+import io.surety.platform.Buffers;
+import io.surety.platform.Loop;
+import io.surety.platform.Network;
+import io.surety.platform.Platform;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.lang.reflect.Proxy;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Times the tasks of each node's main and log loops in real CPU, which the simulation gives no cost. */
+final class CpuMeter {
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private static final int SHOWN = 4;
+
+    private record Longest(long nanos, String loop) {}
+
+    private final Map<String, long[]> nanosByLoop = new HashMap<>();
+    private final Map<String, Longest> longest = new HashMap<>();
+
+    /** The same platform, with those loops timed. */
+    Platform watch(String node, Platform platform) {
+        Loop main = timed(node + " main", platform.mainLoop());
+        Loop log = timed(node + " log", platform.decisionLoop());
+        Network network = new Network() {
+            @Override
+            public void send(String address, Lane lane, byte[] message) {
+                platform.network().send(address, lane, message);
+            }
+
+            @Override
+            public void listen(Consumer<byte[]> receiver) {
+                platform.network().listen(message -> time(node + " main", () -> receiver.accept(message)));
+            }
+        };
+        return (Platform) Proxy.newProxyInstance(
+                Platform.class.getClassLoader(),
+                new Class<?>[] {Platform.class},
+                (_, method, args) -> switch (method.getName()) {
+                    case "mainLoop" -> main;
+                    case "decisionLoop" -> log;
+                    case "network" -> network;
+                    default -> method.invoke(platform, args);
+                });
+    }
+
+    void reset() {
+        nanosByLoop.clear();
+        longest.clear();
+    }
+
+    void print(int slides) {
+        List<Map.Entry<String, long[]>> sums = nanosByLoop.entrySet().stream()
+                .sorted(Comparator.comparingLong(sum -> -sum.getValue()[0]))
+                .toList();
+        System.out.print("CPU ms:");
+        sums.stream()
+                .limit(SHOWN)
+                .forEach(sum -> System.out.printf(" %s %.1f,", sum.getKey(), sum.getValue()[0] / 1e6 / slides));
+        System.out.printf(
+                " the median main loop %.1f%nlongest task:",
+                sums.get(sums.size() / 4).getValue()[0] / 1e6 / slides);
+        longest.values().stream()
+                .sorted(Comparator.comparingLong(task -> -task.nanos))
+                .limit(SHOWN)
+                .forEach(task -> System.out.printf(" %s %.1f", task.loop, task.nanos / 1e6));
+        System.out.println();
+    }
+
+    private Loop timed(String name, Loop loop) {
+        return new Loop() {
+            @Override
+            public Buffers buffers() {
+                return loop.buffers();
+            }
+
+            @Override
+            public void execute(Runnable task) {
+                loop.execute(() -> time(name, task));
+            }
+
+            @Override
+            public Timer schedule(long delayMs, Runnable task) {
+                return loop.schedule(delayMs, () -> time(name, task));
+            }
+        };
+    }
+
+    private void time(String loop, Runnable task) {
+        long before = THREADS.getCurrentThreadCpuTime();
+        task.run();
+        long nanos = THREADS.getCurrentThreadCpuTime() - before;
+        nanosByLoop.computeIfAbsent(loop, _ -> new long[1])[0] += nanos;
+        longest.merge(loop, new Longest(nanos, loop), (one, other) -> one.nanos > other.nanos ? one : other);
+    }
+}

@@ -1,0 +1,265 @@
+package io.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.api.ClusterStatus;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Three tasks on machines whose operators are made to cost more than they can afford. */
+class OverloadTest {
+    private static final int TOO_SLOW_US = 60_000;
+
+    private final LiveCluster live = new LiveCluster(1, 3);
+
+    @BeforeEach
+    void start() {
+        live.findsMedians = true;
+        live.start(
+                "strict priority: 2",
+                "tolerant priority: 1, fallback: {rank_error: 0.1, min_coverage: 0.6}",
+                "background priority: 0");
+    }
+
+    @Test
+    void tasksGiveWayLowestFirstAndComeBackOnceNodesAreAdded() {
+        // Enough to make tolerant late, and not only near its ceiling, before the steps relieve it.
+        setCost(TOO_SLOW_US * 7 / 6);
+        live.runUntil(
+                "the second step", 40, () -> !live.actions("left tolerant").isEmpty());
+        overload();
+        IntStream.range(0, 6).forEach(_ -> live.cluster.addNode());
+        setCost(TOO_SLOW_US);
+        live.run(20);
+        // Still too much for three nodes, but not for an old node whose two remaining partitions share a worker.
+        setCost(TOO_SLOW_US * 2 / 3);
+        live.runUntil(
+                "the overload ends",
+                240,
+                () -> !live.actions("ended the overload").isEmpty());
+        live.run(60);
+
+        assertThat(live.actions("").stream()
+                        .filter(action -> action.matches(".*(overload|tolerant|background|strict).*")))
+                .containsSubsequence(
+                        "declared an overload",
+                        "left background to one replica of each partition",
+                        "left tolerant to one replica of each partition",
+                        "restored tolerant",
+                        "restored background",
+                        "ended the overload")
+                .doesNotHaveDuplicates()
+                .noneMatch(action -> action.matches("left strict.*|moved (strict|background) .*"));
+        assertThat(live.checkedLabels("strict")).containsOnly("exact");
+        List<String> tolerant = live.checkedLabels("tolerant");
+        // Reading takes simulated time, in which one more result may come.
+        List<String> background = live.checkedLabels("background").subList(0, tolerant.size());
+        assertThat(tolerant).anyMatch(label -> label.endsWith("by overload")).endsWith("exact");
+        assertThat(background)
+                .allMatch(label -> label.startsWith("exact"))
+                .contains("exact delayed by overload")
+                .endsWith("exact");
+        assertThat(exactAtFirst(background)).isLessThanOrEqualTo(exactAtFirst(tolerant));
+        assertThat(Collections.frequency(background, "exact")).isLessThan(Collections.frequency(tolerant, "exact"));
+        assertThat(outOfOrder(tolerant, background)).isEmpty();
+        for (List<String> labels : List.of(tolerant, background)) {
+            assertThat(labels.stream().dropWhile(label -> !label.endsWith("by overload")))
+                    .allMatch(label -> label.equals("exact") || label.endsWith("by overload"));
+        }
+        assertThat(live.refused()).isZero();
+    }
+
+    /** Equal machines finish their partitions together, which leaves nothing to withhold. */
+    @Test
+    void aTaskDoesWithoutTheRowsOfTheMostOverloadedMachine() {
+        long from = live.simulation.nowMs() / 1000;
+        setCost(TOO_SLOW_US);
+        live.cluster.machine(0).setTaskCostUs(TOO_SLOW_US * 5 / 4);
+        live.run(40);
+        setCost(0);
+        requireRecovery();
+
+        assertThat(live.checkedLabels("tolerant")).anyMatch(label -> label.matches(".* degraded .*by overload"));
+        long last = live.simulation.nowMs() / 1000 - 5;
+        assertThat(live.results("tolerant", from, last))
+                .anyMatch(result -> !result.at("/quality/complete").asBoolean()
+                        && result.at("/quality/cause").asString().startsWith("overload"));
+        assertThat(live.refused()).isZero();
+    }
+
+    /** The stream has no max_rate, so only the exact counts can prove these bounds. */
+    @Test
+    void onItsFallbackATaskKeepsARoundMedianForAsLongAsThatIsCloseEnough() {
+        setCost(TOO_SLOW_US * 4 / 3);
+        live.runUntil("the fallback", 60, () -> !live.actions("moved tolerant").isEmpty());
+        long from = live.simulation.nowMs() / 1000;
+        live.run(10);
+        live.risePerSecond = 40_000;
+        live.run(20);
+        setCost(0);
+        requireRecovery();
+
+        assertThat(live.actions("").stream().filter(action -> action.matches("(left|moved|returned|restored) .*")))
+                .containsExactly(
+                        "left background to one replica of each partition",
+                        "left tolerant to one replica of each partition",
+                        "moved tolerant to its fallback",
+                        "returned tolerant to its declared quality",
+                        "restored tolerant",
+                        "restored background");
+        List<JsonNode> steady = live.results("tolerant", from, from + 9);
+        assertThat(steady.stream().map(result -> result.at("/globals/fleet")).distinct())
+                .hasSize(1);
+        List<JsonNode> rising = live.results("tolerant", from + 10, from + 26);
+        assertThat(rising.stream().map(result -> result.at("/globals/fleet")).distinct())
+                .hasSizeBetween(2, 4);
+        assertThat(rising.stream()
+                        .mapToDouble(result -> result.at("/quality/rank_error").asDouble())
+                        .max()
+                        .orElseThrow())
+                .isBetween(0.08, 0.1);
+        requireOrderUntilBackgroundCatchesUp();
+    }
+
+    /** The nodes stay too busy for tolerant's measured cost to seem to fit, and background is late now and then. */
+    @Test
+    void aTaskLeavesItsFallbackOnceALowerPriorityIsOnTime() {
+        setCost(TOO_SLOW_US * 4 / 3);
+        live.runUntil("the fallback", 60, () -> !live.actions("moved tolerant").isEmpty());
+        live.run(10);
+        setCost(TOO_SLOW_US);
+        live.run(40);
+
+        assertThat(live.actions("").stream().filter(action -> action.matches("(moved|returned) tolerant .*")))
+                .containsExactly("moved tolerant to its fallback", "returned tolerant to its declared quality");
+        requireOrderUntilBackgroundCatchesUp();
+    }
+
+    @Test
+    void theOthersTakeOverFromTheOneReplicaThatComputes() {
+        overload();
+        assertThat(live.actions("left tolerant")).isNotEmpty();
+        assertThat(live.status().nodes())
+                .allSatisfy(node -> assertThat(node.cpu()).isBetween(0.1, 1.0));
+        live.cluster.machine(1).kill();
+        live.run(5);
+        long stalledAt = newestOf("tolerant");
+        live.run(20);
+        assertThat(newestOf("tolerant")).isGreaterThan(stalledAt);
+
+        live.cluster.restart(1);
+        setCost(0);
+        requireRecovery();
+    }
+
+    @Test
+    void theOthersTakeOverFromAReplicaThatAnswersPingsButIsStuck() {
+        overload();
+        IntStream.range(0, 2).forEach(worker -> live.cluster.machine(1).stallWorker(worker, 600_000));
+        live.run(5);
+        long strictAt = newestOf("strict");
+        long backgroundAt = newestOf("background");
+        live.run(40);
+
+        assertThat(live.actions("restored")).isEmpty();
+        assertThat(newestOf("strict"))
+                .as("slides close without the stuck leader")
+                .isGreaterThan(strictAt + 30);
+        assertThat(newestOf("background")).as("rows are made without it").isGreaterThan(backgroundAt);
+    }
+
+    @Test
+    void aLeaderThatStallsBrieflyAtACloseKeepsTheLead() {
+        overload();
+        List<String> leaders = leaders();
+        for (int node = 0; node < live.cluster.size(); node++) {
+            live.simulation.runFor(1_970 - live.simulation.nowMs() % 1000);
+            live.cluster.machine(node).pause(120);
+            live.run(1);
+            assertThat(leaders()).isEqualTo(leaders);
+        }
+    }
+
+    /** If every abandoned request for an estimate were queued, working them off would take over a minute. */
+    @Test
+    void starvedWorkersSoonCatchUp() {
+        setCostOfAllWork(TOO_SLOW_US);
+        live.simulation.runFor(60_000);
+        long starvedUntil = live.simulation.nowMs() / 1000;
+        setCostOfAllWork(2_000);
+        live.simulation.runFor(40_000);
+        assertThat(newestOf("background")).isGreaterThan(starvedUntil);
+
+        setCostOfAllWork(0);
+        requireRecovery();
+    }
+
+    private void overload() {
+        setCost(TOO_SLOW_US);
+        live.run(40);
+    }
+
+    private void requireRecovery() {
+        live.runPastTheOverload();
+        assertThat(live.checkedLabels("tolerant")).endsWith("exact");
+        for (String task : List.of("strict", "background")) {
+            assertThat(live.checkedLabels(task))
+                    .noneMatch(label -> label.contains("degraded"))
+                    .endsWith("exact");
+        }
+    }
+
+    /** A slide's median is chosen at its close, before anyone can know that background catches up in that slide. */
+    private void requireOrderUntilBackgroundCatchesUp() {
+        List<String> background = live.checkedLabels("background");
+        int firstLate = (int) exactAtFirst(background);
+        int caughtUp =
+                firstLate + background.subList(firstLate, background.size()).indexOf("exact");
+        // Reading takes simulated time, in which one more result may come.
+        assertThat(outOfOrder(live.checkedLabels("tolerant").subList(0, background.size()), background))
+                .allMatch(slide -> slide == caughtUp && slide >= firstLate);
+    }
+
+    /** The slides at which the higher priority was degraded or late, while the lower was exact and on time. */
+    private static List<Integer> outOfOrder(List<String> higher, List<String> lower) {
+        assertThat(higher).hasSameSizeAs(lower);
+        return IntStream.range(0, higher.size())
+                .filter(slide ->
+                        !higher.get(slide).equals("exact") && lower.get(slide).equals("exact"))
+                .boxed()
+                .toList();
+    }
+
+    private static long exactAtFirst(List<String> labels) {
+        return labels.stream().takeWhile("exact"::equals).count();
+    }
+
+    private List<String> leaders() {
+        return live.status().streams().getFirst().partitions().stream()
+                .map(ClusterStatus.PartitionStatus::leader)
+                .toList();
+    }
+
+    private long newestOf(String name) {
+        return live.status().tasks().stream()
+                .filter(task -> task.name().equals(name))
+                .map(ClusterStatus.TaskStatus::newest)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void setCostOfAllWork(int us) {
+        setCost(us);
+        IntStream.range(0, live.cluster.size())
+                .forEach(node -> live.cluster.machine(node).setLightTaskCostUs(us));
+    }
+
+    private void setCost(int us) {
+        IntStream.range(0, live.cluster.size())
+                .forEach(node -> live.cluster.machine(node).setTaskCostUs(us));
+    }
+}

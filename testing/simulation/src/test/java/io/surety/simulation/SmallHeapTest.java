@@ -1,0 +1,298 @@
+package io.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.surety.api.Gateway;
+import io.surety.api.ResultQuery;
+import io.surety.platform.HeapBudget;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamRoute;
+import io.surety.protocol.Verdict;
+import io.surety.sql.ManifestCompiler;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** A live task runs on nodes with little heap, while a second stream, with a manual clock, asks for too much of it. */
+class SmallHeapTest {
+    private static final long START = 1_700_000_000;
+    private static final String HOUR = "HOP(TABLE meters, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '1' HOUR)";
+
+    private final LiveCluster live = new LiveCluster(3, 3);
+
+    @BeforeEach
+    void start() {
+        restartAllWithHeap(64 << 20);
+        live.start("outliers priority: 0");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "SELECT meter, region, MEDIAN(load) a, MEDIAN(load + 1) b, MEDIAN(load + 2) c, MEDIAN(load + 3) d"
+                        + " FROM %s GROUP BY window_end, meter, region | 12000",
+                "SELECT region, COUNT(DISTINCT load) AS n FROM %s GROUP BY window_end, region | 20"
+            })
+    void aTaskThatOutgrowsTheHeapWaitsForALargerOneWhileOthersCarryOn(String sql, int rows) {
+        createMeters("");
+        addTask("medians", sql);
+        for (int second = 0; second < 12; second++) {
+            advanceTo(second);
+            assertThat(send(second, 12_000, row -> row)).isEqualTo(12_000);
+        }
+        advanceTo(20);
+        live.run(20);
+        assertOnlyItWaits("medians");
+
+        restartAllWithHeap(1L << 30);
+        assertThat(results("medians", 1, 12))
+                .hasSize(12)
+                .allMatch(result -> result.get("rows").size() == rows);
+    }
+
+    @Test
+    void aMedianByRegionOfDistinctValuesFits() {
+        createMeters("");
+        addTask("medians", "SELECT region, MEDIAN(load) AS m FROM %s GROUP BY window_end, region");
+        for (int second = 0; second < 12; second++) {
+            advanceTo(second);
+            assertThat(send(second, 12_000, row -> row)).isEqualTo(12_000);
+        }
+        advanceTo(20);
+        live.run(5);
+        assertThat(live.status().reasons()).isEmpty();
+        assertThat(results("medians", 1, 12))
+                .hasSize(12)
+                .allMatch(result -> result.get("rows").size() == 20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", ", region"})
+    void aMedianOfTooManyDistinctValuesWaitsWhileASumOfTheSameWindowCarriesOn(String groups) {
+        restartAllWithHeap(32 << 20);
+        createMeters("");
+        // One tree must outgrow every node. Of several, each node could keep a different one, and the task go on.
+        addTask("median", "SELECT MEDIAN(load) AS m FROM %s GROUP BY window_end" + groups);
+        addTask("total", "SELECT COUNT(load) AS n FROM %s GROUP BY window_end");
+        for (int second = 0; second < 240; second++) {
+            // Eleven seconds are open, which is more of the budget than ingest is sure of from the start.
+            advanceTo(Math.max(0, second - 9));
+            assertThat(send(second, 15_000, row -> row)).isEqualTo(15_000);
+            live.simulation.runFor(250);
+        }
+        live.run(20);
+        assertOnlyItWaits("median");
+        assertThat(results("total", 229, 229).getFirst().at("/rows/0/0").asLong())
+                .isEqualTo(3_435_000);
+
+        restartAll(_ -> 32 << 20);
+        live.simulation.runFor(10_000);
+        live.forgetClosedSlides();
+        live.run(20);
+        assertThat(live.status().reasons()).anyMatch(reason -> reason.contains("median need more heap"));
+        assertThat(live.checkedLabels("outliers")).containsOnly("exact");
+
+        restartAllWithHeap(1L << 30);
+        assertThat(results("median", 1, 229)).hasSize(229);
+    }
+
+    @Test
+    void aStoppedTaskStartsAgainWhenAnotherIsDeleted() {
+        createMeters("");
+        String sql = "SELECT region, COUNT(DISTINCT load) AS n FROM %s GROUP BY window_end, region";
+        addTask("cheap", sql);
+        apply("tasks: {dear: {sql: \"%s\", contract: {ceiling: 4s, priority: 1}}}".formatted(sql.formatted(HOUR)));
+        for (int second = 0; second < 10; second++) {
+            advanceTo(second);
+            assertThat(send(second, 7_000, row -> row)).isEqualTo(7_000);
+        }
+        advanceTo(20);
+        live.run(10);
+        assertOnlyItWaits("cheap");
+        assertThat(results("dear", 1, 19)).hasSize(19);
+
+        live.simulation.await(gateway().deleteTask("dear"));
+        live.run(10);
+        assertThat(live.status().reasons()).isEmpty();
+        assertThat(results("cheap", 1, 19)).hasSize(19);
+    }
+
+    @Test
+    void idleStreamsTakeNothingFromABusyOne() {
+        restartAllWithHeap(128 << 20);
+        createMeters("");
+        for (int stream = 0; stream < 6; stream++) {
+            apply(
+                    "streams: {idle%d: {columns: {ts: TIMESTAMP, k: BIGINT, v: BIGINT}, time: ts, key: [k], lateness: 1s}}"
+                            .formatted(stream));
+        }
+        advanceTo(0);
+        assertThat(send(0, 100_000, row -> row)).isEqualTo(100_000);
+    }
+
+    @Test
+    void keysThatNothingNeedsMakeRoomForNewOnes() {
+        createMeters("remember: 10s");
+        addTask(
+                "recent",
+                "SELECT region, COUNT(*) AS n FROM " + HOUR.replace("'1' HOUR", "'10' SECOND")
+                        + " GROUP BY window_end, region");
+        for (long second = 0; second < 1_500; second += 100) {
+            long first = second * 1_000;
+            advanceTo(second);
+            live.run(6);
+            assertThat(send(second, 10_000, row -> first + row)).isEqualTo(10_000);
+        }
+        assertThat(results("recent", 1_301, 1_301).getFirst().get("rows"))
+                .hasSize(20)
+                .allMatch(row -> row.get(1).asLong() == 500);
+    }
+
+    @Test
+    void aFloodIsRefusedBeforeTheReplicaWithTheLeastHeapIsFull() {
+        createMeters("partitions: 1");
+        advanceTo(0);
+        String last = live.status().streams().stream()
+                .filter(stream -> stream.name().equals("meters"))
+                .flatMap(stream -> stream.partitions().getFirst().replicas().stream())
+                .toList()
+                .getLast();
+        restartAll(node -> live.cluster.id(node).equals(last) ? 32 << 20 : 1L << 30);
+        live.cluster.awaitServing();
+        live.forgetClosedSlides();
+
+        floodUntilRefused();
+        live.run(10);
+        for (int node = 0; node < 3; node++) {
+            HeapBudget heap = live.cluster.gateway(node).heap();
+            assertThat(heap.usedBytes()).isLessThan(heap.limitBytes());
+        }
+        assertThat(live.checkedLabels("outliers")).containsOnly("exact");
+        assertThat(live.refused()).isZero();
+    }
+
+    @Test
+    void aSmallStreamIsSavedThoughAnotherHoldsAllTheRoom() {
+        restartAllWithHeap(128 << 20);
+        createMeters("");
+        advanceTo(0);
+        floodUntilRefused();
+        restartAllWithHeap(48 << 20);
+        live.run(10);
+
+        int refusedDuringRestart = live.refused();
+        live.run(20);
+        assertThat(live.cluster.gateway(0).heap().room(HeapBudget.Use.READINGS))
+                .as("less than one live batch needs")
+                .isLessThan(200);
+        assertThat(live.refused()).isEqualTo(refusedDuringRestart);
+    }
+
+    private void floodUntilRefused() {
+        assertThatThrownBy(() -> {
+                    for (int batch = 0; batch < 400; batch++) {
+                        long first = batch / 10 * 5_000L;
+                        send(batch % 10, 5_000, row -> first + row);
+                        live.simulation.runFor(100);
+                    }
+                })
+                .hasStackTraceContaining("give the nodes more memory");
+    }
+
+    private void assertOnlyItWaits(String task) {
+        assertThat(live.status().reasons()).anyMatch(reason -> reason.contains(task + " need more heap"));
+        assertThat(live.status().tasks().stream().filter(status -> status.name().equals(task)))
+                .singleElement()
+                .matches(status -> status.lagSeconds() > 5, "lags");
+        assertThat(live.checkedLabels("outliers")).containsOnly("exact");
+        assertThat(live.refused()).isZero();
+    }
+
+    private void createMeters(String field) {
+        apply("""
+                streams:
+                  meters:
+                    columns: {ts: TIMESTAMP, meter: BIGINT, region: BIGINT, load: BIGINT}
+                    time: ts
+                    key: [meter, region]
+                    lateness: 1s
+                    clock: manual
+                    %s
+                """.formatted(field));
+    }
+
+    private void addTask(String name, String sql) {
+        apply("tasks: {%s: {sql: \"%s\", contract: {ceiling: 4s}}}".formatted(name, sql.formatted(HOUR)));
+    }
+
+    private void apply(String manifest) {
+        live.simulation.await(gateway()
+                .apply(
+                        ManifestCompiler.compile(
+                                manifest, live.simulation.await(gateway().manifest())),
+                        false));
+    }
+
+    private void advanceTo(long second) {
+        live.simulation.await(gateway().advanceClock("meters", (START + second) * 1000));
+    }
+
+    /** Sends readings whose loads are all distinct, and returns how many were saved. */
+    private int send(long second, int count, IntToLongFunction meterOfRow) {
+        StreamRoute route = live.simulation.await(gateway().route("meters"));
+        ReadingBatch batch = new ReadingBatch(route.schema(), count);
+        for (int index = 0; index < count; index++) {
+            int row = batch.addRow();
+            batch.longs(0)[row] = (START + second) * 1000 + row % 1000;
+            batch.longs(1)[row] = meterOfRow.applyAsLong(row);
+            batch.longs(2)[row] = batch.longs(1)[row] % 20;
+            batch.longs(3)[row] = live.simulation.random().nextLong(1L << 48);
+        }
+        int saved = 0;
+        for (ReadingBatch.Part part : route.split(batch)) {
+            saved += live.simulation
+                    .await(gateway()
+                            .ingest(
+                                    route.id(),
+                                    part.partition(),
+                                    part.readings().encode()))
+                    .count(Verdict.SAVED);
+        }
+        return saved;
+    }
+
+    private List<JsonNode> results(String task, long first, long last) {
+        return Results.read(
+                live.cluster,
+                0,
+                task,
+                new ResultQuery(
+                        START + first, START + last, ResultQuery.Rows.ALL, Long.MAX_VALUE, 1, List.of(), false));
+    }
+
+    private Gateway gateway() {
+        return live.cluster.gateway(0);
+    }
+
+    private void restartAllWithHeap(long bytes) {
+        restartAll(_ -> bytes);
+        live.cluster.awaitServing();
+    }
+
+    private void restartAll(IntToLongFunction heapBytesOfNode) {
+        // Between two live sends. One that died with its node would never learn its verdicts, and nor would the model.
+        live.simulation.runFor(Math.floorMod(900 - live.simulation.nowMs(), 1000));
+        for (int node = 0; node < live.cluster.size(); node++) {
+            live.cluster.machine(node).kill();
+            live.cluster.machine(node).setHeapBytes(heapBytesOfNode.applyAsLong(node));
+            live.cluster.restart(node);
+        }
+    }
+}
