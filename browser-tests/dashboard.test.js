@@ -129,12 +129,16 @@ test("the metrics count verdicts and labels", async () => {
 });
 
 test("the page says when a node is down and when its own is cut off, and moves on when that is gone too", async () => {
+  const loggedBefore = cluster.log(0).length;
   process.kill(cluster.nodes[2].pid, "SIGKILL");
   await see("#problems", `${cluster.nodes[2].id} is unreachable`);
   await see("#events tr", new RegExp(`\\d\\d:\\d\\d:\\d\\d${cluster.nodes[2].id}stopped answering`));
   process.kill(cluster.nodes[1].pid, "SIGKILL");
   await see("#problems", /has not caught up.*majority/);
-  for (let tries = 0; tries < 300 && !/WARN.*not caught up/.test(cluster.log(0)); tries++) await setTimeout(100);
+  // The same warning can come earlier too, while a new stream elects its leaders.
+  const sinceTheKills = () => cluster.log(0).slice(loggedBefore);
+  for (let tries = 0; tries < 300 && !/WARN.*not caught up/.test(sinceTheKills()); tries++) await setTimeout(100);
+  assert.match(sinceTheKills(), /WARN.*not caught up/);
   assert.match(cluster.log(0), /the controller added task takings: requested[^]*WARN.*not caught up/);
   process.kill(cluster.nodes[0].pid, "SIGKILL");
   await see("#moved", `since ${cluster.nodes[0].id} stopped answering`);
