@@ -128,17 +128,23 @@ test("the metrics count verdicts and labels", async () => {
   assert.ok(value("surety_disk_free_bytes") > 0);
 });
 
+async function logged(pattern, from = 0) {
+  const text = () => cluster.log(0).slice(from);
+  for (let tries = 0; tries < 300 && !pattern.test(text()); tries++) await setTimeout(100);
+  assert.match(text(), pattern);
+}
+
 test("the page says when a node is down and when its own is cut off, and moves on when that is gone too", async () => {
+  // A node also warns while a new stream elects its leaders, and warns again only once it has served in between.
+  await logged(/the controller added task takings: requested/);
+  await logged(/has caught up, and serves(?![^]*not caught up)/);
   const loggedBefore = cluster.log(0).length;
   process.kill(cluster.nodes[2].pid, "SIGKILL");
   await see("#problems", `${cluster.nodes[2].id} is unreachable`);
   await see("#events tr", new RegExp(`\\d\\d:\\d\\d:\\d\\d${cluster.nodes[2].id}stopped answering`));
   process.kill(cluster.nodes[1].pid, "SIGKILL");
   await see("#problems", /has not caught up.*majority/);
-  // The same warning can come earlier too, while a new stream elects its leaders.
-  const sinceTheKills = () => cluster.log(0).slice(loggedBefore);
-  for (let tries = 0; tries < 300 && !/WARN.*not caught up/.test(sinceTheKills()); tries++) await setTimeout(100);
-  assert.match(sinceTheKills(), /WARN.*not caught up/);
+  await logged(/WARN.*not caught up/, loggedBefore);
   assert.match(cluster.log(0), /the controller added task takings: requested[^]*WARN.*not caught up/);
   process.kill(cluster.nodes[0].pid, "SIGKILL");
   await see("#moved", `since ${cluster.nodes[0].id} stopped answering`);
