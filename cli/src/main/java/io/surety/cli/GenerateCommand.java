@@ -112,7 +112,6 @@ final class GenerateCommand implements Callable<Integer> {
     private void print(Trace trace, Schedule schedule) throws InterruptedException {
         ReadingBatch batch = new ReadingBatch(PlugStream.SCHEMA, 1024);
         System.out.print(format.header());
-        // An error means that the reader has gone, as `head` does.
         while (schedule.hasNext() && !System.out.checkError()) {
             Parcel parcel = schedule.next();
             if (!accelerated) {

@@ -3,7 +3,9 @@ package io.surety.cli;
 import io.surety.protocol.SuretyException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -36,6 +38,11 @@ import picocli.CommandLine.ScopeType;
             BenchMergeCommand.class,
         })
 public final class Main {
+    // From stat(2).
+    private static final int FILE_TYPE_BITS = 0xF000;
+    private static final int PIPE = 0x1000;
+    private static final int SOCKET = 0xC000;
+
     @Option(
             names = {"-h", "--help"},
             usageHelp = true,
@@ -49,7 +56,22 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(commandLine().execute(arguments));
+        int status = commandLine().execute(arguments);
+        // A pipe fails only when its reader has had enough, as `head` does.
+        if (System.out.checkError() && !outputIsPipe()) {
+            System.err.println("surety: cannot write to standard output, so it is incomplete. Is the disk full?");
+            status = 1;
+        }
+        System.exit(status);
+    }
+
+    private static boolean outputIsPipe() {
+        try {
+            int type = (int) Files.getAttribute(Path.of("/dev/stdout"), "unix:mode") & FILE_TYPE_BITS;
+            return type == PIPE || type == SOCKET;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     static CommandLine commandLine() {

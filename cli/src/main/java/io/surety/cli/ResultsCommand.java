@@ -38,7 +38,11 @@ final class ResultsCommand implements Callable<Integer> {
     @Option(names = "--rows", paramLabel = "MODE", description = "all (the default), changes or none.")
     Results.RowMode rows = Results.RowMode.ALL;
 
-    @Option(names = "--key", paramLabel = "VALUE", description = "One row only. Repeat it for each key column.")
+    @Option(
+            names = "--key",
+            paramLabel = "VALUE",
+            split = ",",
+            description = "Only the rows whose keys start with these values. Write a comma inside one as %%2C.")
     List<String> key = List.of();
 
     @Option(
@@ -63,7 +67,6 @@ final class ResultsCommand implements Callable<Integer> {
         }
         ResultPrinter printer = new ResultPrinter(format, rowsShown);
         try (Results results = subscription().open()) {
-            // An error means that the reader has gone, as `head` does.
             while (!System.out.checkError()) {
                 Optional<Results.Line> line = results.next();
                 if (line.isEmpty()) {
@@ -87,7 +90,7 @@ final class ResultsCommand implements Callable<Integer> {
                 .step(step)
                 .rows(rows)
                 .share(Integer.parseInt(shareOf.group(1)), Integer.parseInt(shareOf.group(2)))
-                .key(key.toArray(String[]::new));
+                .key(key.stream().map(value -> value.replaceAll("%2[Cc]", ",")).toArray(String[]::new));
         if (from != null) {
             builder.from(from);
         }

@@ -2,9 +2,11 @@ package io.surety.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.surety.bench.Site;
 import io.surety.cli.local.ProcessCluster;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +34,14 @@ class LoadingFilesTest {
                 contract: {ceiling: 6s}
                 retain: 1d
             """;
+    private static final String TWO_KEYS = """
+            streams:
+              s: {columns: {ts: TIMESTAMP, meter: VARCHAR, load: BIGINT}, time: ts, key: [meter, load], lateness: 5s, clock: manual}
+            tasks:
+              counts:
+                sql: SELECT meter, load, COUNT(*) AS n FROM TUMBLE(TABLE s, DESCRIPTOR(ts), INTERVAL '1' SECOND) GROUP BY window_end, meter, load
+                contract: {ceiling: 6s}
+            """;
     private static final String LOAD = "ingest s a.csv b.csv --replay --from-name {meter}.csv";
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -51,6 +61,31 @@ class LoadingFilesTest {
         }
     }
 
+    @Test
+    void resultsTakeAKeyAsHttpDoesAndAFailedWriteIsAnError() throws IOException, InterruptedException {
+        Files.writeString(
+                dir.resolve("a.csv"), "ts,meter,load\n1800000000,a,1\n1800000000,a,2\n1800000000,\"b,c\",3\n");
+        try (Site site = RealCluster.start(dir)) {
+            site.api().apply(TWO_KEYS, false);
+            run(site, "ingest s a.csv --replay");
+            String results = "results counts --from 1800000001 --limit 1 --format csv --key ";
+            assertThat(run(site, results + "a,2").lines().skip(1)).containsExactly("1800000001,a,2,1,exact,0,1");
+            assertThat(run(site, results + "b%2Cc").lines().skip(1))
+                    .containsExactly("1800000001,\"b,c\",3,1,exact,0,1");
+
+            Process readerGone = command(site, results + "a").start();
+            readerGone.getInputStream().close();
+            assertThat(readerGone.waitFor()).isZero();
+            File full = new File("/dev/full");
+            assumeThat(full).exists();
+            for (String words : List.of(results + "a", "status --json")) {
+                Process process = command(site, words).redirectOutput(full).start();
+                assertThat(process.errorReader().readAllAsString()).contains("cannot write");
+                assertThat(process.waitFor()).isOne();
+            }
+        }
+    }
+
     /** A row that was resent during an election may be reported as a duplicate, so the results show what counted. */
     private void loadNewStream(Site site) throws IOException, InterruptedException {
         site.api().apply(MANIFEST, false);
@@ -62,11 +97,20 @@ class LoadingFilesTest {
     }
 
     private String run(Site site, String arguments) throws IOException {
+        return new String(
+                command(site, arguments)
+                        .redirectErrorStream(true)
+                        .start()
+                        .getInputStream()
+                        .readAllBytes(),
+                UTF_8);
+    }
+
+    private ProcessBuilder command(Site site, String arguments) throws IOException {
         List<String> command = new ArrayList<>(ProcessCluster.suretyCommand());
         command.addAll(List.of((arguments + " --url " + site.api().urls().getFirst()).split(" ", -1)));
-        ProcessBuilder builder =
-                new ProcessBuilder(command).directory(dir.toFile()).redirectErrorStream(true);
+        ProcessBuilder builder = new ProcessBuilder(command).directory(dir.toFile());
         builder.environment().put("XDG_STATE_HOME", dir.resolve("state").toString());
-        return new String(builder.start().getInputStream().readAllBytes(), UTF_8);
+        return builder;
     }
 }

@@ -7,6 +7,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -126,7 +129,7 @@ public final class Replay implements Load {
 
     private void checkStart(Timeline.Span span) {
         long timeMs = span.middleMs();
-        boolean tooOld = timeMs < YEAR_1973_MS && span.firstMs() * 1e6 / (double) schema.timeUnitNanos() >= LONG_NUMBER;
+        boolean tooOld = timeMs < YEAR_1973_MS && span.bodyMs() * 1e6 / (double) schema.timeUnitNanos() >= LONG_NUMBER;
         if (tooOld || Math.abs(timeMs) >= Timeline.YEAR_2200_MS) {
             throw new IllegalArgumentException("the times read as "
                     + (tooOld ? "dates such as " + Instant.ofEpochMilli(timeMs) : "dates that are centuries away")
@@ -135,12 +138,13 @@ public final class Replay implements Load {
         }
     }
 
-    /** Cuts sorted rows into batches by their content alone, so that a repeated load finds them in the log. */
+    /** Cuts sorted rows into batches as an earlier load did, so that it finds them in the log. */
     private final class Sender implements TimeSorter.RowSink {
         private final long followedMs;
         private final long stepMs = Math.max(1, schema.aheadMs());
+        private final NavigableMap<Long, Long> stepsMs;
         private Batch batch = new Batch(schema);
-        private long step;
+        private long batchFromMs;
         private long nowMs;
         private long newestMs = Long.MIN_VALUE;
         private long openRows;
@@ -150,17 +154,24 @@ public final class Replay implements Load {
         Sender(long nowMs, long followedMs) {
             this.nowMs = nowMs;
             this.followedMs = followedMs;
+            // Rows up to the clock were cut by the `ahead` of their day.
+            stepsMs = log.steps(nowMs + 1, stepMs);
         }
 
         @Override
         public void add(Batch from, int row) throws IOException, InterruptedException {
             long timeMs = from.timeMs(row);
-            long itsStep = timeMs > followedMs ? Long.MAX_VALUE : Math.floorDiv(timeMs, stepMs);
-            if (itsStep != step || batch.size() == BATCH_ROWS) {
+            long fromMs = timeMs > followedMs ? Long.MAX_VALUE : startOfStep(timeMs);
+            if (fromMs != batchFromMs || batch.size() == BATCH_ROWS) {
                 send();
-                step = itsStep;
+                batchFromMs = fromMs;
             }
             batch.add(from, row);
+        }
+
+        private long startOfStep(long timeMs) {
+            Map.Entry<Long, Long> step = Objects.requireNonNull(stepsMs.floorEntry(timeMs));
+            return Math.max(step.getKey(), timeMs - Math.floorMod(timeMs, step.getValue()));
         }
 
         void finish() throws IOException, InterruptedException {

@@ -27,6 +27,7 @@ import me.tongfei.progressbar.ProgressBarStyle;
 public record Source(String path) {
     private static final int BUFFER_BYTES = 1 << 16;
     private static final Pattern PATTERN_PART = Pattern.compile("\\{([^{}]+)}|.");
+    private static final Pattern TOUCHING = Pattern.compile("[*}]\\{|}\\*");
 
     public String name() {
         return isStandardInput() ? "standard input" : path;
@@ -45,6 +46,10 @@ public record Source(String path) {
 
     /** The text that each {column} of a pattern stands for, at the end of its path. */
     public Map<String, String> columnsInPath(String pattern) {
+        if (TOUCHING.matcher(pattern).find()) {
+            throw new IllegalArgumentException("--from-name '" + pattern
+                    + "' has a {column} beside another or a *: put the text between them that shows where one ends");
+        }
         List<String> columns = new ArrayList<>();
         String regex = PATTERN_PART.matcher(pattern).replaceAll(part -> {
             if (part.group(1) != null) {

@@ -18,8 +18,12 @@ final class Timeline {
     private static final long WEEK_MS = Duration.ofDays(7).toMillis();
     private static final long YEAR_MS = Duration.ofDays(366).toMillis();
 
-    /** The first and last times that the clock follows, and one in the midst of the rows. */
-    record Span(long firstMs, long middleMs, long lastMs) {}
+    /**
+     * The first and last times that the clock follows, and one in the midst of the rows.
+     *
+     * @param bodyMs where most rows begin: any earlier ones lie beyond a gap that is longer than all that follows it
+     */
+    record Span(long firstMs, long bodyMs, long middleMs, long lastMs) {}
 
     private final TreeMap<Long, LongSummaryStatistics> byHour = new TreeMap<>();
     private LongSummaryStatistics recent = new LongSummaryStatistics();
@@ -89,7 +93,12 @@ final class Timeline {
             }
             lastMs = Math.max(lastMs, hours.get(index).getMax());
         }
-        return new Span(firstMs, hours.get(middle).getMin(), lastMs);
+        int body = middle;
+        while (body > first
+                && gapBefore(hours, body) <= lastMs - hours.get(body).getMin()) {
+            body--;
+        }
+        return new Span(firstMs, hours.get(body).getMin(), hours.get(middle).getMin(), lastMs);
     }
 
     private static long gapBefore(List<LongSummaryStatistics> hours, int index) {

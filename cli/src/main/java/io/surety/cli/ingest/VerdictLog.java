@@ -17,6 +17,9 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +62,8 @@ public final class VerdictLog {
     Verdicts find(Key key) {
         if (key.day != day) {
             day = key.day;
-            load();
+            entries.clear();
+            read(fileOf(day), entries::put);
         }
         String entry = entries.get(key.digest);
         try {
@@ -73,25 +77,45 @@ public final class VerdictLog {
     }
 
     void add(Key key, Verdicts verdicts) {
+        append(fileOf(key.day), key.digest, Base64.getEncoder().encodeToString(verdicts.encode()));
+    }
+
+    /** Notes how much time each batch spans from now on, and returns every such step by the time from which it holds. */
+    NavigableMap<Long, Long> steps(long fromMs, long stepMs) {
+        Path file = directory.resolve("steps.v1");
+        NavigableMap<Long, Long> steps = new TreeMap<>();
+        read(file, (from, step) -> {
+            // The unit shows that the entry was written whole.
+            if (step.endsWith("ms")) {
+                steps.put(Long.valueOf(from), Long.valueOf(step.replace("ms", "")));
+            }
+        });
+        if (steps.isEmpty() || steps.lastEntry().getValue() != stepMs) {
+            long startMs = steps.isEmpty() ? Long.MIN_VALUE : fromMs;
+            steps.put(startMs, stepMs);
+            append(file, Long.toString(startMs), stepMs + "ms");
+        }
+        return steps;
+    }
+
+    private void append(Path file, String name, String value) {
         if (broken) {
             return;
         }
         try {
             Files.createDirectories(directory);
-            String entry = "\n" + key.digest + " " + Base64.getEncoder().encodeToString(verdicts.encode());
-            Files.writeString(fileOf(key.day), entry, ISO_8859_1, CREATE, APPEND);
+            Files.writeString(file, "\n" + name + " " + value, ISO_8859_1, CREATE, APPEND);
         } catch (IOException e) {
             giveUp(e);
         }
     }
 
-    private void load() {
-        entries.clear();
-        if (!broken && Files.exists(fileOf(day))) {
-            try (Stream<String> lines = Files.lines(fileOf(day), ISO_8859_1)) {
+    private void read(Path file, BiConsumer<String, String> entry) {
+        if (!broken && Files.exists(file)) {
+            try (Stream<String> lines = Files.lines(file, ISO_8859_1)) {
                 lines.map(line -> line.split(" ", 2))
                         .filter(parts -> parts.length == 2)
-                        .forEach(parts -> entries.put(parts[0], parts[1]));
+                        .forEach(parts -> entry.accept(parts[0], parts[1]));
             } catch (IOException e) {
                 giveUp(e);
             }

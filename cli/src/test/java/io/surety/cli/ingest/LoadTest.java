@@ -42,21 +42,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LoadTest {
-    private static final StreamSchema SCHEMA = new StreamSchema(
-            List.of(
-                    new Column("ts", ColumnType.TIMESTAMP),
-                    new Column("id", ColumnType.VARCHAR),
-                    new Column("load", ColumnType.decimal(9, 3))),
-            0,
-            List.of(1),
-            -1,
-            1_000_000_000,
-            null,
-            5000,
-            10_000,
-            600_000);
+    private static final StreamSchema SCHEMA = schema(10_000);
     private static final TextOptions OPTIONS = new TextOptions(
             UTF_8, List.of(), null, 0, TextOptions.DecimalMark.UNSTATED, null, null, null, Map.of(), false, true);
     private static final String HEADER = "ts,id,load\n";
@@ -72,6 +61,7 @@ class LoadTest {
         @Nullable
         Long clockMs;
 
+        StreamSchema schema = SCHEMA;
         long closedMs;
         int movesLeft = Integer.MAX_VALUE;
 
@@ -83,7 +73,7 @@ class LoadTest {
                 long timeMs = batch.longs(0)[row];
                 if (StreamSchema.slideOf(timeMs) <= SCHEMA.closedThrough(nowMs)) {
                     verdicts.add(row, Verdict.LATE, "closed");
-                } else if (timeMs > nowMs + SCHEMA.aheadMs()) {
+                } else if (timeMs > nowMs + schema.aheadMs()) {
                     verdicts.add(row, Verdict.FUTURE, "ahead");
                 } else if (identities.add(timeMs + " " + batch.strings(1)[row])) {
                     saved.add(new Reading(timeMs, batch.strings(1)[row], batch.longs(2)[row]));
@@ -121,16 +111,32 @@ class LoadTest {
     private final List<String> notes = new ArrayList<>();
     private @Nullable Duration maxGap;
 
+    private static StreamSchema schema(long aheadMs) {
+        return new StreamSchema(
+                List.of(
+                        new Column("ts", ColumnType.TIMESTAMP),
+                        new Column("id", ColumnType.VARCHAR),
+                        new Column("load", ColumnType.decimal(9, 3))),
+                0,
+                List.of(1),
+                -1,
+                1_000_000_000,
+                null,
+                5000,
+                aheadMs,
+                600_000);
+    }
+
     /** Sorts in so little memory that a few thousand rows fill hundreds of runs. */
     private String replay(String... files) throws IOException, InterruptedException {
         Replay.Settings settings =
                 new Replay.Settings(maxGap, false, 2000, directory, Instant.ofEpochSecond(1_800_000_000), notes::add);
         VerdictLog log = new VerdictLog(directory.resolve("log"), notes::add);
         try (Report report = new Report(SCHEMA, List.of("a", "b", "c"), refused);
-                Load load = new Replay(SCHEMA, stream.clockMs, stream, report, log, settings)) {
+                Load load = new Replay(stream.schema, stream.clockMs, stream, report, log, settings)) {
             for (int file = 0; file < files.length; file++) {
                 InputStream in = new ByteArrayInputStream(files[file].getBytes(UTF_8));
-                TextReader reader = TextReader.open(TextReader.Format.CSV, in, SCHEMA, OPTIONS);
+                TextReader reader = TextReader.open(TextReader.Format.CSV, in, stream.schema, OPTIONS);
                 for (Chunk chunk = reader.read(4); chunk.rows() > 0; chunk = reader.read(4)) {
                     load.add(file, chunk);
                 }
@@ -212,6 +218,36 @@ class LoadTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"10000, 86400000", "100000, 2000"})
+    void aLoadResumesAfterItsStreamsAheadHasChanged(long firstMs, long thenMs)
+            throws IOException, InterruptedException {
+        String text = file(IntStream.range(0, 300).mapToObj(row -> 3L * row));
+        stream.schema = schema(firstMs);
+        stream.movesLeft = 5;
+        assertThatThrownBy(() -> replay(text)).isInstanceOf(InterruptedException.class);
+        int before = stream.saved.size();
+        stream.schema = schema(thenMs);
+        assertThat(replay(text)).startsWith((300 - before) + " saved, " + before + " duplicate, 0 refused");
+        stream.schema = schema(7000);
+        assertThat(replay(text)).startsWith("0 saved, 300 duplicate, 0 refused");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0 20260301 20260302 20260303", "20260301 0 0 20260302 20260303"})
+    void aTimeOfZeroDoesNotMakeDatesLookLikeATrace(String times) {
+        assertThatThrownBy(() -> replay(HEADER + times.replace(" ", ",a,1\n") + ",a,1"))
+                .hasMessageContaining("dates such as 1970-08-23");
+        assertThat(stream.clockMs).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {600, 86_400})
+    void aLongTraceMayCountFromZero(long period) throws IOException, InterruptedException {
+        assertThat(replay(file(IntStream.range(0, 400).mapToObj(row -> period * row - START))))
+                .startsWith("400 saved");
+    }
+
+    @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             46095.4;a;1        | dates such as 1970-01-01
             20260301;a;1       | dates such as 1970-08-23
@@ -245,6 +281,8 @@ class LoadTest {
         assertThat(source.columnsInPath("house_{home}/{plug} (*).csv*"))
                 .isEqualTo(Map.of("home", "12", "plug", "fridge"));
         assertThatThrownBy(() -> source.columnsInPath("{plug}.txt")).hasMessageContaining("does not match");
+        assertThatThrownBy(() -> new Source("plug_17.csv").columnsInPath("*{plug}.csv"))
+                .hasMessageContaining("where one ends");
     }
 
     @Test

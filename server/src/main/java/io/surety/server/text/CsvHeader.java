@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringTokenizer;
+import java.util.regex.Pattern;
 
 /**
  * Which column each field fills.
@@ -17,31 +18,65 @@ record CsvHeader(int[] columnOfField, int namedFields) {
     /** In place of a column, for a field that is joined to the time's next one. */
     static final int PART_OF_TIME = -2;
 
-    private static final String OTHER_SEPARATORS = ";\t| ";
+    private static final char[] OTHER_SEPARATORS = {';', '\t', '|', ' '};
+    private static final Pattern QUOTED = Pattern.compile("\"[^\"]*+\"");
+    private static final Pattern DECIMAL_COMMA = Pattern.compile("\\s*[+-]?\\d+,\\d+\\s*");
 
     /**
-     * The separator at which a text's first line splits into the most names of columns. With no header, it is the one
-     * that gives as many fields as the option names. A comma wins a tie.
+     * The separator at which a text's first line splits into the most names of columns; a comma wins a tie. With no
+     * header, it is the one that gives as many fields as the option names.
      */
-    static char separatorOf(String line, List<String> columns, RowBuilder rows) {
+    static char separatorOf(String line, TextOptions options, RowBuilder rows) {
+        if (!options.columns().isEmpty()) {
+            return separatorOfRow(QUOTED.matcher(line).replaceAll("quoted"), options, rows);
+        }
         char best = ',';
-        for (int index = 0; index < OTHER_SEPARATORS.length(); index++) {
-            char other = OTHER_SEPARATORS.charAt(index);
-            if (line.indexOf(other) >= 0 && fit(line, other, columns, rows) > fit(line, best, columns, rows)) {
+        for (char other : OTHER_SEPARATORS) {
+            if (line.indexOf(other) >= 0 && knownNames(line, other, rows) > knownNames(line, best, rows)) {
                 best = other;
             }
         }
         return best;
     }
 
-    private static int fit(String line, char separator, List<String> columns, RowBuilder rows) {
-        if (columns.isEmpty()) {
-            return knownNames(line, separator, rows);
+    static long count(String text, char wanted) {
+        return text.chars().filter(each -> each == wanted).count();
+    }
+
+    private static char separatorOfRow(String row, TextOptions options, RowBuilder rows) {
+        int needed = options.columns().size() - 1;
+        for (char other : OTHER_SEPARATORS) {
+            if (other != ' '
+                    && needed > 0
+                    && count(row, other) == needed
+                    && (count(row, ',') != needed || commasAreDecimal(row, other, options, rows))) {
+                return other;
+            }
         }
-        return separator != ' '
-                        && line.chars().filter(each -> each == separator).count() + 1 == columns.size()
-                ? 1
-                : 0;
+        return ',';
+    }
+
+    /** For a row that gives the right number of fields at its commas, and at another separator too. */
+    private static boolean commasAreDecimal(String row, char other, TextOptions options, RowBuilder rows) {
+        if (options.decimalMark() != TextOptions.DecimalMark.UNSTATED) {
+            return options.decimalMark() == TextOptions.DecimalMark.COMMA;
+        } else if (Arrays.stream(row.split(Pattern.quote(String.valueOf(other)), -1))
+                .anyMatch(field ->
+                        field.contains(",") && !DECIMAL_COMMA.matcher(field).matches())) {
+            return false;
+        }
+        String[] atCommas = row.split(",", -1);
+        for (int field = 0; field < atCommas.length; field++) {
+            if (atCommas[field].strip().indexOf(other) >= 0
+                    && !rows.takesAnyText(options.columns().get(field))) {
+                return true;
+            }
+        }
+        throw new SuretyException(
+                ErrorCode.BAD_REQUEST,
+                "the first row " + RowBuilder.quoted(row) + " " + Chunk.TWO_WAYS
+                        + ", since its comma may separate fields or be a decimal mark:"
+                        + " use the option separator, or put the text in quotes");
     }
 
     private static int knownNames(String line, char separator, RowBuilder rows) {

@@ -52,6 +52,19 @@ final class CsvReadings implements TextReader {
         fields.plainFields = Arrays.stream(found.columnOfField())
                 .takeWhile(column -> column >= 0)
                 .toArray();
+        lines.giveUpOn(record -> isQuoteOpenOverRows(record, found));
+    }
+
+    /** Rows from a pipe would go late while the parser waited for that quote to close. */
+    private boolean isQuoteOpenOverRows(String record, CsvHeader header) {
+        List<String> later = record.substring(0, Math.max(record.lastIndexOf('\n'), record.lastIndexOf('\r')) + 1)
+                .lines()
+                .skip(1)
+                .filter(each -> !each.isBlank())
+                .toList();
+        return !later.isEmpty()
+                && CsvHeader.count(record, '"') % 2 == 1
+                && later.stream().allMatch(each -> CsvHeader.count(each, separator) + 1 >= header.namedFields());
     }
 
     @Override
@@ -68,7 +81,7 @@ final class CsvReadings implements TextReader {
                 records.next();
                 endRecord();
             } catch (UncheckedIOException e) {
-                if (!(e.getCause() instanceof Lines.TooLongException)) {
+                if (!(e.getCause() instanceof Lines.RunOnException)) {
                     throw e.getCause();
                 }
                 passStrayQuote();
@@ -97,9 +110,9 @@ final class CsvReadings implements TextReader {
             stated = Objects.requireNonNullElse(stated, TextOptions.separator(text.substring("sep=".length())));
             first++;
         }
-        separator = stated != null ? stated : CsvHeader.separatorOf(text == null ? "" : text, options.columns(), rows);
+        separator = stated != null ? stated : CsvHeader.separatorOf(text == null ? "" : text, options, rows);
         if (separator != ',') {
-            rows.allowDecimalCommas(separator == ';' && options.separator() == null);
+            rows.allowDecimalCommas(separator == ';');
         }
         parseFrom(first);
     }

@@ -5,6 +5,7 @@ import io.surety.protocol.SuretyException;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.Arrays;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Passes text to a parser, and keeps its current record, so that reading can go back to any line of that. */
@@ -13,8 +14,8 @@ final class Lines extends Reader {
 
     private static final int FIRST_CAPACITY = 1 << 13;
 
-    /** A record has run on past the limit. It may be one long line, or a quote that never closes. */
-    static final class TooLongException extends IOException {}
+    /** A record is not waited for any longer. It may be one long line, or a quote that never closes. */
+    static final class RunOnException extends IOException {}
 
     private final @Nullable Reader in;
     private char[] text;
@@ -28,6 +29,7 @@ final class Lines extends Reader {
 
     private boolean afterReturn;
     private long keptLine = 1;
+    private Predicate<String> hopeless = _ -> false;
 
     Lines(Reader in) {
         this.in = in;
@@ -38,6 +40,11 @@ final class Lines extends Reader {
         in = null;
         text = whole.toCharArray();
         end = text.length;
+    }
+
+    /** Names the unfinished records for which the parser is not kept waiting when no more text is ready. */
+    void giveUpOn(Predicate<String> hopeless) {
+        this.hopeless = hopeless;
     }
 
     /** Lets go of the lines before this one. */
@@ -60,7 +67,7 @@ final class Lines extends Reader {
                 length++;
             }
             return new String(text, start, length);
-        } catch (TooLongException e) {
+        } catch (RunOnException e) {
             throw new SuretyException(
                     ErrorCode.TOO_LARGE, "line " + firstLine + " is longer than " + MAX_RECORD_CHARS + " characters");
         }
@@ -91,7 +98,9 @@ final class Lines extends Reader {
     public int read(char[] into, int offset, int length) throws IOException {
         if (next == end) {
             jumpToKeptLine();
-            if (!fill()) {
+            if (in != null && reachKeptLine() && !in.ready() && hopeless.test(new String(text, start, end - start))) {
+                throw new RunOnException();
+            } else if (!fill()) {
                 return -1;
             }
         }
@@ -148,7 +157,7 @@ final class Lines extends Reader {
             start = 0;
         }
         if (end >= MAX_RECORD_CHARS) {
-            throw new TooLongException();
+            throw new RunOnException();
         } else if (end == text.length) {
             text = Arrays.copyOf(text, 2 * end);
         }

@@ -25,7 +25,6 @@ final class NdjsonReadings implements TextReader {
     static final int STREAM_BUFFER_BYTES = 1 << 13;
 
     private static final int MAX_LINE_BYTES = 1 << 20;
-    private static final int MAX_KEPT_BYTES = 1 << 12;
     private static final String NOT_WHOLE = "the line is not one whole JSON object";
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long EACH_BYTE = 0x0101010101010101L;
@@ -51,6 +50,8 @@ final class NdjsonReadings implements TextReader {
     private boolean opensValue;
     private boolean hadToken;
     private boolean drained;
+    /** How many objects, nested ones included, the parser has opened in what it was last fed. */
+    private int objectsOpened;
 
     /** The line on which the array of rows began; 0 outside one. */
     private long arrayLine;
@@ -132,6 +133,7 @@ final class NdjsonReadings implements TextReader {
     }
 
     private void takeMember(JsonToken token) {
+        objectsOpened += token == JsonToken.START_OBJECT ? 1 : 0;
         if (token == JsonToken.PROPERTY_NAME) {
             column = depth == 1 ? columnOf(parser.currentName()) : RowBuilder.IGNORED;
             return;
@@ -161,12 +163,16 @@ final class NdjsonReadings implements TextReader {
     private void refuse(String cause) {
         if (midLine && arrayLine == 0) {
             throw tooLong();
-        } else if (midLine || (arrayLine > 0 && arrayLine < line)) {
+        } else if (midLine || (arrayLine > 0 && (arrayLine < line || mayHoldMoreObjects()))) {
             // Nothing shows where the array's next row starts.
             throw new SuretyException(
                     ErrorCode.BAD_REQUEST, "cannot read the array on from line " + line + ": " + cause);
         }
         endBrokenRow(cause);
+    }
+
+    private boolean mayHoldMoreObjects() {
+        return lineText().chars().filter(each -> each == '{').count() > objectsOpened;
     }
 
     private void endBrokenRow(String cause) {
@@ -212,6 +218,7 @@ final class NdjsonReadings implements TextReader {
         } while (skipping);
         hadToken = false;
         drained = false;
+        objectsOpened = 0;
         if (more) {
             ((ByteArrayFeeder) parser.nonBlockingInputFeeder()).feedInput(buffer, start, fed);
         }
@@ -224,9 +231,8 @@ final class NdjsonReadings implements TextReader {
                 "line " + line + " is longer than " + MAX_LINE_BYTES + " bytes: put each reading on its own line");
     }
 
-    /** At most the start of a long line, which an array may be. */
     private String lineText() {
-        return new String(buffer, start, Math.min(fed - start, MAX_KEPT_BYTES), StandardCharsets.UTF_8).strip();
+        return new String(buffer, start, fed - start, StandardCharsets.UTF_8).strip();
     }
 
     private boolean nextLine() throws IOException {

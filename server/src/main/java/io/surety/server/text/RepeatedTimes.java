@@ -3,38 +3,91 @@ package io.surety.server.text;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
+import io.surety.server.text.TextOptions.RepeatedHour;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Places local times that occur twice. A key's rows are in the other hour once its times turn back. */
 final class RepeatedTimes {
-    private record Last(long timeMs, boolean turned) {}
+    /** A key's rows at its latest time, and how they follow those before. */
+    private static final class Trail {
+        long timeMs;
+        int rows;
+        long gapMs = Long.MAX_VALUE;
+        int rowsBefore;
+        boolean turned;
+        List<Object> lastRow = List.of();
 
-    private final boolean newestFirst;
-    private final Map<List<Object>, Last> lastOfKey = new HashMap<>();
-
-    RepeatedTimes(boolean newestFirst) {
-        this.newestFirst = newestFirst;
+        void add(long nextMs) {
+            if (rows > 0 && nextMs != timeMs) {
+                gapMs = Math.abs(nextMs - timeMs);
+                rowsBefore = rows;
+                rows = 0;
+            }
+            timeMs = nextMs;
+            rows++;
+        }
     }
 
-    /** Takes a reading that has the earlier of its two times, and gives it the later one if that is meant. */
+    private final int direction;
+    private final Map<List<Object>, Trail> trails = new HashMap<>();
+
+    private RepeatedTimes(int direction) {
+        this.direction = direction;
+    }
+
+    /** Null if no order is stated, so that such times are refused. */
+    static @Nullable RepeatedTimes inOrder(@Nullable RepeatedHour order) {
+        return order == null || order == RepeatedHour.REFUSE
+                ? null
+                : new RepeatedTimes(order == RepeatedHour.NEWEST_FIRST ? -1 : 1);
+    }
+
+    /**
+     * Takes every reading in turn. One whose time occurs twice has the earlier, and gets the later if that is meant.
+     *
+     * @param repeatMs how far apart the two are; 0 if its time occurs once
+     */
     void place(ReadingBatch batch, int row, long repeatMs) {
         StreamSchema schema = batch.schema();
-        List<Object> key = schema.keyColumns().stream()
-                .<Object>map(column -> schema.columns().get(column).type().equals(ColumnType.VARCHAR)
-                        ? batch.strings(column)[row]
-                        : batch.longs(column)[row])
-                .toList();
+        Trail trail = trails.computeIfAbsent(
+                fields(batch, row, schema.keyColumns().stream().mapToInt(Integer::intValue)), _ -> new Trail());
         long[] timesMs = batch.longs(schema.timeColumn());
-        Last last = lastOfKey.get(key);
-        boolean turned = false;
-        if (last != null && Math.abs(timesMs[row] - last.timeMs) < repeatMs) {
-            long stepMs = newestFirst ? last.timeMs - timesMs[row] : timesMs[row] - last.timeMs;
-            // With a sequence, a key may have several readings at one time.
-            turned = last.turned || stepMs < 0 || (stepMs == 0 && schema.sequenceColumn() < 0);
+        if (repeatMs == 0) {
+            trail.turned = false;
+        } else {
+            List<Object> whole =
+                    fields(batch, row, IntStream.range(0, schema.columns().size()));
+            timesMs[row] += direction < 0 ? repeatMs : 0;
+            long stepMs = direction * (timesMs[row] - trail.timeMs);
+            trail.turned = trail.rows > 0
+                    && Math.abs(stepMs) < 2 * repeatMs
+                    && (trail.turned
+                            || (stepMs < 0 && -stepMs < repeatMs)
+                            || (stepMs == 0 && startsOtherHour(trail, whole, repeatMs, schema)));
+            trail.lastRow = whole;
+            timesMs[row] += trail.turned ? direction * repeatMs : 0;
         }
-        lastOfKey.put(key, new Last(timesMs[row], turned));
-        timesMs[row] += turned == newestFirst ? 0 : repeatMs;
+        trail.add(timesMs[row]);
+    }
+
+    /** For a row with the time of the one before. It may also be a repeated line, or the next in a sequence. */
+    private static boolean startsOtherHour(Trail trail, List<Object> row, long repeatMs, StreamSchema schema) {
+        if (trail.gapMs == repeatMs) {
+            // A key that reports hourly has as many rows each time.
+            return trail.rows >= trail.rowsBefore;
+        }
+        return trail.gapMs > repeatMs && schema.sequenceColumn() < 0 && !row.equals(trail.lastRow);
+    }
+
+    private static List<Object> fields(ReadingBatch batch, int row, IntStream columns) {
+        return columns.<Object>mapToObj(
+                        column -> batch.schema().columns().get(column).type().equals(ColumnType.VARCHAR)
+                                ? batch.strings(column)[row]
+                                : batch.longs(column)[row])
+                .toList();
     }
 }

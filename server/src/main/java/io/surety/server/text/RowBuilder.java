@@ -1,5 +1,6 @@
 package io.surety.server.text;
 
+import io.surety.protocol.ColumnType;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
@@ -43,7 +44,7 @@ final class RowBuilder {
 
     private final String[] texts;
     private final int timeColumn;
-    private final RepeatedTimes repeatedTimes;
+    private final @Nullable RepeatedTimes repeatedTimes;
 
     private ReadingBatch readings;
     private int[] rowOfReading;
@@ -74,7 +75,7 @@ final class RowBuilder {
         texts = new String[columns + 1];
         keepText = options.keepText();
         timeColumn = schema.timeColumn();
-        repeatedTimes = new RepeatedTimes(options.repeatedHour() == TextOptions.RepeatedHour.NEWEST_FIRST);
+        repeatedTimes = RepeatedTimes.inOrder(options.repeatedHour());
         constants = new char[columns][];
         for (int column = 0; column < columns; column++) {
             columnsByName.put(name(column).toLowerCase(Locale.ROOT), column);
@@ -90,6 +91,12 @@ final class RowBuilder {
     int column(String name) {
         Integer column = columnsByName.get(name);
         return column != null ? column : columnsByName.getOrDefault(name.strip().toLowerCase(Locale.ROOT), IGNORED);
+    }
+
+    /** Whether a field of this name is not limited to a number or a time. */
+    boolean takesAnyText(String name) {
+        int column = column(name);
+        return column == IGNORED || schema.columns().get(column).type().equals(ColumnType.VARCHAR);
     }
 
     String name(int column) {
@@ -246,7 +253,7 @@ final class RowBuilder {
         if (problem != null) {
             readings.truncate(reading);
             invalid.add(new Verdicts.Run(rows, rows, Verdict.INVALID, problem));
-        } else if (parser.times.repeatMs() != 0) {
+        } else if (repeatedTimes != null) {
             repeatedTimes.place(readings, reading, parser.times.repeatMs());
         }
         if (keepText) {

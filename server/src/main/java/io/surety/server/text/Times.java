@@ -3,6 +3,7 @@ package io.surety.server.text;
 import io.surety.protocol.StreamSchema;
 import io.surety.server.text.TextOptions.RepeatedHour;
 import java.math.RoundingMode;
+import java.time.DateTimeException;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -137,7 +138,12 @@ final class Times {
             if (cache.size() == MAX_CACHED) {
                 cache.clear();
             }
-            meaning = resolve(text);
+            try {
+                meaning = resolve(text);
+            } catch (DateTimeException _) {
+                // java.time checks some fields, such as the offset, only when it is asked for them.
+                meaning = new Meaning(format.mismatch());
+            }
             cache.put(text, meaning);
         }
         timesMs[row] = meaning.timeMs + extraMs;
@@ -154,10 +160,14 @@ final class Times {
         }
         ZoneOffset offset = parsed.query(TemporalQueries.offset());
         ZoneId named = parsed.query(TemporalQueries.zoneId());
-        if (offset != null) {
+        boolean wholeDay = parsed.query(TemporalQueries.localTime()) == null;
+        if (offset != null && wholeDay && format.isIso() && isDigit(text.charAt(text.length() - 1))) {
+            return new Meaning(
+                    Chunk.TWO_WAYS + ", as a date with a time or with an offset: use the option time-format");
+        } else if (offset != null) {
             return new Meaning(local, offset, 0);
         } else if (named == null || ZoneNames.isId(named, text)) {
-            return inZone(local, named == null ? zone : named, parsed.query(TemporalQueries.localTime()) == null);
+            return inZone(local, named == null ? zone : named, wholeDay);
         }
         Set<ZoneOffset> offsets = ZoneNames.offsetsNamedIn(text, local, zone);
         return offsets.size() == 1

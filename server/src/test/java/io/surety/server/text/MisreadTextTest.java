@@ -1,0 +1,211 @@
+package io.surety.server.text;
+
+import static io.surety.server.text.TextReader.Format.CSV;
+import static io.surety.server.text.TextReader.Format.NDJSON;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.surety.protocol.Column;
+import io.surety.protocol.ColumnType;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.SuretyException;
+import io.surety.server.text.TextOptions.DecimalMark;
+import io.surety.server.text.TextOptions.RepeatedHour;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Texts that invite a wrong reading. Each is read rightly or refused aloud, and no row goes without a verdict. */
+class MisreadTextTest {
+    private static final String HEADER = "ts,device,load\n";
+    private static final String OBJECT = "{\"ts\":1,\"device\":\"a\",\"load\":1}";
+
+    private List<String> columns = List.of();
+    private Map<String, String> constants = Map.of();
+    private @Nullable Character separator;
+    private DecimalMark mark = DecimalMark.UNSTATED;
+    private @Nullable RepeatedHour order;
+    private boolean sequence;
+
+    private TextReader open(TextReader.Format format, InputStream in) throws IOException {
+        List<Column> all = List.of(
+                new Column("ts", ColumnType.TIMESTAMP),
+                new Column("device", ColumnType.VARCHAR),
+                new Column("load", ColumnType.decimal(9, 3)),
+                new Column("seq", ColumnType.BIGINT));
+        StreamSchema schema = new StreamSchema(
+                all.subList(0, sequence ? 4 : 3),
+                0,
+                List.of(1),
+                sequence ? 3 : -1,
+                1_000_000_000,
+                "Europe/Berlin",
+                5000,
+                10_000,
+                600_000);
+        TextOptions options =
+                new TextOptions(UTF_8, columns, separator, 0, mark, null, null, order, constants, sequence, true);
+        return TextReader.open(format, in, schema, options);
+    }
+
+    private Chunk read(TextReader.Format format, String text) throws IOException {
+        return open(format, new ByteArrayInputStream(text.getBytes(UTF_8))).read(10_000);
+    }
+
+    /** The only row's key and load, or why it is invalid. */
+    private static String describe(Chunk chunk) {
+        assertThat(chunk.rows()).isOne();
+        return chunk.invalid().isEmpty()
+                ? chunk.readings().strings(1)[0] + " " + chunk.readings().longs(2)[0]
+                : chunk.invalid().getFirst().detail();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"[X,%s]", "[%s,X,%<s]", "[%s,{\"load\":007},%<s]", "[%s %<s]"})
+    void aBrokenArrayThatHidesRowsStopsTheReading(String array) {
+        assertThatThrownBy(() -> read(NDJSON, array.formatted(OBJECT)))
+                .isInstanceOf(SuretyException.class)
+                .hasMessageContaining("cannot read the array on from line 1");
+    }
+
+    @Test
+    void aBrokenLastItemCostsOnlyItself() throws IOException {
+        Chunk chunk = read(NDJSON, "[" + OBJECT + ",{\"load\":007}]\n" + OBJECT);
+        assertThat(chunk.readings().size()).isEqualTo(2);
+        assertThat(chunk.invalid()).hasSize(1);
+    }
+
+    @Test
+    void aRefusedJsonLineIsKeptWhole() throws IOException {
+        String line = OBJECT.repeat(500);
+        assertThat(read(NDJSON, line).textOfRow().getFirst().getLast()).isEqualTo(line);
+    }
+
+    @Test
+    void namingTheSemicolonDoesNotSayWhatAPointMeans() throws IOException {
+        separator = ';';
+        assertThat(describe(read(CSV, "ts;device;load\n1;a;1.500"))).contains(Chunk.TWO_WAYS);
+        mark = DecimalMark.POINT;
+        assertThat(describe(read(CSV, "ts;device;load\n1;a;1.500"))).isEqualTo("a 1500");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            2027-01-15-09:30:00       | could be read two ways
+            2027-01-15-00:00          | could be read two ways
+            2027-01-15+09:30          | could be read two ways
+            2027-01-15-19:30:00       | is not a valid ISO 8601
+            2027-01-15T09:30:00+530   | is not a valid ISO 8601
+            2027-01-15T09:30:00+19:00 | is not a valid ISO 8601
+            2027-01-15Z               | a 1000
+            """)
+    void aDoubtfulOffsetCostsOnlyItsRow(String time, String expected) throws IOException {
+        assertThat(describe(read(CSV, HEADER + time + ",a,1"))).contains(expected);
+        assertThat(describe(read(NDJSON, OBJECT.replace("\"ts\":1", "\"ts\":\"" + time + "\""))))
+                .contains(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', quoteCharacter = '`', textBlock = """
+            device ! COMMA    ! kitchen;41,5     ! kitchen 41500
+            device ! POINT    ! kitchen;41,5     ! kitchen;41 5000
+            device ! UNSTATED ! "kitchen;41",5   ! kitchen;41 5000
+            device ! UNSTATED ! hall|lamp,5      ! hall|lamp 5000
+            device ! UNSTATED ! "a,b";41         ! a,b 41000
+            ts     ! UNSTATED ! 1800000000;41,5  ! a 41500
+            """)
+    void findsTheSeparatorOfALineWithNoHeader(String first, DecimalMark stated, String line, String expected)
+            throws IOException {
+        columns = List.of(first, "load");
+        constants = first.equals("ts") ? Map.of("device", "a") : Map.of("ts", "1");
+        mark = stated;
+        assertThat(describe(read(CSV, line))).isEqualTo(expected);
+    }
+
+    @Test
+    void aLineThatTwoSeparatorsFitIsRefused() {
+        columns = List.of("device", "load");
+        constants = Map.of("ts", "1");
+        assertThatThrownBy(() -> read(CSV, "kitchen;41,5"))
+                .hasMessageContaining(Chunk.TWO_WAYS)
+                .hasMessageContaining("option separator");
+    }
+
+    /** Each row is a local time and a load. Berlin's clocks go back at 01:00 UTC. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            OLDEST_FIRST | false | 02:05=1 02:05=1 02:35=1 02:06=2 | 00:05 00:05 00:35 01:06
+            OLDEST_FIRST | false | 01:50=1 02:05=1 02:05=7 02:35=1 | 23:50 00:05 00:05 00:35
+            OLDEST_FIRST | false | 02:00=1 02:00=2 03:00=1         | 00:00 01:00 02:00
+            OLDEST_FIRST | false | 01:00=0 02:00=0 02:00=0         | 23:00 00:00 01:00
+            OLDEST_FIRST | true  | 01:00=0 02:00=1 02:00=2         | 23:00 00:00 01:00
+            NEWEST_FIRST | true  | 03:00=0 02:00=1 02:00=2         | 02:00 01:00 00:00
+            OLDEST_FIRST | true  | 01:00=0 01:00=1 02:00=2 02:00=3 02:00=4 02:00=5 | 23:00 23:00 00:00 00:00 01:00 01:00
+            OLDEST_FIRST | true  | 00:10=0 02:15=1 02:15=2 02:30=3 | 22:10 00:15 00:15 00:30
+            """)
+    void anEqualTimeStartsTheOtherHourOnlyIfItIsNoRepeat(
+            RepeatedHour stated, boolean numbered, String rows, String timesInUtc) throws IOException {
+        order = stated;
+        sequence = numbered;
+        Chunk chunk = read(
+                CSV,
+                Stream.of(rows.split(" "))
+                        .map(row -> "2026-10-25 " + row.replace("=", ",a,") + "\n")
+                        .collect(Collectors.joining("", HEADER, "")));
+        assertThat(Arrays.stream(chunk.readings().longs(0), 0, chunk.readings().size())
+                        .mapToObj(ms -> Instant.ofEpochMilli(ms).toString().substring(11, 16)))
+                .containsExactly(timesInUtc.split(" "));
+    }
+
+    /** Gives one line for each read, as a slow writer does, and fails where a pipe would block for good. */
+    private static InputStream pipe(String... lines) {
+        List<String> left = new ArrayList<>(List.of(lines));
+        return new InputStream() {
+            private InputStream line = nullInputStream();
+
+            @Override
+            public int read() throws IOException {
+                byte[] one = new byte[1];
+                return read(one, 0, 1) < 0 ? -1 : one[0] & 0xFF;
+            }
+
+            @Override
+            public int read(byte[] into, int offset, int length) throws IOException {
+                if (line.available() == 0) {
+                    if (left.isEmpty()) {
+                        throw new IOException("it waits for a line that has not been written");
+                    }
+                    line = new ByteArrayInputStream(left.removeFirst().getBytes(UTF_8));
+                }
+                return line.read(into, offset, length);
+            }
+        };
+    }
+
+    @Test
+    void aStrayQuoteInAPipeHoldsBackNoRow() throws IOException {
+        TextReader reader = open(CSV, pipe(HEADER, "1,a,\"41.5\n", "1,b,2\n"));
+        assertThat(describe(reader.read(1))).contains("stray quote");
+        assertThat(describe(reader.read(1))).isEqualTo("b 2000");
+    }
+
+    @Test
+    void aQuotedFieldInAPipeMayStillSpanLines() throws IOException {
+        TextReader reader =
+                open(CSV, pipe("ts,device,load,note\n", "1,a,2,\"one, two, three, four\n", "five, six\n", "end\"\n"));
+        assertThat(describe(reader.read(1))).isEqualTo("a 2000");
+    }
+}
