@@ -1,7 +1,6 @@
 package io.surety.cluster.range;
 
 import io.surety.cluster.dataflow.RangeCalls;
-import io.surety.cluster.feed.Feed;
 import io.surety.operators.counts.RangeWindow;
 import io.surety.operators.counts.SlideCounts;
 import io.surety.operators.counts.WindowOverlay;
@@ -16,12 +15,12 @@ final class Overlays {
     private static final int KEPT = 8;
     private static final int MAX_RING_SLIDES_AHEAD = 16;
 
-    private final Feed ring;
+    private final Ring ring;
     private final RangeWindow window;
     private final RandomGenerator random;
     private final LinkedHashMap<Long, WindowOverlay> byToken = new LinkedHashMap<>();
 
-    Overlays(Feed ring, RangeWindow window, RandomGenerator random) {
+    Overlays(Ring ring, RangeWindow window, RandomGenerator random) {
         this.ring = ring;
         this.window = window;
         this.random = random;

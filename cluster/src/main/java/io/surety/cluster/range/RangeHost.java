@@ -32,6 +32,7 @@ public final class RangeHost implements Hosted, Feed.Owner {
     private final MeteredLoop loop;
     private final long streamId;
     private final long countsId;
+    private final long start;
     private final Feed ring;
     private final CountsCollector collector;
     private final OpenCounts open;
@@ -44,6 +45,7 @@ public final class RangeHost implements Hosted, Feed.Owner {
         this.loop = new MeteredLoop(shared, services.links().platform().clock());
         this.streamId = stream.id();
         this.countsId = counts.id();
+        this.start = counts.start();
         this.ring = services.feeds().open(FeedId.counts(counts.id(), range), loop, this);
         this.collector = new CountsCollector(services, loop, stream, counts, ring, this::ringGrew);
         this.open = new OpenCounts(services, loop, stream, counts, range);
@@ -131,8 +133,8 @@ public final class RangeHost implements Hosted, Feed.Owner {
                 mayHoldBytes -> new WindowOperator(
                         services.links().platform(),
                         loop,
-                        ring,
-                        collector::position,
+                        new Ring(ring.id(), ring.log(), start, collector::position),
+                        ring.sideFile((id.ranks() ? "tree-" : "total-") + id.seconds()),
                         floor,
                         id.seconds(),
                         id.ranks(),

@@ -33,6 +33,11 @@ final class WindowCheckpoints {
         return window;
     }
 
+    /** The window has counted no slide up to this one. */
+    long origin() {
+        return origin;
+    }
+
     /** The slide that a restart would begin from, or Long.MAX_VALUE. */
     long slide() {
         return file.slide();

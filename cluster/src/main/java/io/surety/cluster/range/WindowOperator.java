@@ -15,7 +15,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +26,7 @@ final class WindowOperator {
     private static final int MAX_WAITING_QUERIES = 8;
 
     private final Platform platform;
-    private final Feed ring;
-    private final LongSupplier ringEnd;
+    private final Ring ring;
     private final long seconds;
     private final LongPredicate mayHoldBytes;
     private final WindowCheckpoints checkpoints;
@@ -52,18 +50,17 @@ final class WindowOperator {
     WindowOperator(
             Platform platform,
             Loop loop,
-            Feed ring,
-            LongSupplier ringEnd,
+            Ring ring,
+            String checkpointPath,
             long floor,
             long seconds,
             boolean ranks,
             LongPredicate mayHoldBytes) {
         this.platform = platform;
         this.ring = ring;
-        this.ringEnd = ringEnd;
         this.seconds = seconds;
         this.mayHoldBytes = mayHoldBytes;
-        this.checkpoints = new WindowCheckpoints(platform, loop, ring.sideFile((ranks ? "tree-" : "total-") + seconds));
+        this.checkpoints = new WindowCheckpoints(platform, loop, checkpointPath);
         this.window = checkpoints.open(floor, origin -> new RangeWindow(ring.log(), origin, seconds, ranks));
         this.overlays = new Overlays(ring, window, platform.random());
         this.slices = new Slices(loop, this::work);
@@ -81,25 +78,29 @@ final class WindowOperator {
     }
 
     CompletableFuture<RangeWindow.Totals> totals(long after) {
+        requireWhole(after + 1);
         target = after;
         wake();
         return waiters.await(Feed.WAIT_MS, "the counts of " + ring.id(), () -> {
             if (stopped || target != after) {
                 throw SuretyException.unavailable("the window has moved on");
             }
-            return arrived && lastArrival == after && ringEnd.getAsLong() > after
-                    ? window.totals(ringEnd.getAsLong())
+            return arrived && lastArrival == after && ring.end().getAsLong() > after
+                    ? window.totals(ring.end().getAsLong())
                     : null;
         });
     }
 
     /** Waits for the window to come to rest. */
     CompletableFuture<RangeCalls.Overlay> overlay(long slide, OpenCounts open) {
+        requireWhole(slide);
         return waiters.await(Feed.WAIT_MS, "the window of " + ring.id(), () -> {
             if (stopped) {
                 throw SuretyException.unavailable("the window is no longer on this node");
             }
-            return arrived && queries.isEmpty() ? overlays.build(slide, seconds, ringEnd.getAsLong(), open) : null;
+            return arrived && queries.isEmpty()
+                    ? overlays.build(slide, seconds, ring.end().getAsLong(), open)
+                    : null;
         });
     }
 
@@ -115,6 +116,7 @@ final class WindowOperator {
         if (!window.keepsRanks() || queries.size() >= MAX_WAITING_QUERIES) {
             throw SuretyException.unavailable("this owner cannot answer ranks just now");
         }
+        requireWhole(wanted.getFirst().slide());
         Query query = new Query(wanted, new ArrayList<>(), new CompletableFuture<>());
         queries.add(query);
         target = Math.max(target, wanted.getLast().slide());
@@ -140,6 +142,13 @@ final class WindowOperator {
         waiters.wake();
     }
 
+    /** A root that lags may ask for a slide long decided, whose first readings this owner never counted. */
+    private void requireWhole(long slide) {
+        if (Math.max(ring.start(), slide - seconds) < checkpoints.origin()) {
+            throw SuretyException.unavailable(ring.id() + " no longer holds the window of slide " + slide);
+        }
+    }
+
     private boolean work() {
         if (stopped || !fitsHeap()) {
             return false;
@@ -150,7 +159,7 @@ final class WindowOperator {
                 answer(query);
                 return true;
             }
-            if (!seek(Math.min(target, ringEnd.getAsLong()))) {
+            if (!seek(Math.min(target, ring.end().getAsLong()))) {
                 return true;
             }
         } catch (MissingSlidesException hole) {
