@@ -2,6 +2,7 @@ package io.surety.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -10,16 +11,27 @@ import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * A cluster's HTTP calls, with JSON replies as text. A call whose outcome is unknown is repeated on the next node, since
- * an election makes any of them say "send it again". Calls fail with {@link SuretyException}. Thread-safe.
+ * an election makes any of them say "send it again". All copies of a change carry one ticket, so that none which arrives
+ * late can act again, or on a later stream or task of the same name. Calls fail with {@link SuretyException}. Thread-safe.
  */
 public final class ClusterApi {
     private static final String STATUS = "/v1/status";
+    private static final Pattern TAKES_A_TICKET =
+            Pattern.compile("/v1/(apply|(tasks|streams)/[^/]+|streams/[^/]+/clock|nodes/[^/]+/drain)(\\?.*)?");
+    private static final Pattern TICKET = Pattern.compile("\"ticket\":\"([^\"]+)\"");
     private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(10);
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration VIEW_TIMEOUT = Duration.ofSeconds(5);
@@ -88,7 +100,7 @@ public final class ClusterApi {
 
     /** Starts to move everything off a node, or with false, cancels that. */
     public void drainNode(String id, boolean drain) throws InterruptedException {
-        call(
+        change(
                 "/v1/nodes/" + URLEncoder.encode(id, UTF_8) + "/drain",
                 HttpRequest.newBuilder().method(drain ? "POST" : "DELETE", HttpRequest.BodyPublishers.noBody()));
     }
@@ -102,8 +114,7 @@ public final class ClusterApi {
     public String view() throws InterruptedException {
         for (int index = 0; ; index++) {
             try {
-                HttpResponse<String> reply =
-                        send(nodes.get(index), STATUS, HttpRequest.newBuilder().timeout(VIEW_TIMEOUT));
+                HttpResponse<String> reply = send(nodes.get(index), STATUS, HttpRequest.newBuilder(), VIEW_TIMEOUT);
                 return reply.body().contains("\"serving\":") ? reply.body() : accepted(reply);
             } catch (SuretyException e) {
                 if (index + 1 == nodes.size()) {
@@ -125,7 +136,7 @@ public final class ClusterApi {
     }
 
     public String post(String path, String mediaType, String body) throws InterruptedException {
-        return call(
+        return change(
                 path,
                 HttpRequest.newBuilder()
                         .header("Content-Type", mediaType)
@@ -133,7 +144,35 @@ public final class ClusterApi {
     }
 
     public void delete(String path) throws InterruptedException {
-        call(path, HttpRequest.newBuilder().DELETE());
+        change(path, HttpRequest.newBuilder().DELETE());
+    }
+
+    private String change(String path, HttpRequest.Builder request) throws InterruptedException {
+        if (!TAKES_A_TICKET.matcher(path).matches()) {
+            return call(path, request);
+        }
+        long deadlineNs = System.nanoTime() + patience.toNanos();
+        for (int attempt = 0; ; attempt++) {
+            try {
+                return call(path, request.setHeader("Surety-Ticket", ticket()));
+            } catch (SuretyException e) {
+                if (e.code() != ErrorCode.STALE_TICKET) {
+                    throw e;
+                }
+                if (attempt > 0 && System.nanoTime() - deadlineNs >= 0) {
+                    throw SuretyException.unavailable(e.detail());
+                }
+            }
+        }
+    }
+
+    private String ticket() throws InterruptedException {
+        String reply = call("/v1/tickets", HttpRequest.newBuilder().POST(HttpRequest.BodyPublishers.noBody()));
+        Matcher ticket = TICKET.matcher(reply);
+        if (!ticket.find()) {
+            throw HttpFailures.ofReply(reply);
+        }
+        return ticket.group(1);
     }
 
     private String call(String path, HttpRequest.Builder request) throws InterruptedException {
@@ -142,7 +181,7 @@ public final class ClusterApi {
         for (int attempt = 0; ; attempt++) {
             try {
                 URI node = nodes.get(Math.floorMod(first + attempt, nodes.size()));
-                return accepted(send(node, path, request.timeout(REPLY_TIMEOUT)));
+                return accepted(send(node, path, request, REPLY_TIMEOUT));
             } catch (SuretyException e) {
                 if (!e.code().retryable() || (attempt + 1 >= nodes.size() && System.nanoTime() - deadlineNs >= 0)) {
                     throw e;
@@ -152,14 +191,24 @@ public final class ClusterApi {
         }
     }
 
-    private HttpResponse<String> send(URI node, String path, HttpRequest.Builder request) throws InterruptedException {
+    /** A request's own time-out would end at the reply's headers, and a node may go silent after those. */
+    private HttpResponse<String> send(URI node, String path, HttpRequest.Builder request, Duration timeout)
+            throws InterruptedException {
         if (credentials.tls().isPresent()) {
             request.setHeader("Authorization", "Bearer " + credentials.token());
         }
+        CompletableFuture<HttpResponse<String>> reply =
+                http.sendAsync(request.uri(node.resolve(path)).build(), HttpResponse.BodyHandlers.ofString());
         try {
-            return http.send(request.uri(node.resolve(path)).build(), HttpResponse.BodyHandlers.ofString());
-        } catch (IOException e) {
-            throw HttpFailures.unreachable(node, e);
+            return reply.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException _) {
+            throw HttpFailures.unreachable(
+                    node, new HttpTimeoutException("no whole reply in " + timeout.toSeconds() + " s"));
+        } catch (ExecutionException e) {
+            throw HttpFailures.unreachable(
+                    node, e.getCause() instanceof IOException io ? io : new IOException(e.getCause()));
+        } finally {
+            reply.cancel(true);
         }
     }
 

@@ -11,6 +11,7 @@ import io.surety.cluster.api.Refusals;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.api.StreamsView;
 import io.surety.cluster.api.Subscription;
+import io.surety.cluster.api.Ticket;
 import io.surety.cluster.gateway.ClientRequests;
 import io.surety.cluster.gateway.StatusReport;
 import io.surety.cluster.kept.KeptRequests;
@@ -66,8 +67,13 @@ public final class Node implements Gateway {
     }
 
     @Override
-    public CompletableFuture<Void> drainNode(String id, boolean drain) {
-        return done(serve(requests -> requests.drainNode(id, drain)));
+    public CompletableFuture<Ticket> ticket() {
+        return serve(ClientRequests::ticket);
+    }
+
+    @Override
+    public CompletableFuture<Void> drainNode(String id, boolean drain, Ticket ticket) {
+        return done(serve(requests -> requests.drainNode(id, drain, ticket)));
     }
 
     @Override
@@ -76,23 +82,23 @@ public final class Node implements Gateway {
     }
 
     @Override
-    public CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun) {
-        return serve(requests -> requests.apply(manifest, dryRun));
+    public CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun, Ticket ticket) {
+        return serve(requests -> requests.apply(manifest, dryRun, ticket));
     }
 
     @Override
-    public CompletableFuture<Void> deleteTask(String name) {
-        return done(serve(requests -> requests.deleteTask(name)));
+    public CompletableFuture<Void> deleteTask(String name, Ticket ticket) {
+        return done(serve(requests -> requests.deleteTask(name, ticket)));
     }
 
     @Override
-    public CompletableFuture<Void> deleteStream(String name) {
-        return done(serve(requests -> requests.deleteStream(name)));
+    public CompletableFuture<Void> deleteStream(String name, Ticket ticket) {
+        return done(serve(requests -> requests.deleteStream(name, ticket)));
     }
 
     @Override
-    public CompletableFuture<Void> advanceClock(String stream, long nowMs) {
-        return done(serve(requests -> requests.advanceClock(stream, nowMs)));
+    public CompletableFuture<Void> advanceClock(String stream, long nowMs, Ticket ticket) {
+        return done(serve(requests -> requests.advanceClock(stream, nowMs, ticket)));
     }
 
     @Override

@@ -13,6 +13,8 @@ public enum ErrorCode {
     METHOD_NOT_ALLOWED(405),
     CONFLICT(409),
     GONE(410),
+    /** Another change overtook a manifest. No copy with that ticket was, or will be, applied. */
+    STALE_TICKET(412),
     TOO_LARGE(413),
     UNSUPPORTED_MEDIA_TYPE(415),
     /** A task's query failed on its data, as an overflow or a division by zero does. */

@@ -14,6 +14,7 @@ import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.api.ResultsGoneException;
 import io.surety.cluster.api.StreamsView;
 import io.surety.cluster.api.Subscription;
+import io.surety.cluster.api.Ticket;
 import io.surety.platform.HeapBudget;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
@@ -34,7 +35,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** A node with one stream and one task. Nodes that share a map of saved readings act as a cluster. */
@@ -64,6 +67,7 @@ final class FakeGateway implements Gateway {
     final CompletableFuture<Void> subscriptionClosed = new CompletableFuture<>();
     volatile Supplier<CompletableFuture<Void>> beforeIngest = () -> completedFuture(null);
     volatile Supplier<CompletableFuture<Void>> beforeRoute = () -> completedFuture(null);
+    volatile Function<Ticket, CompletableFuture<Void>> beforeChange = _ -> completedFuture(null);
     volatile boolean wallClock = true;
     volatile long pausedMs;
     volatile List<String> nodes = List.of("127.0.0.1:0");
@@ -231,8 +235,8 @@ final class FakeGateway implements Gateway {
     }
 
     @Override
-    public CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun) {
-        return note("apply " + dryRun)
+    public CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun, Ticket ticket) {
+        return note("apply " + dryRun, ticket)
                 .thenApply(_ -> new Applied(
                         manifest.streams().stream()
                                 .map(stream -> new Applied.Change(stream.name(), "created", null))
@@ -253,23 +257,32 @@ final class FakeGateway implements Gateway {
     }
 
     @Override
-    public CompletableFuture<Void> drainNode(String id, boolean drain) {
-        return note((drain ? "drain " : "keep ") + id);
+    public CompletableFuture<Ticket> ticket() {
+        return completedFuture(new Ticket(ThreadLocalRandom.current().nextLong(), 1));
     }
 
     @Override
-    public CompletableFuture<Void> deleteTask(String name) {
-        return note("delete task " + name);
+    public CompletableFuture<Void> drainNode(String id, boolean drain, Ticket ticket) {
+        return note((drain ? "drain " : "keep ") + id, ticket);
     }
 
     @Override
-    public CompletableFuture<Void> deleteStream(String name) {
-        return note("delete stream " + name);
+    public CompletableFuture<Void> deleteTask(String name, Ticket ticket) {
+        return note("delete task " + name, ticket);
     }
 
     @Override
-    public CompletableFuture<Void> advanceClock(String stream, long nowMs) {
-        return note("clock " + stream + " " + nowMs);
+    public CompletableFuture<Void> deleteStream(String name, Ticket ticket) {
+        return note("delete stream " + name, ticket);
+    }
+
+    @Override
+    public CompletableFuture<Void> advanceClock(String stream, long nowMs, Ticket ticket) {
+        return note("clock " + stream + " " + nowMs, ticket);
+    }
+
+    private CompletableFuture<Void> note(String call, Ticket ticket) {
+        return beforeChange.apply(ticket).thenCompose(_ -> note(call));
     }
 
     private CompletableFuture<Void> note(String call) {

@@ -7,6 +7,7 @@ import io.surety.cluster.api.Applied;
 import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.api.Subscription;
+import io.surety.cluster.api.Ticket;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
@@ -75,9 +76,10 @@ class CatalogChangeTest {
         StreamRoute old = create(0, "wall");
         int controller = controller();
         List<Integer> minority = List.of(controller, (controller + 1) % 3);
+        Ticket ticket = ticket();
         cut(minority, allBut(minority));
 
-        assertUnavailable(gateway(controller).deleteStream("readings"));
+        assertUnavailable(gateway(controller).deleteStream("readings", ticket));
         assertThat(savedOf(send(4, old, 40))).isPositive();
 
         simulation.network().healAll();
@@ -175,8 +177,9 @@ class CatalogChangeTest {
         long first = simulation.nowMs() / 1000;
         int controller = controller();
         List<Integer> minority = List.of(controller, (controller + 1) % 3);
+        Ticket ticket = ticket();
         cut(minority, allBut(minority));
-        var _ = gateway(controller).apply(compile(STREAM.formatted("max_rate: 20")), false);
+        var _ = gateway(controller).apply(compile(STREAM.formatted("max_rate: 20")), false, ticket);
         for (int second = 0; second < 20; second++) {
             var _ = send(4, route, 400);
             simulation.runFor(1_000);
@@ -278,7 +281,7 @@ class CatalogChangeTest {
         apply(0, STREAM.formatted("max_rate: 5000"));
 
         Applied applied = withFirstReplyLost(
-                gateway(4).apply(compile(STREAM.formatted("max_rate: 20") + TASK.formatted(EXACT)), false));
+                gateway(4).apply(compile(STREAM.formatted("max_rate: 20") + TASK.formatted(EXACT)), false, ticket()));
 
         assertThat(applied.streams().getFirst().action()).isEqualTo("updated");
         assertThat(applied.streams().getFirst().fromSlide()).isNotNull();
@@ -292,8 +295,7 @@ class CatalogChangeTest {
     void aDeletionWhoseFirstReplyIsLostSucceeds() {
         start(5);
         apply(0, STREAM.formatted(""));
-        simulation.await(gateway(4).manifest());
-        CompletableFuture<Void> deleted = gateway(4).deleteStream("readings");
+        CompletableFuture<Void> deleted = gateway(4).deleteStream("readings", ticket());
         boolean[] asked = {false};
         simulation
                 .network()
@@ -323,8 +325,8 @@ class CatalogChangeTest {
         start(5);
         apply(0, STREAM.formatted(""));
 
-        Runnable deliver =
-                refuseWithFirstCopyHeldUp("apply", gateway(4).apply(compile(STREAM.formatted("clock: manual")), false));
+        Runnable deliver = refuseWithFirstCopyHeldUp(
+                "apply", gateway(4).apply(compile(STREAM.formatted("clock: manual")), false, ticket()));
         simulation.await(gateway(4).deleteStream("readings"));
         deliver.run();
 
@@ -358,6 +360,10 @@ class CatalogChangeTest {
 
     private Gateway gateway(int node) {
         return cluster.gateway(node);
+    }
+
+    private Ticket ticket() {
+        return simulation.await(gateway(4).ticket());
     }
 
     private int controller() {

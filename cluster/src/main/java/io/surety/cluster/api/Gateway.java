@@ -20,19 +20,44 @@ public interface Gateway {
     /** Declares that a node will never return, so that the others stop waiting for it and rebuild its copies. */
     CompletableFuture<Void> removeNode(String id);
 
+    /** For one of the changes below. Those that are given none take their own. */
+    CompletableFuture<Ticket> ticket();
+
     /** Starts moving everything off a node, or with false calls that off. The status shows when it is drained. */
-    CompletableFuture<Void> drainNode(String id, boolean drain);
+    CompletableFuture<Void> drainNode(String id, boolean drain, Ticket ticket);
+
+    default CompletableFuture<Void> drainNode(String id, boolean drain) {
+        return ticket().thenCompose(ticket -> drainNode(id, drain, ticket));
+    }
 
     CompletableFuture<Manifest> manifest();
 
-    CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun);
+    /** The ticket must have been taken before the {@link #manifest} that this one was compiled against was read. */
+    CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun, Ticket ticket);
 
-    CompletableFuture<Void> deleteTask(String name);
+    /** Only for a manifest that holds whatever else is applied meanwhile. */
+    default CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun) {
+        return Ticket.renewing(this::ticket, ticket -> apply(manifest, dryRun, ticket));
+    }
 
-    CompletableFuture<Void> deleteStream(String name);
+    CompletableFuture<Void> deleteTask(String name, Ticket ticket);
+
+    default CompletableFuture<Void> deleteTask(String name) {
+        return ticket().thenCompose(ticket -> deleteTask(name, ticket));
+    }
+
+    CompletableFuture<Void> deleteStream(String name, Ticket ticket);
+
+    default CompletableFuture<Void> deleteStream(String name) {
+        return ticket().thenCompose(ticket -> deleteStream(name, ticket));
+    }
 
     /** Starts or advances a manual clock. Completes once every partition would judge by it. */
-    CompletableFuture<Void> advanceClock(String stream, long nowMs);
+    CompletableFuture<Void> advanceClock(String stream, long nowMs, Ticket ticket);
+
+    default CompletableFuture<Void> advanceClock(String stream, long nowMs) {
+        return ticket().thenCompose(ticket -> advanceClock(stream, nowMs, ticket));
+    }
 
     /** Costs next to nothing, and is always answered. */
     StreamsView streams();

@@ -24,24 +24,6 @@ public final class CatalogEdits {
 
     private CatalogEdits() {}
 
-    /** Applies a request's manifest, or if it has been applied already, says again what that did. */
-    public static Applied applyOnce(Draft draft, Manifest manifest, Request request) {
-        Applied changes = request.once(draft, () -> {
-            Applied applied = apply(draft, manifest);
-            return new Applied(changed(applied.streams()), changed(applied.tasks()));
-        });
-        return new Applied(
-                recall(manifest.streams().stream().map(StreamDefinition::name), changes.streams()),
-                recall(manifest.tasks().stream().map(TaskDefinition::name), changes.tasks()));
-    }
-
-    public static void deleteStreamOnce(Draft draft, long streamId, Request request) {
-        request.once(draft, () -> {
-            deleteStream(draft, streamId);
-            return Request.NO_CHANGES;
-        });
-    }
-
     /** Whether a manifest would give some stream or task another definition. */
     public static boolean redefines(ClusterMap map, Manifest manifest) {
         return manifest.streams().stream()
@@ -79,9 +61,7 @@ public final class CatalogEdits {
         });
     }
 
-    public static void advanceClock(Draft draft, long streamId, long nowMs) {
-        StreamEntry stream = draft.map().stream(streamId)
-                .orElseThrow(() -> new SuretyException(ErrorCode.NOT_FOUND, "the stream was deleted"));
+    static void advanceClock(Draft draft, StreamEntry stream, long nowMs) {
         if (stream.definition().wallClock()) {
             throw conflict("stream " + stream.name() + " follows the wall clock");
         }
@@ -89,54 +69,36 @@ public final class CatalogEdits {
         if (nowMs < shownMs) {
             throw conflict("the clock of " + stream.name() + " shows " + Seconds.of(shownMs) + ", and never goes back");
         }
-        draft.setClock(streamId, nowMs);
+        draft.setClock(stream.id(), nowMs);
         if (stream.start() == null) {
             Starts.startStream(draft, stream);
         }
     }
 
-    public static void deleteTask(Draft draft, long taskId) {
-        draft.map().task(taskId).ifPresent(task -> {
-            StreamEntry stream = draft.map().stream(task.streamId()).orElseThrow();
-            draft.removeTask(taskId);
-            ClusterMap without = draft.map();
-            List<CountsEntry> stillUsed = stream.counts().stream()
-                    .filter(counts ->
-                            !without.windowsOf(stream.id(), counts.measure()).isEmpty())
-                    .toList();
-            draft.put(stream.withLayout(stream.partitions(), stillUsed));
-            draft.record("deleted task " + task.name(), "requested");
-        });
-    }
-
-    private static void deleteStream(Draft draft, long streamId) {
-        draft.map().stream(streamId).ifPresent(stream -> {
-            List<String> readers =
-                    draft.map().tasksOf(streamId).stream().map(TaskEntry::name).toList();
-            if (!readers.isEmpty()) {
-                throw conflict("stream " + stream.name() + " is read by " + String.join(", ", readers)
-                        + "; delete those first");
-            }
-            draft.removeStream(streamId);
-            draft.record("deleted stream " + stream.name(), "requested");
-        });
-    }
-
-    private static List<Applied.Change> changed(List<Applied.Change> all) {
-        return all.stream()
-                .filter(change -> !change.equals(unchanged(change.name())))
+    static void deleteTask(Draft draft, TaskEntry task) {
+        StreamEntry stream = draft.map().stream(task.streamId()).orElseThrow();
+        draft.removeTask(task.id());
+        ClusterMap without = draft.map();
+        List<CountsEntry> stillUsed = stream.counts().stream()
+                .filter(counts ->
+                        !without.windowsOf(stream.id(), counts.measure()).isEmpty())
                 .toList();
+        draft.put(stream.withLayout(stream.partitions(), stillUsed));
+        draft.record("deleted task " + task.name(), "requested");
     }
 
-    private static List<Applied.Change> recall(Stream<String> names, List<Applied.Change> changed) {
-        return names.map(name -> changed.stream()
-                        .filter(change -> change.name().equals(name))
-                        .findFirst()
-                        .orElse(unchanged(name)))
-                .toList();
+    static void deleteStream(Draft draft, StreamEntry stream) {
+        List<String> readers =
+                draft.map().tasksOf(stream.id()).stream().map(TaskEntry::name).toList();
+        if (!readers.isEmpty()) {
+            throw conflict(
+                    "stream " + stream.name() + " is read by " + String.join(", ", readers) + "; delete those first");
+        }
+        draft.removeStream(stream.id());
+        draft.record("deleted stream " + stream.name(), "requested");
     }
 
-    private static Applied.Change unchanged(String name) {
+    static Applied.Change unchanged(String name) {
         return new Applied.Change(name, "unchanged", null);
     }
 

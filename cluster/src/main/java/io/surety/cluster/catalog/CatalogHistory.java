@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param forgottenThrough the version of the newest receipt that was dropped
  */
 public record CatalogHistory(long version, int membersKnownToAll, List<Receipt> receipts, long forgottenThrough) {
-    private static final int MAX_RECEIPTS = 64;
+    private static final int MAX_RECEIPTS = 256;
     private static final int MAX_CHANGES = 1_024;
 
     /** What a request did, without the streams and tasks that it left as they were. */
@@ -44,10 +44,28 @@ public record CatalogHistory(long version, int membersKnownToAll, List<Receipt> 
         Optional<Receipt> found = receipts.stream()
                 .filter(receipt -> receipt.requestId == requestId)
                 .findFirst();
-        if (found.isEmpty() && madeAfter < forgottenThrough) {
-            throw SuretyException.unavailable("too many other changes were made while this one was on its way");
+        if (found.isEmpty()) {
+            requireAllAfter(madeAfter);
         }
         return found;
+    }
+
+    /** Every change that users have made to streams and tasks since a version. */
+    Applied changesAfter(long since) {
+        requireAllAfter(since);
+        List<Applied> later = receipts.stream()
+                .filter(receipt -> receipt.version > since)
+                .map(Receipt::changes)
+                .toList();
+        return new Applied(
+                later.stream().flatMap(changes -> changes.streams().stream()).toList(),
+                later.stream().flatMap(changes -> changes.tasks().stream()).toList());
+    }
+
+    private void requireAllAfter(long since) {
+        if (since < forgottenThrough) {
+            throw SuretyException.unavailable("too many other changes were made while this one was on its way");
+        }
     }
 
     CatalogHistory with(Receipt newest) {

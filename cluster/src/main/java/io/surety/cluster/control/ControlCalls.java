@@ -20,17 +20,18 @@ public final class ControlCalls {
     /** A manifest to apply, or only to try. */
     public record Apply(Manifest manifest, boolean dryRun, Request request) {}
 
-    /** Unlike a task's deletion, this one can be refused, and must then not succeed later. */
-    public record DeleteStream(long streamId, Request request) {}
+    /** A stream or task to delete. */
+    public record Delete(String name, Request request) {}
 
     /** What a manifest did, and the version that holds it. */
     public record Outcome(Applied applied, long version) {}
 
     /** A manual clock's new time. */
-    public record SetClock(long streamId, long nowMs) {}
+    public record SetClock(String stream, long nowMs, Request request) {}
 
     /** Whether a node is to give up all that it holds. */
-    public record Drain(String node, boolean drain) {}
+    public record Drain(String node, boolean drain, Request request) {}
+
     /** The last measurement of one value range. */
     public record RangeLoad(long countsId, int range, ClusterStatus.RangeLoad load) {}
 
@@ -53,9 +54,8 @@ public final class ControlCalls {
     public static final Method<Boolean, Long> PLACE_KEPT = edit("place-kept", Codec.BOOLEAN);
     public static final Method<String, Long> REMOVE_NODE = edit("remove-node", Codec.STRING);
     public static final Method<Drain, Long> DRAIN = edit("drain", Codec.json(Drain.class));
-    public static final Method<Long, Long> DELETE_TASK = edit("delete-task", Codec.LONG);
-    public static final Method<DeleteStream, Long> DELETE_STREAM =
-            edit("delete-stream", Codec.json(DeleteStream.class));
+    public static final Method<Delete, Long> DELETE_TASK = edit("delete-task", Codec.json(Delete.class));
+    public static final Method<Delete, Long> DELETE_STREAM = edit("delete-stream", Codec.json(Delete.class));
     public static final Method<Fenced, Long> FENCED = edit("fenced", Codec.json(Fenced.class));
     public static final Method<SetClock, Long> SET_CLOCK = edit("set-clock", Codec.json(SetClock.class));
 

@@ -1,12 +1,11 @@
 package io.surety.cluster.control;
 
 import io.surety.cluster.api.ClusterStatus;
-import io.surety.cluster.catalog.CatalogEdits;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.Draft;
 import io.surety.cluster.catalog.KeptEntry;
-import io.surety.cluster.catalog.NodeEdits;
 import io.surety.cluster.catalog.Partitioning;
+import io.surety.cluster.catalog.UserEdits;
 import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.FeedStore;
@@ -151,12 +150,22 @@ public final class ControlReplica {
         office.serve(ControlCalls.REMOVE_NODE, node -> controller().removeNode(node));
         office.serve(
                 ControlCalls.DRAIN,
-                request -> controller().edit(draft -> NodeEdits.drain(draft, request.node(), request.drain())));
-        office.serve(ControlCalls.DELETE_TASK, id -> controller().edit(draft -> CatalogEdits.deleteTask(draft, id)));
-        office.serve(ControlCalls.DELETE_STREAM, order -> controller().deleteStream(order));
+                order -> controller()
+                        .once(
+                                order.request(),
+                                draft -> UserEdits.drain(draft, order.node(), order.drain(), order.request())));
+        office.serve(
+                ControlCalls.DELETE_TASK,
+                order -> controller()
+                        .once(order.request(), draft -> UserEdits.deleteTask(draft, order.name(), order.request())));
+        office.serve(
+                ControlCalls.DELETE_STREAM,
+                order -> controller()
+                        .once(order.request(), draft -> UserEdits.deleteStream(draft, order.name(), order.request())));
         office.serve(
                 ControlCalls.SET_CLOCK,
-                clock -> controller().edit(draft -> CatalogEdits.advanceClock(draft, clock.streamId(), clock.nowMs())));
+                order -> controller()
+                        .edit(draft -> UserEdits.advanceClock(draft, order.stream(), order.nowMs(), order.request())));
         office.serve(
                 ControlCalls.FENCED,
                 fenced -> controller()

@@ -8,6 +8,7 @@ import io.surety.cluster.catalog.Draft;
 import io.surety.cluster.catalog.NodeEdits;
 import io.surety.cluster.catalog.Placement;
 import io.surety.cluster.catalog.Request;
+import io.surety.cluster.catalog.UserEdits;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.ClusterClock;
 import io.surety.cluster.net.Links;
@@ -15,6 +16,7 @@ import io.surety.cluster.planning.Loads;
 import io.surety.cluster.planning.Shortfall;
 import io.surety.cluster.planning.Steward;
 import io.surety.platform.Loop;
+import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import java.util.ArrayList;
 import java.util.List;
@@ -124,24 +126,24 @@ final class Controller {
                     replica.state().version()));
         }
         List<Applied> applied = new ArrayList<>();
-        return once(order.request(), draft -> {
+        return commitOrRefuse(order.request(), draft -> {
                     if (CatalogEdits.redefines(draft.map(), order.manifest())) {
                         redefinedAt = draft.version();
                     }
-                    return () -> applied.add(CatalogEdits.applyOnce(draft, order.manifest(), order.request()));
+                    return () -> applied.add(UserEdits.apply(draft, order.manifest(), order.request()));
                 })
                 .thenApply(version -> new ControlCalls.Outcome(applied.getFirst(), version));
     }
 
-    CompletableFuture<Long> deleteStream(ControlCalls.DeleteStream order) {
-        return once(
-                order.request(),
-                Edits.Change.of(draft -> CatalogEdits.deleteStreamOnce(draft, order.streamId(), order.request())));
+    /** Commits a change that leaves a receipt. */
+    CompletableFuture<Long> once(Request request, Consumer<Draft> change) {
+        return commitOrRefuse(request, Edits.Change.of(change));
     }
 
-    private CompletableFuture<Long> once(Request request, Edits.Change change) {
+    private CompletableFuture<Long> commitOrRefuse(Request request, Edits.Change change) {
         return Async.recover(loop, edits.add(this::draft, change), refusal -> {
-            if (refusal.code().retryable()) {
+            // A stale ticket stays stale, and needs no receipt to say so.
+            if (refusal.code().retryable() || refusal.code() == ErrorCode.STALE_TICKET) {
                 throw refusal;
             }
             return Async.map(loop, edit(draft -> request.keepRefusal(draft, refusal)), _ -> {

@@ -6,6 +6,7 @@ import io.surety.cluster.api.RecordReport;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.api.StreamsView;
 import io.surety.cluster.api.Subscription;
+import io.surety.cluster.api.Ticket;
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.PartitionEntry;
@@ -75,8 +76,15 @@ public final class ClientRequests {
                 encoded -> History.CODEC.decode(encoded).report(firstMs, lastMs));
     }
 
-    public CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun) {
-        ControlCalls.Apply request = new ControlCalls.Apply(manifest, dryRun, newRequest());
+    public CompletableFuture<Ticket> ticket() {
+        return Async.map(
+                loop,
+                control.refresh(),
+                state -> new Ticket(links.platform().random().nextLong(), state.version()));
+    }
+
+    public CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun, Ticket ticket) {
+        ControlCalls.Apply request = new ControlCalls.Apply(manifest, dryRun, new Request(ticket));
         return Async.then(
                 loop,
                 control.ask(ControlCalls.APPLY, request, ControlView.PATIENCE_MS),
@@ -92,37 +100,37 @@ public final class ClientRequests {
                         }));
     }
 
-    public CompletableFuture<ControlState> drainNode(String id, boolean drain) {
+    public CompletableFuture<ControlState> drainNode(String id, boolean drain, Ticket ticket) {
         return Async.then(
                 loop,
-                control.ask(ControlCalls.DRAIN, new ControlCalls.Drain(id, drain), ControlView.PATIENCE_MS),
+                control.ask(
+                        ControlCalls.DRAIN,
+                        new ControlCalls.Drain(id, drain, new Request(ticket)),
+                        ControlView.PATIENCE_MS),
                 announcer::announce);
     }
 
-    public CompletableFuture<ControlState> deleteTask(String name) {
-        return delete(
-                "task " + name, ControlCalls.DELETE_TASK, map -> map.task(name).map(TaskEntry::id));
+    public CompletableFuture<ControlState> deleteTask(String name, Ticket ticket) {
+        return delete(ControlCalls.DELETE_TASK, name, ticket);
     }
 
-    public CompletableFuture<ControlState> deleteStream(String name) {
-        return delete(
-                "stream " + name,
-                ControlCalls.DELETE_STREAM,
-                map -> map.stream(name).map(stream -> new ControlCalls.DeleteStream(stream.id(), newRequest())));
+    public CompletableFuture<ControlState> deleteStream(String name, Ticket ticket) {
+        return delete(ControlCalls.DELETE_STREAM, name, ticket);
     }
 
-    public CompletableFuture<Long> advanceClock(String name, long nowMs) {
+    public CompletableFuture<Long> advanceClock(String name, long nowMs, Ticket ticket) {
         if (nowMs < EARLIEST_CLOCK_MS || nowMs > LATEST_CLOCK_MS) {
             throw new SuretyException(
                     ErrorCode.BAD_REQUEST, "now must be in epoch seconds, between the years 0 and 9999");
         }
         return Async.then(
                 loop,
-                findStream(name),
-                stream -> Async.then(
-                        loop,
-                        control.edit(ControlCalls.SET_CLOCK, new ControlCalls.SetClock(stream.id(), nowMs)),
-                        state -> partitions.sync(state, stream.id())));
+                control.edit(ControlCalls.SET_CLOCK, new ControlCalls.SetClock(name, nowMs, new Request(ticket))),
+                state -> partitions.sync(
+                        state,
+                        state.map().stream(name)
+                                .orElseThrow(() -> notFound("stream " + name))
+                                .id()));
     }
 
     /** Safe on any loop. */
@@ -207,22 +215,23 @@ public final class ClientRequests {
                 : change.adoptedAt(entry.apply(later).orElse(stream).adoptedSlide(intended)));
     }
 
-    private Request newRequest() {
-        return new Request(links.platform().random().nextLong(), control.state().version());
-    }
-
-    /** An earlier try, which got no answer, may have deleted it. So "not found" too must hold at every node. */
-    private <Q> CompletableFuture<ControlState> delete(
-            String what, Method<Q, Long> method, Function<ClusterMap, Optional<Q>> find) {
-        return Async.then(
-                loop,
-                control.refresh(),
-                state -> find.apply(state.map())
-                        .map(order -> Async.then(
-                                loop, control.ask(method, order, ControlView.PATIENCE_MS), announcer::announce))
-                        .orElseGet(() -> Async.map(loop, announcer.announce(state.version()), _ -> {
-                            throw notFound(what);
-                        })));
+    /** An earlier call, which got no answer, may have deleted it. So "not found" too must hold at every node. */
+    private CompletableFuture<ControlState> delete(
+            Method<ControlCalls.Delete, Long> method, String name, Ticket ticket) {
+        ControlCalls.Delete order = new ControlCalls.Delete(name, new Request(ticket));
+        CompletableFuture<ControlState> deleted =
+                Async.then(loop, control.ask(method, order, ControlView.PATIENCE_MS), announcer::announce);
+        return Async.recover(loop, deleted, refusal -> {
+            if (refusal.code() != ErrorCode.NOT_FOUND) {
+                throw refusal;
+            }
+            return Async.then(
+                    loop,
+                    control.refresh(),
+                    state -> Async.map(loop, announcer.announce(state.version()), _ -> {
+                        throw refusal;
+                    }));
+        });
     }
 
     /** A node that was away may still know a task that has been deleted, or an earlier one of the same name. */

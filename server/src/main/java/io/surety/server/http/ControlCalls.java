@@ -2,6 +2,7 @@ package io.surety.server.http;
 
 import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.NodeAddress;
+import io.surety.cluster.api.Ticket;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
@@ -14,6 +15,7 @@ import java.math.RoundingMode;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
@@ -50,12 +52,20 @@ record ControlCalls(Gateway gateway) {
         }
         long timeMs = seconds.setScale(3, RoundingMode.FLOOR).unscaledValue().longValueExact();
         return body.has("close")
-                ? gateway.manifest().thenCompose(manifest -> closeWindows(manifest, request.name(), timeMs))
-                : answer(gateway.advanceClock(request.name(), timeMs), Map.of("now", seconds));
+                ? new Tickets(gateway)
+                        .use(
+                                request,
+                                ticket -> gateway.manifest()
+                                        .thenCompose(
+                                                manifest -> closeWindows(manifest, request.name(), timeMs, ticket)))
+                : change(
+                        request,
+                        ticket -> gateway.advanceClock(request.name(), timeMs, ticket),
+                        Map.of("now", seconds));
     }
 
     /** Moves the clock until each of the stream's tasks can make its first result that holds a time. */
-    private CompletableFuture<Reply> closeWindows(Manifest manifest, String name, long timeMs) {
+    private CompletableFuture<Reply> closeWindows(Manifest manifest, String name, long timeMs, Ticket ticket) {
         StreamDefinition stream = manifest.streams().stream()
                 .filter(each -> each.name().equals(name))
                 .findFirst()
@@ -66,7 +76,7 @@ record ControlCalls(Gateway gateway) {
                 .mapToLong(task -> task.plan().resultAfter(slide - 1))
                 .max()
                 .orElse(slide);
-        return gateway.advanceClock(name, windowEnd * 1000 + stream.schema().latenessMs())
+        return gateway.advanceClock(name, windowEnd * 1000 + stream.schema().latenessMs(), ticket)
                 .handle((_, thrown) -> {
                     // A manual clock refuses only to go back, and then the windows are closed already.
                     if (thrown != null
@@ -104,15 +114,24 @@ record ControlCalls(Gateway gateway) {
     }
 
     CompletableFuture<Reply> drainNode(Request request, boolean drain) {
-        return answer(gateway.drainNode(request.name(), drain), Map.of(drain ? "draining" : "kept", request.name()));
+        return change(
+                request,
+                ticket -> gateway.drainNode(request.name(), drain, ticket),
+                Map.of(drain ? "draining" : "kept", request.name()));
     }
 
     CompletableFuture<Reply> deleteTask(Request request) {
-        return answer(gateway.deleteTask(request.name()), Map.of("deleted", request.name()));
+        return change(request, ticket -> gateway.deleteTask(request.name(), ticket), Map.of("deleted", request.name()));
     }
 
     CompletableFuture<Reply> deleteStream(Request request) {
-        return answer(gateway.deleteStream(request.name()), Map.of("deleted", request.name()));
+        return change(
+                request, ticket -> gateway.deleteStream(request.name(), ticket), Map.of("deleted", request.name()));
+    }
+
+    private CompletableFuture<Reply> change(
+            Request request, Function<Ticket, CompletableFuture<Void>> call, Object reply) {
+        return new Tickets(gateway).use(request, ticket -> answer(call.apply(ticket), reply));
     }
 
     private static CompletableFuture<Reply> answer(CompletableFuture<Void> done, Object reply) {

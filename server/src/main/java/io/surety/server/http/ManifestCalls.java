@@ -2,6 +2,7 @@ package io.surety.server.http;
 
 import io.surety.cluster.api.Applied;
 import io.surety.cluster.api.Gateway;
+import io.surety.cluster.api.Ticket;
 import io.surety.query.Json;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.TaskDefinition;
@@ -25,18 +26,19 @@ record ManifestCalls(Gateway gateway, Executor compiler) {
 
     CompletableFuture<Reply> apply(Request request) {
         boolean dryRun = request.parameters().flag("dry_run");
-        return gateway.manifest()
-                .thenComposeAsync(
-                        current -> {
-                            Manifest declared =
-                                    ManifestCompiler.compile(request.body().text(), current);
-                            return gateway.apply(declared, dryRun)
-                                    .thenApplyAsync(
-                                            applied ->
-                                                    Reply.ok(dryRun ? explained(applied, declared, current) : applied),
-                                            compiler);
-                        },
-                        compiler);
+        return CompletableFuture.supplyAsync(request.body()::text, compiler)
+                .thenCompose(text -> new Tickets(gateway)
+                        .use(
+                                request,
+                                ticket -> gateway.manifest()
+                                        .thenComposeAsync(current -> apply(text, current, dryRun, ticket), compiler)));
+    }
+
+    private CompletableFuture<Reply> apply(String text, Manifest current, boolean dryRun, Ticket ticket) {
+        Manifest declared = ManifestCompiler.compile(text, current);
+        return gateway.apply(declared, dryRun, ticket)
+                .thenApplyAsync(
+                        applied -> Reply.ok(dryRun ? explained(applied, declared, current) : applied), compiler);
     }
 
     private static ObjectNode explained(Applied applied, Manifest declared, Manifest current) {

@@ -14,6 +14,7 @@ import io.surety.cluster.api.Refusals;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.api.StreamsView;
 import io.surety.cluster.api.Subscription;
+import io.surety.cluster.api.Ticket;
 import io.surety.platform.HeapBudget;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.Verdict;
@@ -95,8 +96,13 @@ public final class MeteredGateway implements Gateway {
     }
 
     @Override
-    public CompletableFuture<Void> drainNode(String id, boolean drain) {
-        return node.drainNode(id, drain);
+    public CompletableFuture<Ticket> ticket() {
+        return node.ticket();
+    }
+
+    @Override
+    public CompletableFuture<Void> drainNode(String id, boolean drain, Ticket ticket) {
+        return node.drainNode(id, drain, ticket);
     }
 
     @Override
@@ -105,23 +111,23 @@ public final class MeteredGateway implements Gateway {
     }
 
     @Override
-    public CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun) {
-        return node.apply(manifest, dryRun);
+    public CompletableFuture<Applied> apply(Manifest manifest, boolean dryRun, Ticket ticket) {
+        return node.apply(manifest, dryRun, ticket);
     }
 
     @Override
-    public CompletableFuture<Void> deleteTask(String name) {
-        return node.deleteTask(name);
+    public CompletableFuture<Void> deleteTask(String name, Ticket ticket) {
+        return node.deleteTask(name, ticket);
     }
 
     @Override
-    public CompletableFuture<Void> deleteStream(String name) {
-        return node.deleteStream(name);
+    public CompletableFuture<Void> deleteStream(String name, Ticket ticket) {
+        return node.deleteStream(name, ticket);
     }
 
     @Override
-    public CompletableFuture<Void> advanceClock(String stream, long nowMs) {
-        return node.advanceClock(stream, nowMs);
+    public CompletableFuture<Void> advanceClock(String stream, long nowMs, Ticket ticket) {
+        return node.advanceClock(stream, nowMs, ticket);
     }
 
     @Override

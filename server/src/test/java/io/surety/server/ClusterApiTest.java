@@ -1,0 +1,108 @@
+package io.surety.server;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.client.ClusterApi;
+import io.surety.client.Credentials;
+import io.surety.cluster.api.Ticket;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class ClusterApiTest {
+    private static final String MANIFEST = "streams: {}";
+
+    private final FakeCluster cluster = new FakeCluster(1 << 20);
+    private final ClusterApi api = new ClusterApi(cluster.urls(), Credentials.NONE);
+    private final List<Ticket> tickets = new CopyOnWriteArrayList<>();
+
+    ClusterApiTest() throws IOException {}
+
+    @AfterEach
+    void stop() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void everyCopyOfAChangeCarriesTheSameTicket() throws InterruptedException {
+        refuseEveryOtherChange(ErrorCode.UNAVAILABLE);
+
+        api.deleteStream("readings");
+        api.deleteTask("total");
+        api.advanceClock("readings", 1_000);
+        api.drainNode("n4", true);
+        api.apply(MANIFEST, false);
+
+        assertThat(tickets).hasSize(10);
+        assertThat(tickets.stream().distinct()).hasSize(5);
+    }
+
+    @Test
+    void aManifestThatWasOvertakenIsSentWithANewTicket() throws InterruptedException {
+        refuseEveryOtherChange(ErrorCode.STALE_TICKET);
+
+        api.apply(MANIFEST, false);
+
+        assertThat(tickets).hasSize(2).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void theNodeRenewsTheTicketOfACallThatBroughtNone() throws IOException, InterruptedException {
+        refuseEveryOtherChange(ErrorCode.STALE_TICKET);
+        HttpRequest apply = HttpRequest.newBuilder(URI.create(cluster.urls().getFirst() + "/v1/apply"))
+                .POST(HttpRequest.BodyPublishers.ofString(MANIFEST))
+                .build();
+
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            assertThat(http.send(apply, HttpResponse.BodyHandlers.ofString()).statusCode())
+                    .isEqualTo(200);
+        }
+
+        assertThat(tickets).hasSize(2).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aNodeThatGoesSilentInMidReplyIsGivenUp() throws IOException, InterruptedException {
+        try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            Thread.startVirtualThread(() -> {
+                try (Socket socket = silent.accept()) {
+                    socket.getOutputStream()
+                            .write("HTTP/1.1 200 OK\r\nContent-Length: 100\r\n\r\n{".getBytes(StandardCharsets.UTF_8));
+                    socket.getInputStream().readAllBytes();
+                } catch (IOException _) {
+                    // The client has gone.
+                }
+            });
+
+            String view = api.at(List.of(
+                            "http://127.0.0.1:" + silent.getLocalPort(),
+                            cluster.urls().getFirst()))
+                    .view();
+
+            assertThat(view).contains("\"serving\":true");
+        }
+    }
+
+    private void refuseEveryOtherChange(ErrorCode code) {
+        cluster.gateways.forEach(gateway -> gateway.beforeChange = ticket -> {
+            tickets.add(ticket);
+            return tickets.size() % 2 == 1 ? failedFuture(new SuretyException(code, "not now")) : completedFuture(null);
+        });
+    }
+}
