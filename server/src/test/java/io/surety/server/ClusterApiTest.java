@@ -78,6 +78,24 @@ class ClusterApiTest {
     }
 
     @Test
+    void aTicketThatIsUsedForAnotherManifestMakesAnotherRequest() throws IOException, InterruptedException {
+        refuseEveryOtherChange(ErrorCode.UNAVAILABLE);
+
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            for (String manifest : List.of(MANIFEST, MANIFEST, "tasks: {}")) {
+                HttpRequest apply = HttpRequest.newBuilder(
+                                URI.create(cluster.urls().getFirst() + "/v1/apply"))
+                        .header("Surety-Ticket", "1.a")
+                        .POST(HttpRequest.BodyPublishers.ofString(manifest))
+                        .build();
+                http.send(apply, HttpResponse.BodyHandlers.discarding());
+            }
+        }
+
+        assertThat(tickets.get(1)).isEqualTo(tickets.get(0)).isNotEqualTo(tickets.get(2));
+    }
+
+    @Test
     void aNodeThatGoesSilentInMidReplyIsGivenUp() throws IOException, InterruptedException {
         try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             Thread.startVirtualThread(() -> {

@@ -30,6 +30,7 @@ record ManifestCalls(Gateway gateway, Executor compiler) {
                 .thenCompose(text -> new Tickets(gateway)
                         .use(
                                 request,
+                                text,
                                 ticket -> gateway.manifest()
                                         .thenComposeAsync(current -> apply(text, current, dryRun, ticket), compiler)));
     }

@@ -16,13 +16,18 @@ record Tickets(Gateway gateway) {
 
     /** Makes a change with the ticket that its request brought, or else with new ones. */
     CompletableFuture<Reply> use(Request request, Function<Ticket, CompletableFuture<Reply>> change) {
+        return use(request, "", change);
+    }
+
+    /** For a change that its body describes. */
+    CompletableFuture<Reply> use(Request request, String body, Function<Ticket, CompletableFuture<Reply>> change) {
         String header = request.head().headers().get(HEADER);
         if (header == null) {
             return Ticket.renewing(gateway::ticket, change);
         }
         Ticket brought = Ticket.parse(header);
         // A ticket that is used again for another call must not be answered with the first one's receipt.
-        String call = request.head().method() + " " + request.head().uri();
+        String call = request.head().method() + " " + request.head().uri() + " " + body;
         return change.apply(new Ticket(brought.id() + call.hashCode(), brought.madeAfter()));
     }
 }
