@@ -68,8 +68,10 @@ class SplitTest {
         cluster.addNode();
         cluster.addNode();
         apply(STREAM.formatted("wall", 4));
-        sendLive(route, 3);
-        assertThat(partitions("preparing")).isPositive();
+        for (int second = 0; partitions("preparing") == 0; second++) {
+            assertThat(second).as("seconds until the split begins").isLessThan(3);
+            sendLive(route, 1);
+        }
         long addedFirst =
                 apply(TASK.formatted("added", "1h")).tasks().getFirst().fromSlide();
         sendLive(route, 12);
