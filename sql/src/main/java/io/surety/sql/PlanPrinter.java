@@ -1,6 +1,7 @@
 package io.surety.sql;
 
 import io.surety.protocol.Column;
+import io.surety.protocol.ColumnType;
 import io.surety.protocol.StreamSchema;
 import io.surety.query.plan.Expression;
 import io.surety.query.plan.Gather;
@@ -135,6 +136,9 @@ final class PlanPrinter {
                         : "global_" + global.index();
             case Expression.WindowEnd _ -> "window_end";
             case Expression.Literal literal -> literal(literal);
+            case Expression.Constants(List<Long> numbers, List<String> texts, ColumnType type) ->
+                join(numbers, number -> literal(Expression.Literal.of(number, type)))
+                        + join(texts, text -> literal(new Expression.Literal(null, text, type)));
             case Expression.Call call ->
                 template(call)
                         .formatted(call.operands().stream()
@@ -156,6 +160,7 @@ final class PlanPrinter {
             case LESS_OR_EQUAL -> "(%s <= %s)";
             case GREATER -> "(%s > %s)";
             case GREATER_OR_EQUAL -> "(%s >= %s)";
+            case IN -> "(%s IN (%s))";
             case AND, OR -> "(%s " + call.operator() + " %s)";
             case IS_NULL -> "(%s IS NULL)";
             case NOT -> "NOT %s";

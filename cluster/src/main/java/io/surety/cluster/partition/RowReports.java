@@ -17,7 +17,7 @@ import java.util.List;
 /** Tells the root what a partition's rows of one task come to, from the first bytes of their items. */
 final class RowReports {
     private static final int MAX_ITEMS_PER_REPORT = 1_024;
-    private static final RowChanges NO_ROWS = new RowChanges(true, 0, null, List.of());
+    private static final RowChanges NO_ROWS = new RowChanges(true, 0, List.of(), List.of());
 
     private final Feed rows;
     private final Partition partition;

@@ -4,7 +4,6 @@ import io.surety.cluster.catalog.Draft;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.control.ControlMachine;
 import io.surety.cluster.feed.FeedId;
-import io.surety.query.plan.QueryPlan;
 import java.util.List;
 
 /**
@@ -15,12 +14,12 @@ final class StoredPlans {
     private StoredPlans() {}
 
     static boolean areOutdated(List<TaskEntry> tasks) {
-        return tasks.stream().anyMatch(task -> task.plan().version() < QueryPlan.VERSION);
+        return tasks.stream().anyMatch(task -> task.plan().needsUpgrade());
     }
 
     static void upgrade(Draft draft, ControlMachine machine) {
         for (TaskEntry task : draft.map().tasks()) {
-            if (task.plan().version() < QueryPlan.VERSION) {
+            if (task.plan().needsUpgrade()) {
                 Long decided =
                         task.first() == null ? null : Long.valueOf(machine.decidedThrough(FeedId.globals(task.id())));
                 draft.put(new TaskEntry(

@@ -2,8 +2,10 @@ package io.surety.operators.expression;
 
 import io.surety.query.plan.Expression;
 import io.surety.query.plan.Expression.Call;
+import io.surety.query.plan.Expression.Constants;
 import io.surety.query.plan.Expression.Input;
 import io.surety.query.plan.Expression.Literal;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 
@@ -22,6 +24,8 @@ public final class Evaluator {
             case Input input -> columns.apply(input);
             case Literal literal -> Vector.repeat(literal, size);
             case Call call -> call(call);
+            // IN looks its values up in the set itself.
+            case Constants set -> Vector.allocate(set.type(), 0);
             case Expression.Global _, Expression.WindowEnd _ ->
                 throw new IllegalArgumentException(expression + " is not bound");
         };
@@ -36,6 +40,7 @@ public final class Evaluator {
                 Arithmetic.apply(call, first, last);
             case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
                 Comparison.apply(call, first, last);
+            case IN -> among(first, (Constants) call.operands().getLast());
             case AND -> connect(first, last, 0);
             case OR -> connect(first, last, 1);
             case NOT -> not(first);
@@ -43,6 +48,19 @@ public final class Evaluator {
             case CASE -> choose(Vector.allocate(call.type(), size), first, operands.get(1), last);
             case COALESCE -> choose(Vector.allocate(call.type(), size), isNull(first), last, first);
         };
+    }
+
+    private Vector among(Vector values, Constants set) {
+        Vector result = booleans().inherit(values);
+        for (int row = 0; row < size; row++) {
+            if (values.hasValue(row)) {
+                int index = values.isText()
+                        ? Collections.binarySearch(set.texts(), values.texts()[row])
+                        : Collections.binarySearch(set.numbers(), values.numbers()[row]);
+                result.numbers()[row] = index >= 0 ? 1 : 0;
+            }
+        }
+        return result;
     }
 
     /** AND and OR: one operand with the deciding value settles the row, whatever the other is. */

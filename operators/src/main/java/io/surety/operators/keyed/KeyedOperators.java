@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -253,11 +254,11 @@ public final class KeyedOperators {
                 return;
             }
         }
-        failure = failure == null ? windowFailure() : failure;
+        IntFunction<@Nullable String> windowFailure = window -> failure == null ? failureOf(window) : failure;
         boolean wanted = result.windowEnd > position;
         boolean base = wanted && baseOf(plan, firstResult, result.windowEnd) == result.windowEnd;
         if (base && changesAtBase.through() != result.windowEnd) {
-            byte[] changes = rows.take(failure);
+            byte[] changes = rows.take(windowFailure);
             changesAtBase = new Span(
                     position,
                     result.windowEnd,
@@ -268,13 +269,13 @@ public final class KeyedOperators {
                 return;
             }
         }
-        byte[] item = base ? rows.base() : rows.take(failure);
+        byte[] item = base ? rows.base() : rows.take(windowFailure);
         if (wanted && item != null) {
             items.add(new Span.Item(result.windowEnd, item));
         }
         slice.spend(WORK_PER_RESULT + (item == null ? 0 : 16L * item.length));
         position = Math.max(position, result.windowEnd);
-        failing = failure != null;
+        failing = failure != null || windows.stream().anyMatch(window -> window.failure() != null);
         windowsPublished = 0;
         target = null;
     }
@@ -283,14 +284,9 @@ public final class KeyedOperators {
         return windows.stream().allMatch(window -> window.slideTo(windowEnd, slice));
     }
 
-    private @Nullable String windowFailure() {
-        for (WindowRows window : windows) {
-            Failure failure = window.failure();
-            if (failure != null) {
-                return failure.detail();
-            }
-        }
-        return null;
+    private @Nullable String failureOf(int window) {
+        Failure failure = windows.get(window).failure();
+        return failure == null ? null : failure.detail();
     }
 
     private long nextResult() {

@@ -9,8 +9,11 @@ import io.surety.query.plan.Expression;
 import io.surety.query.plan.KeyedPlan;
 import io.surety.query.plan.QueryPlan;
 import io.surety.query.plan.Stage;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +25,13 @@ public final class PartitionRows {
     private final List<Pipeline> pipelines;
     private final List<RowTable> tables;
     private final Pipeline projection;
-    private @Nullable String takenFailure;
+    private List<String> takenFailures;
     private boolean changed;
 
     /** Starts with no rows. */
     public PartitionRows(QueryPlan query) {
         plan = Objects.requireNonNull(query.keyed());
+        takenFailures = Collections.nCopies(plan.feeds().size(), "");
         projection = new Pipeline(ProjectionCheck.stagesOf(query));
         pipelines =
                 plan.feeds().stream().map(feed -> new Pipeline(feed.stages())).toList();
@@ -77,29 +81,31 @@ public final class PartitionRows {
      * Ends a slide, and returns its item, or null if a reader needs none. After loading the rows that a reader already
      * has, call it once and drop the item.
      *
-     * @param windowFailure why the window aggregations fail at this slide, if they do
+     * @param windowFailure why each window aggregation fails at this slide, if it does
      */
-    public byte @Nullable [] take(@Nullable String windowFailure) {
-        String failure = windowFailure == null ? stageFailure() : windowFailure;
+    public byte @Nullable [] take(IntFunction<@Nullable String> windowFailure) {
+        List<String> failures = IntStream.range(0, tables.size())
+                .mapToObj(feed -> failureOf(feed, windowFailure))
+                .toList();
         List<RowChanges.Delta> deltas =
                 tables.stream().map(RowTable::takeChanges).toList();
-        changed = !Objects.equals(failure, takenFailure)
+        changed = !failures.equals(takenFailures)
                 || deltas.stream()
                         .anyMatch(delta -> !delta.upserted().isEmpty()
                                 || !delta.removedKeys().isEmpty());
-        takenFailure = failure;
-        return changed ? new RowChanges(false, rowCount(), failure, deltas).encode(plan) : null;
+        takenFailures = failures;
+        return changed ? new RowChanges(false, rowCount(), failures, deltas).encode(plan) : null;
     }
 
     /** In place of the item just taken, one that also serves a reader who has no earlier one. */
     public byte @Nullable [] base() {
-        if (!changed && rowCount() == 0 && takenFailure == null) {
+        if (!changed && rowCount() == 0 && takenFailures.stream().allMatch(String::isEmpty)) {
             return null;
         }
         List<RowChanges.Delta> whole = tables.stream()
                 .map(table -> new RowChanges.Delta(table.rows(), List.of()))
                 .toList();
-        return new RowChanges(true, rowCount(), takenFailure, whole).encode(plan);
+        return new RowChanges(true, rowCount(), takenFailures, whole).encode(plan);
     }
 
     public int rowCount() {
@@ -118,14 +124,14 @@ public final class PartitionRows {
         var _ = projection.apply(changes, scalars);
     }
 
-    private @Nullable String stageFailure() {
-        for (Pipeline pipeline : pipelines) {
-            Failure failure = pipeline.failure();
-            if (failure != null) {
-                return failure.detail();
-            }
+    /** Empty if the feed is sound. */
+    private String failureOf(int feed, IntFunction<@Nullable String> windowFailure) {
+        String ofWindow = windowFailure.apply(plan.feeds().get(feed).window());
+        if (ofWindow != null) {
+            return ofWindow;
         }
-        Failure failure = projection.failure();
-        return failure == null ? null : failure.detail();
+        Failure failure = pipelines.get(feed).failure();
+        failure = failure == null ? projection.failure() : failure;
+        return failure == null ? "" : failure.detail();
     }
 }

@@ -54,7 +54,7 @@ public final class ProjectionCheck {
 
     private static boolean mayFail(Call call, BitSet positive) {
         return switch (call.operator()) {
-            case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> false;
+            case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, IN -> false;
             case AND, OR, NOT, IS_NULL, CASE, COALESCE -> false;
             case CAST -> !Numbers.isDouble(call.type());
             case DIVIDE ->

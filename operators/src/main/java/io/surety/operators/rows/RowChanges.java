@@ -10,7 +10,9 @@ import io.surety.query.plan.KeyedPlan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,21 +20,47 @@ import org.jspecify.annotations.Nullable;
  *
  * @param base whether the rows replace all earlier ones
  * @param rowCount the rows that the partition has afterwards
- * @param failure why the query fails at this partition, from this slide until the next item
+ * @param failures why this partition's feeds fail, from this slide until the next item: none, one for all of them, or one
+ *     for each, which is empty for a feed that is sound
  * @param feeds one for each of the plan's feeds
  */
-public record RowChanges(
-        boolean base, int rowCount, @Nullable String failure, List<Delta> feeds) {
+public record RowChanges(boolean base, int rowCount, List<String> failures, List<Delta> feeds) {
     private static final int SHORTEST_READ_BYTES = 128;
 
     private static final int VERSION = 1;
 
+    /** Only for feeds that fail differently, so that every other item has the bytes that it had in earlier releases. */
+    private static final int FAILURES_BY_FEED_VERSION = 2;
+
     /** The new or changed rows of a feed, and the keys of those that are gone, both in key order. */
     public record Delta(List<Row> upserted, List<Row> removedKeys) {}
 
+    public RowChanges {
+        if (failures.stream().distinct().count() == 1) {
+            failures = failures.getFirst().isEmpty() ? List.of() : List.of(failures.getFirst());
+        }
+    }
+
+    /** Why some feed fails, if one does. */
+    public @Nullable String failure() {
+        return failures.stream()
+                .filter(failure -> !failure.isEmpty())
+                .findFirst()
+                .orElse(null);
+    }
+
+    public @Nullable String failureOf(int feed) {
+        String failure = failures.size() > 1 ? failures.get(feed) : failure();
+        return "".equals(failure) ? null : failure;
+    }
+
     public byte[] encode(KeyedPlan plan) {
-        ByteWriter out = new ByteWriter().putByte(VERSION).putBoolean(base).putVarint(rowCount);
-        out.putString(failure == null ? "" : failure);
+        boolean byFeed = failures.size() > 1;
+        ByteWriter out = new ByteWriter().putByte(byFeed ? FAILURES_BY_FEED_VERSION : VERSION);
+        out.putBoolean(base).putVarint(rowCount).putString(Objects.requireNonNullElse(failure(), ""));
+        if (byFeed) {
+            failures.forEach(out::putString);
+        }
         for (int index = 0; index < feeds.size(); index++) {
             KeyedPlan.Feed feed = plan.feeds().get(index);
             writeRows(out, feeds.get(index).upserted(), feed.columns());
@@ -44,12 +72,15 @@ public record RowChanges(
     public static RowChanges decode(KeyedPlan plan, byte[] encoded) {
         ByteReader in = new ByteReader(encoded);
         RowChanges header = readHeader(in);
+        List<String> failures = encoded[0] == VERSION
+                ? header.failures
+                : Stream.generate(in::getString).limit(plan.feeds().size()).toList();
         List<Delta> feeds = new ArrayList<>();
         for (KeyedPlan.Feed feed : plan.feeds()) {
             List<Row> upserted = readRows(in, feed.columns());
             feeds.add(new Delta(upserted, readRows(in, feed.columns().subList(0, feed.keyCount()))));
         }
-        return new RowChanges(header.base, header.rowCount, header.failure, feeds);
+        return new RowChanges(header.base, header.rowCount, failures, feeds);
     }
 
     /** An item without its rows, given a way to read so many of its first bytes. */
@@ -67,7 +98,7 @@ public record RowChanges(
         return new RowChanges(
                         true,
                         0,
-                        null,
+                        List.of(),
                         plan.feeds().stream()
                                 .map(_ -> new Delta(List.of(), List.of()))
                                 .toList())
@@ -76,13 +107,12 @@ public record RowChanges(
 
     private static RowChanges readHeader(ByteReader in) {
         int version = in.getByte();
-        if (version != VERSION) {
+        if (version != VERSION && version != FAILURES_BY_FEED_VERSION) {
             throw new MalformedBytesException("row changes have the unknown version " + version);
         }
         boolean base = in.getBoolean();
         int rowCount = in.getCount(Integer.MAX_VALUE);
-        String failure = in.getString();
-        return new RowChanges(base, rowCount, failure.isEmpty() ? null : failure, List.of());
+        return new RowChanges(base, rowCount, List.of(in.getString()), List.of());
     }
 
     /** Each column is its null flags, then the values that are not null. */

@@ -31,7 +31,7 @@ public final class RowView {
 
     private final QueryPlan plan;
     private final List<FeedCopy> feeds = new ArrayList<>();
-    private final Map<Integer, String> partitionFailures = new TreeMap<>();
+    private final Map<Integer, RowChanges> failingPartitions = new TreeMap<>();
     private final List<BranchRows> summaries = new ArrayList<>();
     private final BranchRows rows;
     private final JsonRows json;
@@ -71,7 +71,9 @@ public final class RowView {
     public void apply(int partition, byte[] changes) {
         KeyedPlan keyed = Objects.requireNonNull(plan.keyed());
         RowChanges item = RowChanges.decode(keyed, changes);
-        partitionFailures.compute(partition, (_, _) -> item.failure());
+        failingPartitions.compute(
+                partition,
+                (_, _) -> item.failure() == null ? null : new RowChanges(false, 0, item.failures(), List.of()));
         for (int feed = 0; feed < feeds.size(); feed++) {
             feeds.get(feed).apply(partition, item.base(), item.feeds().get(feed));
         }
@@ -100,11 +102,8 @@ public final class RowView {
         if (reported != null && (rows.isOpen() || plan.gathersAcrossPartitions())) {
             return reported;
         }
-        return Stream.concat(
-                        Stream.concat(summaries.stream(), Stream.of(rows)).map(this::failureOf),
-                        plan.gather().shown().stream()
-                                .map(shown ->
-                                        detailOf(scalars.evaluate(shown.value()).failure(0))))
+        return Stream.concat(summaries.stream(), Stream.of(rows))
+                .map(this::failureOf)
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
@@ -155,7 +154,7 @@ public final class RowView {
 
     /** Whether no partition has a row, not even one that the gather leaves out. */
     public boolean hasNoInput() {
-        return partitionFailures.isEmpty() && feeds.stream().allMatch(FeedCopy::isEmpty);
+        return failingPartitions.isEmpty() && feeds.stream().allMatch(FeedCopy::isEmpty);
     }
 
     /** Writes {@code "globals":{...},"columns":[...]} for the published result. */
@@ -198,12 +197,15 @@ public final class RowView {
     }
 
     private @Nullable String failureOf(BranchRows branch) {
-        return branch.isOpen() && !partitionFailures.isEmpty()
-                ? partitionFailures.values().iterator().next()
-                : detailOf(branch.failure());
-    }
-
-    private static @Nullable String detailOf(@Nullable Failure failure) {
+        if (branch.isOpen() && branch.feed() != Gather.NO_FEED) {
+            for (RowChanges failing : failingPartitions.values()) {
+                String failure = failing.failureOf(branch.feed());
+                if (failure != null) {
+                    return failure;
+                }
+            }
+        }
+        Failure failure = branch.failure();
         return failure == null ? null : failure.detail();
     }
 }

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
+import io.surety.query.Json;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,6 +57,17 @@ class QueryResultsTest {
             CASE WHEN MAX(level) > 2 THEN 1 / 0 ELSE 5 END     | 5
             COUNT(1 / (level - 2)) FILTER (WHERE level <> 2)   | 0
             MAX(level) <> 2 AND 1 / (MAX(level) - 2) > 0       | false
+            MAX(load) IN (7, 1.5, -3)                          | true
+            MAX(load) IN (150, 1.501, 9223372036854775807)     | false
+            MAX(level) IN (2.0, 3)                             | true
+            MAX(level) IN (1, 3, NULL)                         | null
+            MAX(level) NOT IN (1, MIN(level), 3)               | false
+            MAX(level) IN (1, 2e0)                             | true
+            AVG(level) IN (1, 2)                               | true
+            SUM(load) FILTER (WHERE level > 2) IN (0, 1)       | null
+            COUNT(*) FILTER (WHERE site IN ('c', 'a', 'b'))    | 1
+            COUNT(*) FILTER (WHERE site IN ('A', 'b'))         | 0
+            1 / (MAX(level) - 2) IN (0, 1)                     | division by zero
             1 / (MAX(level) - 2)                               | division by zero
             1e0 / (MAX(level) - 2)                             | division by zero
             MAX(level) * 9223372036854775807                   | too large
@@ -190,6 +204,28 @@ class QueryResultsTest {
         subscriber.settle(104);
         assertThat(subscriber.write(true)).isEqualTo("""
                 {"globals":{"lowest":null,"n":null},"columns":["site","high"],"rows":[],"removed":[["b"]],"withheld":[]}""");
+    }
+
+    @Test
+    void showsBothOfTwoGlobalsThatShareAName() {
+        LocalRun run = run("""
+                SELECT site FROM (SELECT window_end, site FROM $W GROUP BY window_end, site)
+                JOIN (SELECT window_end, MIN(level) AS m FROM $W GROUP BY window_end) low USING (window_end)
+                JOIN (SELECT window_end, MAX(level) AS m FROM $W GROUP BY window_end) high USING (window_end)
+                JOIN (SELECT window_end, COUNT(*) AS n FROM $W GROUP BY window_end) USING (window_end)
+                """, at(100_000, "a", 1), at(100_000, "b", 5));
+        assertThat(result(run, 101)).startsWith("{\"globals\":{\"m\":1,\"high.m\":5,\"n\":2},");
+    }
+
+    @Test
+    void aListOfIdsTakesLittleMoreOfAPlanThanOfItsQuery() {
+        String ids =
+                IntStream.range(0, 1000).mapToObj(id -> "" + (100_000 + id)).collect(Collectors.joining(","));
+        String sql = "SELECT SUM(level) FROM $W WHERE level IN (" + ids + ") GROUP BY window_end";
+        assertThat(Json.MAPPER.writeValueAsString(Reading.plan(sql.replace("$W", WINDOW))))
+                .hasSizeLessThan(4 * ids.length());
+        assertThat(result(run(sql, at(100_000, "a", 100_999), at(100_000, "b", 101_000)), 101))
+                .endsWith("[[100999]]}");
     }
 
     @Test

@@ -98,7 +98,7 @@ public final class RowsBenchmark {
         byte[][] items = new byte[PARTITIONS][];
         for (int partition = 0; partition < PARTITIONS; partition++) {
             partitions.get(partition).apply(0, changes[partition], new Scalars(windowEnd, globals.values()));
-            byte[] item = partitions.get(partition).take(null);
+            byte[] item = partitions.get(partition).take(_ -> null);
             items[partition] = windowEnd == 0 ? partitions.get(partition).base() : item;
         }
         long published = System.nanoTime();

@@ -10,8 +10,7 @@ import org.jspecify.annotations.Nullable;
 public record TaskDefinition(String name, String sql, Contract contract, long retainMs, String stream, QueryPlan plan) {
     /** Whether an upgrade will change its results, so that none may be made or read until then. */
     public boolean awaitsUpgrade() {
-        return plan.version() < QueryPlan.VERSION
-                && sql.toUpperCase(Locale.ROOT).contains("AVG");
+        return plan.needsUpgrade() && sql.toUpperCase(Locale.ROOT).contains("AVG");
     }
 
     /** With its stored plan in today's version. {@code decidedThrough} is null if it has not started. */

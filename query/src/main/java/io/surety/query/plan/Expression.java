@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Expression.Global.class, name = "global"),
     @JsonSubTypes.Type(value = Expression.WindowEnd.class, name = "window_end"),
     @JsonSubTypes.Type(value = Expression.Literal.class, name = "literal"),
+    @JsonSubTypes.Type(value = Expression.Constants.class, name = "constants"),
     @JsonSubTypes.Type(value = Expression.Call.class, name = "call")
 })
 public sealed interface Expression {
@@ -49,6 +50,9 @@ public sealed interface Expression {
             return new Literal(null, null, type);
         }
     }
+
+    /** The second operand of IN: numbers or texts of the first one's type, in rising order, with no null. */
+    record Constants(List<Long> numbers, List<String> texts, ColumnType type) implements Expression {}
 
     /** An operator applied to operands whose types it accepts. */
     record Call(Operator operator, List<Expression> operands, ColumnType type) implements Expression {

@@ -27,6 +27,8 @@ public enum Operator {
     LESS_OR_EQUAL,
     GREATER,
     GREATER_OR_EQUAL,
+    /** Whether the first operand is one of the second's {@link Expression.Constants}. */
+    IN,
     /** False if either operand is, even where the other failed. */
     AND,
     /** True if either operand is, even where the other failed. */

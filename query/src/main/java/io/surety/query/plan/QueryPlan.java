@@ -25,7 +25,7 @@ public record QueryPlan(
         @Nullable KeyedPlan keyed,
         Gather gather,
         List<Column> columns) {
-    public static final int VERSION = 1;
+    public static final int VERSION = 2;
 
     /** A plan whose windows end at multiples of the slide. */
     public QueryPlan(
@@ -35,6 +35,11 @@ public record QueryPlan(
             Gather gather,
             List<Column> columns) {
         this(VERSION, slideSeconds, 0, globals, keyed, gather, columns);
+    }
+
+    /** Whether it must be upgraded before it runs. Version 2 only adds IN to version 1, whose plans run as they are. */
+    public boolean needsUpgrade() {
+        return version == 0;
     }
 
     /** The last window_end at or before a slide. */

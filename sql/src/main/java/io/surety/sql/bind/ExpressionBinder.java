@@ -5,7 +5,6 @@ import io.surety.query.plan.Expression;
 import io.surety.query.plan.Expression.Call;
 import io.surety.query.plan.Expression.Literal;
 import io.surety.query.plan.Operator;
-import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import org.apache.calcite.sql.SqlBasicTypeNameSpec;
@@ -175,21 +174,7 @@ final class ExpressionBinder {
         if (!(call.operand(1) instanceof SqlNodeList list)) {
             throw subquery();
         }
-        Expression value = operand(call, 0);
-        return any(list.stream()
-                .map(item -> Terms.compare(Operator.EQUAL, value, bind(item)))
-                .toList());
-    }
-
-    /** A balanced tree, so that a long list is not a deep one. */
-    private static Expression any(List<Expression> conditions) {
-        int half = conditions.size() / 2;
-        return half == 0
-                ? conditions.getFirst()
-                : Terms.logic(
-                        Operator.OR,
-                        any(conditions.subList(0, half)),
-                        any(conditions.subList(half, conditions.size())));
+        return InList.of(operand(call, 0), list.stream().map(this::bind).toList());
     }
 
     private Expression choose(SqlCase call) {

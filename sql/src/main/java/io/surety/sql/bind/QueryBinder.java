@@ -5,6 +5,7 @@ import io.surety.query.plan.Expression;
 import io.surety.sql.bind.Relation.Field;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
@@ -34,6 +36,7 @@ final class QueryBinder {
     private final Windows windows;
     private final List<GlobalValue> globals = new ArrayList<>();
     private final List<Field> shown = new ArrayList<>();
+    private final Set<Field> seenGlobals = new HashSet<>();
     /** Rows that a subquery has put in an order, which is not kept. */
     private final Set<Source> ordered = Collections.newSetFromMap(new IdentityHashMap<>());
 
@@ -51,7 +54,7 @@ final class QueryBinder {
             throw new Refusal(sql.root(), "a task must aggregate its readings: GROUP BY window_end over HOP or TUMBLE");
         }
         if (shown.isEmpty()) {
-            show(result);
+            show(result, "");
         }
         return new BoundQuery(
                 windows.stream(), windows.slideSeconds(), windows.offsetSeconds(), result, globals, shown);
@@ -107,7 +110,7 @@ final class QueryBinder {
             Scope left = from(join.getLeft(), where);
             Scope right = from(join.getRight(), where);
             for (Scope side : List.of(left, right)) {
-                side.tables().forEach(table -> show(side.relation().withFields(table.fields())));
+                side.tables().forEach(table -> show(side.relation().withFields(table.fields()), table.alias()));
             }
             return Joins.join(join, left, right, where, consumed);
         }
@@ -204,14 +207,24 @@ final class QueryBinder {
     }
 
     /** Notes a global relation's columns for the result's {@code globals}. */
-    private void show(Relation relation) {
+    private void show(Relation relation, String alias) {
         for (Field field : relation.isGlobal() ? relation.fields() : List.<Field>of()) {
             Expression value = field.value();
-            boolean isNew = shown.stream().noneMatch(other -> other.name().equals(field.name()));
-            if (isNew && value.contains(Expression.Global.class::isInstance)) {
-                shown.add(new Field(field.name(), Expression.when(relation.guard(), value)));
+            if (value.contains(Expression.Global.class::isInstance) && seenGlobals.add(field)) {
+                shown.add(new Field(unusedName(field.name(), alias), Expression.when(relation.guard(), value)));
             }
         }
+    }
+
+    private String unusedName(String name, String alias) {
+        Stream<String> qualified = Stream.of(alias + "." + name).filter(_ -> !alias.isEmpty());
+        return Stream.concat(
+                        Stream.concat(Stream.of(name), qualified),
+                        Stream.iterate(2, number -> number + 1).map(number -> name + "_" + number))
+                .filter(candidate ->
+                        shown.stream().noneMatch(other -> other.name().equals(candidate)))
+                .findFirst()
+                .orElseThrow();
     }
 
     private Relation renamed(Relation relation, List<SqlNode> names) {

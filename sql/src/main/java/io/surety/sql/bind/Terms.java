@@ -154,7 +154,9 @@ public final class Terms {
     }
 
     private static int countTerms(Expression expression, int depth) {
-        int terms = 1;
+        int terms = expression instanceof Expression.Constants set
+                ? set.numbers().size() + set.texts().size()
+                : 1;
         if (expression instanceof Call call) {
             for (Expression operand : call.operands()) {
                 terms += countTerms(operand, depth + 1);
