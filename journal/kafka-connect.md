@@ -71,3 +71,12 @@ It passed at its first run: 155 results of 60,000 rows through 12 kills, and 621
 | --- | --- |
 | The sink commits what it has read. | Only after two nodes and then the worker were killed. Six single kills before that did not show it. |
 | The source's offset does not move past a result. | At the first kill of the worker, as a repeated result. |
+
+## A failure that was Kafka's
+
+One run of the kill test waited two minutes for results after the broker and the worker had been killed together. The worker never started a task: it was reading its offsets topic to the end, behind an open transaction.
+The broker's files showed that transaction as committed, with no commit marker in the topic. Its log gave the cause. The broker was also the controller, so nothing had fenced it while it was down.
+It came back as the transaction coordinator, was fenced while the markers were waiting, and skipped them since "these partitions are likely deleted already".
+
+No connector can recover from that. The test now has a controller of its own, which fences the dead broker before it returns. For that its session is 3 s, not 9.
+A second reader saw that this shortened the broker's outage, so the broker now stays down for 12 s. The kills and the checks are the same.

@@ -45,16 +45,11 @@ final class Deployment implements AutoCloseable {
     /** Returns the cluster, as its administrator. */
     ClusterApi start() throws Exception {
         writeKafkaSettings();
-        run(
-                "format",
-                kafka(
-                        "kafka.tools.StorageTool",
-                        "format",
-                        "-t",
-                        Uuid.randomUuid().toString(),
-                        "-c",
-                        "broker.properties"));
-        define("broker", kafka("kafka.Kafka", "broker.properties"));
+        String cluster = Uuid.randomUuid().toString();
+        for (String part : List.of("controller", "broker")) {
+            run("format", kafka("kafka.tools.StorageTool", "format", "-t", cluster, "-c", part + ".properties"));
+            define(part, kafka("kafka.Kafka", part + ".properties"));
+        }
         define("worker", kafka("org.apache.kafka.connect.cli.ConnectDistributed", "worker.properties"));
         run("secrets", surety("init --secrets secrets --secrets-only " + URLS.getFirst()));
         for (int node = 0; node < 3; node++) {
@@ -158,12 +153,26 @@ final class Deployment implements AutoCloseable {
 
     /** Kafka's own waits are short, so that it notices a death in seconds. */
     private void writeKafkaSettings() throws IOException {
-        Files.writeString(dir.resolve("broker.properties"), """
-                process.roles=broker,controller
-                node.id=1
-                listeners=PLAINTEXT://%s,CONTROLLER://127.0.0.1:%d
+        // The controller is apart, so it fences a killed broker before that is back. Kafka 4.4 can drop commit markers
+        // if a broker is fenced while it starts, and the worker then waits for ever.
+        Files.writeString(dir.resolve("controller.properties"), """
+                process.roles=controller
+                node.id=2
+                listeners=CONTROLLER://127.0.0.1:%d
                 controller.listener.names=CONTROLLER
-                controller.quorum.voters=1@127.0.0.1:%<d
+                controller.quorum.voters=2@127.0.0.1:%<d
+                log.dirs=controller-data
+                num.partitions=3
+                broker.session.timeout.ms=3000
+                broker.heartbeat.interval.ms=250
+                """.formatted(PORT + 41));
+        Files.writeString(dir.resolve("broker.properties"), """
+                process.roles=broker
+                node.id=1
+                listeners=PLAINTEXT://%s
+                controller.listener.names=CONTROLLER
+                controller.quorum.voters=2@127.0.0.1:%d
+                broker.heartbeat.interval.ms=250
                 log.dirs=broker-data
                 num.partitions=3
                 offsets.topic.num.partitions=1

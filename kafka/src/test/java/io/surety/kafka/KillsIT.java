@@ -99,7 +99,8 @@ class KillsIT {
                 for (String part : parts.split(" ", -1)) {
                     deployment.kill(part);
                     System.out.println("Killed " + part + " at result " + (totals.next - Traffic.START));
-                    Thread.sleep(3000);
+                    // As long as a broker with Kafka's usual session would be away.
+                    Thread.sleep(part.equals("broker") ? 12_000 : 3000);
                 }
                 for (String part : parts.split(" ", -1)) {
                     deployment.restart(part);
