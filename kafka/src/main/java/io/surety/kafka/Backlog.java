@@ -2,24 +2,27 @@ package io.surety.kafka;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
-import org.apache.kafka.connect.sink.ErrantRecordReporter;
-import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 
-/** The deliveries that are not finished, oldest first. No offset is committed past one of them. */
+/**
+ * The deliveries that are not finished, oldest first, and how far those before them reached. Connect's own offsets are
+ * not used: after a rebalance they can cover records that the task was never given.
+ */
 final class Backlog {
-    private final ErrantRecordReporter reporter;
+    private final DeadLetters deadLetters;
     private final ArrayDeque<Delivery> deliveries = new ArrayDeque<>();
+    private final Map<TopicPartition, OffsetAndMetadata> finished = new HashMap<>();
     private long bytes;
     private @Nullable RuntimeException failure;
 
-    Backlog(ErrantRecordReporter reporter) {
-        this.reporter = reporter;
+    Backlog(DeadLetters deadLetters) {
+        this.deadLetters = deadLetters;
     }
 
     void add(Delivery delivery) {
@@ -37,8 +40,10 @@ final class Backlog {
         try {
             while (failure == null
                     && !deliveries.isEmpty()
-                    && deliveries.element().finish(reporter, bytes > maxBytes ? deadlineNs : System.nanoTime())) {
-                bytes -= deliveries.remove().bytes();
+                    && deliveries.element().finish(deadLetters, bytes > maxBytes ? deadlineNs : System.nanoTime())) {
+                Delivery done = deliveries.remove();
+                bytes -= done.bytes();
+                done.ends().forEach((partition, end) -> finished.put(partition, new OffsetAndMetadata(end)));
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
@@ -56,18 +61,16 @@ final class Backlog {
         }
     }
 
-    /** The offsets that have been read, each held back to its partition's first unfinished record. */
-    Map<TopicPartition, OffsetAndMetadata> committable(Map<TopicPartition, OffsetAndMetadata> read) {
-        Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(read);
-        for (Delivery delivery : deliveries) {
-            for (SinkRecord record : delivery.records()) {
-                offsets.computeIfPresent(
-                        new TopicPartition(record.originalTopic(), record.originalKafkaPartition()),
-                        (_, offset) -> record.originalKafkaOffset() < offset.offset()
-                                ? new OffsetAndMetadata(record.originalKafkaOffset())
-                                : offset);
-            }
-        }
+    /** Those of these partitions' offsets that may be committed. */
+    Map<TopicPartition, OffsetAndMetadata> committable(Collection<TopicPartition> partitions) {
+        Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(finished);
+        offsets.keySet().retainAll(partitions);
         return offsets;
+    }
+
+    /** Whoever gets these partitions next reads on from their committed offsets. */
+    void revoke(Collection<TopicPartition> partitions) {
+        finished.keySet().removeAll(partitions);
+        deliveries.forEach(delivery -> delivery.revoke(partitions));
     }
 }

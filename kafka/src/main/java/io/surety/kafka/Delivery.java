@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,8 +21,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
-import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -32,16 +33,11 @@ final class Delivery {
 
     private static final int MAX_REASONS = 10;
 
-    /** Why a record is a dead letter. It has no stack trace, since Connect would copy that into each one. */
-    static final class Refused extends RuntimeException {
-        Refused(String reasons) {
-            super(reasons, null, false, false);
-        }
-    }
-
     private final List<SinkRecord> records;
     private final ReadingBatch readings;
     private final Function<ReadingBatch, CompletableFuture<Verdicts>> sender;
+    /** For each partition, the offset after its last record here. */
+    private final Map<TopicPartition, Long> ends = new HashMap<>();
     /** By the record's index. */
     private final Map<Integer, List<String>> reasons = new TreeMap<>();
 
@@ -62,17 +58,27 @@ final class Delivery {
         this.readings = new ReadingBatch(schema, given.size());
         this.sender = sender;
         for (int index = 0; index < records.size(); index++) {
+            SinkRecord record = records.get(index);
             bytes += RECORD_BYTES;
+            ends.put(partitionOf(record), record.originalKafkaOffset() + 1);
             // A tombstone is no reading.
-            if (records.get(index).value() != null) {
+            if (record.value() != null) {
                 read(index, format);
             }
         }
         verdicts = sender.apply(readings);
     }
 
-    List<SinkRecord> records() {
-        return records;
+    static TopicPartition partitionOf(SinkRecord record) {
+        return new TopicPartition(record.originalTopic(), record.originalKafkaPartition());
+    }
+
+    Map<TopicPartition, Long> ends() {
+        return ends;
+    }
+
+    void revoke(Collection<TopicPartition> partitions) {
+        ends.keySet().removeAll(partitions);
     }
 
     long bytes() {
@@ -80,12 +86,11 @@ final class Delivery {
     }
 
     /** Whether it is finished by the deadline. Throws if it never can be. */
-    boolean finish(ErrantRecordReporter reporter, long deadlineNs) throws InterruptedException {
+    boolean finish(DeadLetters deadLetters, long deadlineNs) throws InterruptedException {
         try {
             if (reports == null) {
-                reports = report(awaitVerdicts(deadlineNs), reporter);
+                reports = report(awaitVerdicts(deadlineNs), deadLetters);
             }
-            // Connect does not look at a report that fails at once, and would commit past it.
             for (Future<Void> report : reports) {
                 report.get(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
             }
@@ -136,15 +141,14 @@ final class Delivery {
         }
     }
 
-    private List<Future<Void>> report(Verdicts judged, ErrantRecordReporter reporter) {
+    private List<Future<Void>> report(Verdicts judged, DeadLetters deadLetters) {
         for (Verdicts.Run run : judged.runs()) {
             for (int reading = run.first(); run.verdict().refused() && reading <= run.last(); reading++) {
                 refuse(recordOf[reading], rowOf[reading], run.verdict(), run.detail());
             }
         }
         List<Future<Void>> started = new ArrayList<>();
-        reasons.forEach((index, each) ->
-                started.add(reporter.report(records.get(index), new Refused(String.join("\n", each)))));
+        reasons.forEach((index, each) -> started.add(deadLetters.write(records.get(index), String.join("\n", each))));
         return started;
     }
 

@@ -44,7 +44,7 @@ public final class SuretySinkConnector extends SinkConnector {
     @Override
     public Config validate(Map<String, String> given) {
         Config checked = super.validate(given);
-        if (given.getOrDefault(DEAD_LETTERS, "").isBlank() && !Boolean.parseBoolean(given.get("errors.log.enable"))) {
+        if (!hasDeadLetterTopic(given) && !Boolean.parseBoolean(given.get("errors.log.enable"))) {
             checked = Settings.object(
                     checked,
                     DEAD_LETTERS,
@@ -59,6 +59,10 @@ public final class SuretySinkConnector extends SinkConnector {
                     "Set " + TOLERANCE + "=all, or one refused reading would hold up the rest until they were late.");
         }
         return checked;
+    }
+
+    static boolean hasDeadLetterTopic(Map<String, String> settings) {
+        return !settings.getOrDefault(DEAD_LETTERS, "").isBlank();
     }
 
     @Override

@@ -46,7 +46,10 @@ public final class SuretySinkTask extends SinkTask {
             throw new ConnectException("refused readings have nowhere to go: set " + SuretySinkConnector.DEAD_LETTERS);
         }
         Settings settings = new Settings(Settings.ofSink(), given);
-        started = new Started(settings, settings.cluster(), new Backlog(reporter));
+        started = new Started(
+                settings,
+                settings.cluster(),
+                new Backlog(new DeadLetters(reporter, SuretySinkConnector.hasDeadLetterTopic(given))));
         // So that the first put comes, and shows a wrong name or token, even if the topics are idle.
         context.timeout(REVISIT_MS);
     }
@@ -77,7 +80,12 @@ public final class SuretySinkTask extends SinkTask {
         Backlog backlog = Objects.requireNonNull(started).backlog();
         // Waiting lets a task that stops or loses partitions leave nothing to be read twice.
         backlog.shrinkTo(0, PATIENCE);
-        return backlog.committable(read);
+        return backlog.committable(read.keySet());
+    }
+
+    @Override
+    public void close(Collection<TopicPartition> partitions) {
+        Objects.requireNonNull(started).backlog().revoke(partitions);
     }
 
     @Override

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.data.Decimal;
@@ -53,11 +54,19 @@ class BacklogTest {
     private final List<CompletableFuture<Verdicts>> sends = new ArrayList<>();
     private final Map<Long, String> refused = new TreeMap<>();
     private final CompletableFuture<Void> deadLettersWritten = new CompletableFuture<>();
-    private final Backlog backlog = new Backlog((record, reason) -> {
+    /** How many of the next reports are done on return, as Connect's are if the producer turns them down. */
+    private int dropped;
+
+    private Backlog backlog = new Backlog(new DeadLetters(this::report, true));
+    private long read;
+
+    private Future<Void> report(SinkRecord record, Throwable reason) {
+        if (dropped-- > 0) {
+            return CompletableFuture.completedFuture(null);
+        }
         assertThat(refused.put(record.kafkaOffset(), reason.getMessage())).isNull();
         return deadLettersWritten;
-    });
-    private long read;
+    }
 
     private void put(TextReader.Format format, Object... values) {
         List<SinkRecord> records = new ArrayList<>();
@@ -78,8 +87,8 @@ class BacklogTest {
 
     private long committed() {
         backlog.shrinkTo(0, Duration.ZERO);
-        return backlog.committable(Map.of(PARTITION, new OffsetAndMetadata(read)))
-                .get(PARTITION)
+        return backlog.committable(List.of(PARTITION))
+                .getOrDefault(PARTITION, new OffsetAndMetadata(0))
                 .offset();
     }
 
@@ -115,20 +124,81 @@ class BacklogTest {
 
     @Test
     void aDeadLetterThatCannotBeWrittenIsNotPassed() {
-        deadLettersWritten.completeExceptionally(new IllegalStateException("too large"));
         put("nonsense");
         sends.getLast().complete(Verdicts.allSaved(0));
+        assertThat(committed()).isZero();
+        deadLettersWritten.completeExceptionally(new IllegalStateException("too large"));
         assertThat(committed()).isZero();
         assertThatThrownBy(backlog::throwAnyFailure).hasMessageContaining("dead-letter");
     }
 
     @Test
-    void aRefusalNamesItsRecordAndRow() {
+    void aDeadLetterThatTheProducerTurnsDownIsNotPassed() {
+        dropped = Integer.MAX_VALUE;
+        put(GOOD);
+        sends.getLast().complete(Verdicts.allSaved(1));
+        put("nonsense");
+        sends.getLast().complete(Verdicts.allSaved(0));
+        assertThat(committed()).isEqualTo(1);
+        assertThatThrownBy(backlog::throwAnyFailure)
+                .hasMessageContainingAll("offset 1 of readings-0", "max.request.size");
+    }
+
+    @Test
+    void aDeadLetterThatMayNotHaveBeenWrittenIsWrittenAgain() {
+        dropped = 2;
+        put("nonsense");
+        sends.getLast().complete(Verdicts.allSaved(0));
+        assertThat(committed()).isZero();
         deadLettersWritten.complete(null);
+        assertThat(committed()).isEqualTo(1);
+        assertThat(refused).containsOnlyKeys(0L);
+    }
+
+    /** After a rebalance, Connect counts as read a batch that the task put off and it then threw away. */
+    @Test
+    void recordsThatWereNeverTakenAreNotPassed() {
+        read = 300;
+        assertThat(committed()).isZero();
+        read = 0;
+        put(GOOD, GOOD);
+        sends.getLast().complete(Verdicts.allSaved(2));
+        read = 300;
+        assertThat(committed()).isEqualTo(2);
+    }
+
+    /** Another task may have committed more of it since. */
+    @Test
+    void aPartitionThatWasRevokedHasNoOffsetUntilMoreIsFinished() {
+        put(GOOD);
+        sends.getLast().complete(Verdicts.allSaved(1));
+        assertThat(committed()).isEqualTo(1);
+        put(GOOD);
+        backlog.revoke(List.of(PARTITION));
+        sends.getLast().complete(Verdicts.allSaved(1));
+        assertThat(committed()).isZero();
+        put(GOOD);
+        sends.getLast().complete(Verdicts.allSaved(1));
+        assertThat(committed()).isEqualTo(3);
+    }
+
+    @Test
+    void aRefusalThatIsOnlyLoggedIsDoneAtOnce() {
+        backlog = new Backlog(new DeadLetters(this::report, false));
+        deadLettersWritten.complete(null);
+        put("nonsense");
+        sends.getLast().complete(Verdicts.allSaved(0));
+        assertThat(committed()).isEqualTo(1);
+    }
+
+    @Test
+    void aRefusalNamesItsRecordAndRow() {
         put(TextReader.Format.CSV, "ts,home,load\n1,1,1", null, "ts,home,load\n1,2,x\n1,3,1\n1,4,1", "", "1,5,1");
         sends.getLast()
                 .complete(
                         new Verdicts.Builder().add(2, Verdict.CONFLICT, "seen").build(3));
+        assertThat(committed()).isZero();
+        deadLettersWritten.complete(null);
         assertThat(committed()).isEqualTo(5);
         assertThat(refused).containsOnlyKeys(2L, 3L, 4L);
         assertThat(refused.get(2L)).startsWith("invalid (row 1): column load").endsWith("\nconflict (row 3): seen");
