@@ -49,7 +49,7 @@ final class Ports {
     private final Endpoints endpoints = new Endpoints(gateway, merger, registry, executor, executor);
     private final HttpPort http =
             new HttpPort(endpoints, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Access.OPEN, budget);
-    private final MqttPort mqtt = new MqttPort(gateway, merger, executor, executor, Access.OPEN, budget);
+    private final MqttPort mqtt = new MqttPort(gateway, merger, executor, Access.OPEN, budget);
 
     Ports() {
         background.freezeTime();

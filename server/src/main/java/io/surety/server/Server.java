@@ -88,13 +88,8 @@ public final class Server implements AutoCloseable {
         ClientFiles files = ClientFiles.ofThisProcess();
         HttpPort http = new HttpPort(endpoints, httpAddress, access, new MemoryBudget(node.heap(), httpBytes));
         MemoryBudget binaryBudget = new MemoryBudget(node.heap(), binaryBytes);
-        MqttPort mqtt = new MqttPort(
-                gateway,
-                merger,
-                server.merging,
-                server.keeping,
-                access,
-                new MemoryBudget(node.heap(), MQTT_BUDGET_BYTES));
+        MqttPort mqtt =
+                new MqttPort(gateway, merger, server.keeping, access, new MemoryBudget(node.heap(), MQTT_BUDGET_BYTES));
         Listener listener = new Listener(server.accepting, access, bindHost);
         try {
             server.httpPort =

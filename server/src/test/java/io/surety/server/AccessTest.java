@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttReasonCodes;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.surety.client.ClientOptions;
 import io.surety.client.ClusterApi;
@@ -127,6 +128,18 @@ class AccessTest {
             assertThat(reader.subscribe("rejections/#")).isZero();
             sender.publish(1, "streams/readings/csv", "ts,home,load\n1,2,3");
             assertThat(sender.readAck().reasonCode()).isZero();
+        }
+    }
+
+    @Test
+    void noTokenCanTakeThePlaceOfASenderThatHasAnother() throws IOException {
+        try (MqttClient sender = mqtt(Role.INGEST);
+                MqttClient other = mqtt(Role.ADMIN)) {
+            assertThat(other.subscribe("rejections/home")).isZero();
+            sender.publish(1, "streams/readings/csv", "ts,home,load\n1,2,3");
+            assertThat(sender.readAck().reasonCode()).isZero();
+            mqtt(Role.INGEST).close();
+            assertThat(sender.readDisconnect()).isEqualTo(MqttReasonCodes.Disconnect.SESSION_TAKEN_OVER);
         }
     }
 

@@ -68,6 +68,9 @@ final class FakeGateway implements Gateway {
     volatile Supplier<CompletableFuture<Void>> beforeIngest = () -> completedFuture(null);
     volatile Supplier<CompletableFuture<Void>> beforeRoute = () -> completedFuture(null);
     volatile Function<Ticket, CompletableFuture<Void>> beforeChange = _ -> completedFuture(null);
+    volatile Supplier<CompletableFuture<Void>> beforeUpdate = () -> completedFuture(null);
+    volatile long streamsVersion = 1;
+    volatile long closedBeforeMs;
     volatile boolean wallClock = true;
     volatile long pausedMs;
     volatile List<String> nodes = List.of("127.0.0.1:0");
@@ -95,16 +98,18 @@ final class FakeGateway implements Gateway {
     @Override
     public StreamsView streams() {
         long clockMs = horizonMs - SCHEMA.aheadMs();
+        long version = streamsVersion;
+        List<TopicMapping> mapped = mappings;
         return new StreamsView() {
             @Override
             public long version() {
-                return 1;
+                return version;
             }
 
             @Override
             public List<Stream> streams() {
-                return List.of(new Stream(
-                        7, new StreamDefinition("readings", SCHEMA, wallClock, 0, false, 0, mappings, null)));
+                return List.of(
+                        new Stream(7, new StreamDefinition("readings", SCHEMA, wallClock, 0, false, 0, mapped, null)));
             }
 
             @Override
@@ -121,7 +126,7 @@ final class FakeGateway implements Gateway {
 
     @Override
     public CompletableFuture<Void> updateStreams() {
-        return completedFuture(null);
+        return beforeUpdate.get();
     }
 
     @Override
@@ -152,7 +157,8 @@ final class FakeGateway implements Gateway {
                 throw new SuretyException(ErrorCode.BAD_REQUEST, "wrong partition");
             }
             long load = batch.longs(2)[row];
-            if (batch.longs(0)[row] < 0) {
+            List<Long> identity = List.of(batch.longs(0)[row], batch.longs(1)[row]);
+            if (batch.longs(0)[row] < closedBeforeMs && !saved.containsKey(identity)) {
                 verdicts.add(row, Verdict.LATE, lateDetail);
                 continue;
             }
@@ -160,7 +166,7 @@ final class FakeGateway implements Gateway {
                 verdicts.add(row, Verdict.FUTURE, "ahead");
                 continue;
             }
-            Long earlier = saved.putIfAbsent(List.of(batch.longs(0)[row], batch.longs(1)[row]), load);
+            Long earlier = saved.putIfAbsent(identity, load);
             if (earlier != null) {
                 verdicts.add(row, earlier == load ? Verdict.DUPLICATE : Verdict.CONFLICT, "seen");
             }

@@ -11,9 +11,13 @@ import io.netty.handler.codec.mqtt.MqttConnAckMessage;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import io.netty.handler.codec.mqtt.MqttDecoder;
 import io.netty.handler.codec.mqtt.MqttEncoder;
+import io.netty.handler.codec.mqtt.MqttFixedHeader;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttPubReplyMessageVariableHeader;
+import io.netty.handler.codec.mqtt.MqttPublishMessage;
+import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodeAndPropertiesVariableHeader;
 import io.netty.handler.codec.mqtt.MqttReasonCodes;
@@ -70,6 +74,14 @@ final class MqttClient implements AutoCloseable {
                 .qos(qos)
                 .payload(Unpooled.wrappedBuffer(payload))
                 .build());
+    }
+
+    /** With the DUP flag. */
+    void publishAgain(int packetId, MqttQoS qos, String topic, String payload) throws IOException {
+        send(new MqttPublishMessage(
+                new MqttFixedHeader(MqttMessageType.PUBLISH, true, qos, false, 0),
+                new MqttPublishVariableHeader(topic, packetId),
+                Unpooled.copiedBuffer(payload, UTF_8)));
     }
 
     int subscribe(String filter) throws IOException {

@@ -122,6 +122,11 @@ public final class Access {
         return role;
     }
 
+    /** Tells the holders of different tokens apart. With no tokens, everyone is the same. */
+    public String holderOf(String token) {
+        return tls == null ? "" : hash(token);
+    }
+
     static String hash(String token) {
         try {
             return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(token.getBytes(UTF_8)));

@@ -45,22 +45,27 @@ final class Device {
 
     final Channel channel;
     final String id;
+    final Devices.Name name;
     final Role role;
     final boolean version5;
 
     /** Owned by the channel's loop. */
     OwnRejections ownRejections = OwnRejections.NOT_MENTIONED;
 
+    /** The time last given to a reading of its own that had missed its second. Owned by the channel's loop. */
+    long lastNewStampMs = Long.MIN_VALUE;
+
     private final boolean namedByUs;
     private final boolean wantsReasons;
     private final long itsMaxPacketBytes;
 
-    Device(Channel channel, MqttConnectMessage connect, Role role) {
+    Device(Channel channel, MqttConnectMessage connect, Role role, String tokenHolder) {
         this.channel = channel;
         this.role = role;
         version5 = isVersion5(connect.variableHeader());
         namedByUs = connect.payload().clientIdentifier().isEmpty();
         id = namedByUs ? UUID.randomUUID().toString() : connect.payload().clientIdentifier();
+        name = new Devices.Name(id, tokenHolder);
         MqttProperties asked = connect.variableHeader().properties();
         wantsReasons = number(asked, MqttProperties.REQUEST_PROBLEM_INFORMATION, 1) == 1;
         itsMaxPacketBytes = number(asked, MqttProperties.MAXIMUM_PACKET_SIZE, Long.MAX_VALUE);
@@ -110,7 +115,6 @@ final class Device {
                 .build());
     }
 
-    /** At QoS 2 nothing is remembered for the release that follows, since a reading that is sent twice counts once. */
     void acknowledge(int packetId, MqttQoS qos, @Nullable Refusal refusal) {
         MqttMessageType type = qos == MqttQoS.EXACTLY_ONCE ? MqttMessageType.PUBREC : MqttMessageType.PUBACK;
         if (refusal != null && version5) {

@@ -18,25 +18,21 @@ final class Devices {
     private static final int MAX_WATCHERS = 16;
     private static final WriteBufferWaterMark WATCHER_UNSENT_BYTES = new WriteBufferWaterMark(1 << 20, 1 << 20);
 
-    /** A read token must not be enough to take a sender's place, and so cut it off. */
-    private record Name(String id, boolean readOnly) {
-        Name(Device device) {
-            this(device.id, device.role == Role.READ);
-        }
-    }
+    /** One token must not be enough to take the place of a client that has another, and so cut it off. */
+    record Name(String id, String tokenHolder) {}
 
     private final Map<Name, Device> byName = new ConcurrentHashMap<>();
     private final Set<Device> watchers = ConcurrentHashMap.newKeySet();
 
     void add(Device device) {
-        Device earlier = byName.put(new Name(device), device);
+        Device earlier = byName.put(device.name, device);
         if (earlier != null) {
             earlier.disconnect(MqttReasonCodes.Disconnect.SESSION_TAKEN_OVER, "another client connected with this id");
         }
     }
 
     void remove(Device device) {
-        byName.remove(new Name(device), device);
+        byName.remove(device.name, device);
         watchers.remove(device);
     }
 

@@ -1,6 +1,7 @@
 package io.surety.server.mqtt;
 
 import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.mqtt.MqttFixedHeader;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
@@ -10,6 +11,7 @@ import io.surety.query.Json;
 import io.surety.server.access.Role;
 import io.surety.server.kept.Keeper;
 import io.surety.server.kept.KeptMessage;
+import io.surety.server.request.Arrival;
 import io.surety.server.request.Failures;
 import io.surety.server.request.MemoryBudget;
 import java.util.ArrayDeque;
@@ -59,13 +61,21 @@ final class Inbox {
                 new Message(packet.variableHeader().topicName(), ByteBufUtil.getBytes(packet.payload()), packetBytes);
         MqttQoS qos = packet.fixedHeader().qosLevel();
         MemoryBudget.Lease lease = port.budget.lease();
-        CompletableFuture<Outcome> outcome = save(message, lease).thenCompose(refusals -> keep(message, qos, refusals));
-        unanswered.add(new Unanswered(
-                message.topic(), Math.max(0, packet.variableHeader().packetId()), qos, outcome, lease));
+        int packetId = Math.max(0, packet.variableHeader().packetId());
+        CompletableFuture<Outcome> outcome = save(message, packet.fixedHeader(), packetId, lease)
+                .thenCompose(refusals -> keep(message, qos, refusals));
+        unanswered.add(new Unanswered(message.topic(), packetId, qos, outcome, lease));
         var _ = outcome.whenCompleteAsync((_, _) -> answerInOrder(), client.channel.eventLoop());
     }
 
-    private CompletableFuture<List<Refusal>> save(Message message, MemoryBudget.Lease lease) {
+    /** Answers a PUBREL. */
+    void release(int packetId) {
+        port.resends.forget(new Resends.Id(client.name, packetId));
+        client.complete(packetId);
+    }
+
+    private CompletableFuture<List<Refusal>> save(
+            Message message, MqttFixedHeader header, int packetId, MemoryBudget.Lease lease) {
         try {
             client.role.require(Set.of(Role.INGEST));
             lease.take((long) MESSAGE_OVERHEAD_BYTES + message.topic().length() + message.payload().length);
@@ -76,7 +86,13 @@ final class Inbox {
                     ? CompletableFuture.failedFuture(failure)
                     : CompletableFuture.completedFuture(List.of(Refusal.of(stream, failure)));
         }
-        return Failures.attempt(() -> port.publisher.publish(message, lease, client.channel.eventLoop()));
+        Visit visit = new Visit(client, Arrival.now(port.publisher.gateway), header.qosLevel() != MqttQoS.AT_MOST_ONCE);
+        Delivery delivery = new Delivery(port.publisher, message, visit, lease);
+        CompletableFuture<List<Parcel>> earlier = visit.acknowledged()
+                ? port.resends.add(new Resends.Id(client.name, packetId), message, header.isDup(), delivery)
+                : CompletableFuture.completedFuture(List.of());
+        var _ = earlier.thenAccept(delivery::start);
+        return delivery.result;
     }
 
     private CompletableFuture<Outcome> keep(Message message, MqttQoS qos, List<Refusal> refusals) {
@@ -142,6 +158,10 @@ final class Inbox {
         }
         Refusal first = outcome.refusals().isEmpty() ? null : outcome.refusals().getFirst();
         if (acknowledged && outcome.mayAcknowledge()) {
+            boolean releaseFollows = message.qos() == MqttQoS.EXACTLY_ONCE && (first == null || !client.version5);
+            if (!releaseFollows && client.channel.isActive()) {
+                port.resends.forget(new Resends.Id(client.name, message.packetId()));
+            }
             client.acknowledge(message.packetId(), message.qos(), first);
         } else if (first != null && first.forbidden()) {
             end.accept(Disconnect.NOT_AUTHORIZED, first.reason());

@@ -81,10 +81,8 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
         }
         Device device;
         try {
-            device = new Device(
-                    context.channel(),
-                    connect,
-                    port.access.roleOf(password == null ? "" : new String(password, UTF_8)));
+            String token = password == null ? "" : new String(password, UTF_8);
+            device = new Device(context.channel(), connect, port.access.roleOf(token), port.access.holderOf(token));
         } catch (SuretyException badToken) {
             port.refusals.countRequest(Refusals.NO_STREAM, badToken);
             refuse(
@@ -131,7 +129,7 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
                 switch (message.fixedHeader().messageType()) {
                     case PINGREQ -> client.send(MqttMessage.PINGRESP);
                     case PUBREL ->
-                        client.complete(((MqttMessageIdVariableHeader) message.variableHeader()).messageId());
+                        current.inbox.release(((MqttMessageIdVariableHeader) message.variableHeader()).messageId());
                     case DISCONNECT -> {
                         ended = true;
                         var _ = context.close();

@@ -30,18 +30,14 @@ public final class MqttPort {
     final Keeper acknowledged;
     final Keeper others;
     final Devices devices = new Devices();
+    final Resends resends = new Resends(Runtime.getRuntime().maxMemory() / 64);
 
     /** Refused messages are compressed on a thread of their own, {@code keeping}, so that they hold up no readings. */
     public MqttPort(
-            Gateway gateway,
-            Merger merger,
-            ScheduledExecutorService timer,
-            ScheduledExecutorService keeping,
-            Access access,
-            MemoryBudget budget) {
+            Gateway gateway, Merger merger, ScheduledExecutorService keeping, Access access, MemoryBudget budget) {
         this.access = access;
         this.budget = budget;
-        this.publisher = new Publisher(gateway, merger, timer);
+        this.publisher = new Publisher(gateway, merger);
         this.refusals = gateway.refusals();
         this.acknowledged = new Keeper(gateway, Keeper.ACKNOWLEDGED, keeping);
         this.others = new Keeper(gateway, Keeper.OTHERS, keeping);

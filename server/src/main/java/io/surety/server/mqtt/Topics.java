@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Which streams each topic leads to, for one version of the catalog. Thread-safe. */
@@ -28,20 +27,27 @@ final class Topics {
             TextReader.@Nullable Format ownFormat) {
         /** Up to so many rows, by the first mapping that fits; null if none does. */
         @Nullable
-        Chunk read(byte[] payload, LongSupplier arrivalMs, int maxRows) throws IOException {
+        Rows read(byte[] payload, int maxRows) throws IOException {
             for (MappedMessages mapping : mappings) {
-                Chunk chunk = mapping.read(levels, payload, arrivalMs, maxRows);
+                Chunk chunk = mapping.read(levels, payload, maxRows);
                 if (chunk != null) {
-                    return chunk;
+                    return new Rows(chunk, mapping.arrivalTime());
                 }
             }
             return ownFormat == null
                     ? null
-                    : TextReader.ofMessage(
-                                    ownFormat, payload, stream.definition().schema())
-                            .read(maxRows);
+                    : new Rows(
+                            TextReader.ofMessage(
+                                            ownFormat,
+                                            payload,
+                                            stream.definition().schema())
+                                    .read(maxRows),
+                            false);
         }
     }
+
+    /** @param needTime whether their time is still to be set */
+    record Rows(Chunk chunk, boolean needTime) {}
 
     private record Mapped(StreamsView.Stream stream, List<MappedMessages> mappings) {
         Mapped(StreamsView.Stream stream) {
@@ -82,6 +88,11 @@ final class Topics {
     static String streamNamedBy(String topic) {
         String[] levels = topic.split("/", -1);
         return ownFormat(levels) == null ? "" : levels[1];
+    }
+
+    boolean has(StreamsView.Stream stream) {
+        Mapped named = streams.get(stream.name());
+        return named != null && named.stream.id() == stream.id();
     }
 
     /** A topic that names a stream leads to no other. */

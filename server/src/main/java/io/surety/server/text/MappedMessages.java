@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads messages by one of a stream's mappings. Thread-safe. */
@@ -58,15 +57,17 @@ public final class MappedMessages {
         return topic.length == filter.size();
     }
 
+    /** Whether the caller must set the time of the rows that are read. */
+    public boolean arrivalTime() {
+        return mapping.arrivalTime();
+    }
+
     /** Up to so many rows of a message whose topic matches, or null if it does not meet the mapping's conditions. */
-    public @Nullable Chunk read(String[] topic, byte[] payload, LongSupplier arrivalMs, int maxRows)
-            throws IOException {
+    public @Nullable Chunk read(String[] topic, byte[] payload, int maxRows) throws IOException {
         Map<String, String> constants = new HashMap<>(mapping.set());
         levelOfColumn.forEach((column, level) -> constants.put(column, topic[level]));
         if (mapping.arrivalTime()) {
-            constants.put(
-                    schema.columns().get(schema.timeColumn()).name(),
-                    Instant.ofEpochMilli(arrivalMs.getAsLong()).toString());
+            constants.put(schema.columns().get(schema.timeColumn()).name(), Instant.EPOCH.toString());
         }
         TextOptions options = new TextOptions(
                 StandardCharsets.UTF_8,

@@ -1,0 +1,148 @@
+package io.surety.server.mqtt;
+
+import io.surety.cluster.api.StreamsView;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import io.surety.server.request.Failures;
+import io.surety.server.request.MemoryBudget;
+import io.surety.server.request.Merger;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one message to the verdicts of every stream that wants it. Each stream reads it once, by mappings that are known
+ * to be current, since a retry that read it another way could save a second reading.
+ */
+final class Delivery {
+    private static final int MAX_ROWS = 10_000;
+
+    /** A refusal for each stream that did not save all of the message. It fails if that is unknown. */
+    final CompletableFuture<List<Refusal>> result = new CompletableFuture<>();
+
+    private final Publisher publisher;
+    private final Message message;
+    private final Visit visit;
+    private final MemoryBudget.Lease lease;
+    private final List<Parcel> parcels = new ArrayList<>(1);
+
+    Delivery(Publisher publisher, Message message, Visit visit, MemoryBudget.Lease lease) {
+        this.publisher = publisher;
+        this.message = message;
+        this.visit = visit;
+        this.lease = lease;
+    }
+
+    /** @param earlier what is left of this same message from an earlier connection */
+    void start(List<Parcel> earlier) {
+        parcels.addAll(earlier);
+        readWhenCurrent();
+    }
+
+    /** Those whose rows got their time from this node. They may be taken over once there is a result. */
+    List<Parcel> stamped() {
+        return parcels.stream().filter(Parcel::stamped).toList();
+    }
+
+    private void readWhenCurrent() {
+        publisher.currentStreams.check(thrown -> visit.loop().execute(() -> {
+            if (thrown == null) {
+                readAndSend(publisher.gateway.streams());
+            } else {
+                retryOrGiveUp(Topics.streamNamedBy(message.topic()), Failures.explainIngest(thrown));
+            }
+        }));
+    }
+
+    private void readAndSend(StreamsView view) {
+        for (Topics.Destination destination : publisher.topicsOf(view).destinationsOf(message.topic())) {
+            StreamsView.Stream stream = destination.stream();
+            try {
+                if (parcels.stream().noneMatch(parcel -> parcel.isFor(stream))) {
+                    read(destination, view);
+                }
+            } catch (RuntimeException e) {
+                // Even after a defect nothing was sent, and the same message would only fail again.
+                SuretyException failure = Failures.explain(e);
+                if (failure.code().retryable()) {
+                    retryOrGiveUp(stream.name(), failure);
+                    return;
+                }
+                parcels.add(new Parcel(publisher, stream, publisher.refuse(stream.name(), failure)));
+            }
+        }
+        var _ = CompletableFuture.allOf(
+                        parcels.stream().map(parcel -> parcel.deliver(visit)).toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, thrown) -> finish(thrown));
+    }
+
+    private void read(Topics.Destination destination, StreamsView view) {
+        if (message.packetBytes() > Device.MAX_PACKET_BYTES) {
+            throw new SuretyException(
+                    ErrorCode.TOO_LARGE, "a message may have " + (Device.MAX_PACKET_BYTES >> 10) + " KiB at most");
+        }
+        Topics.Rows rows;
+        try {
+            rows = destination.read(message.payload(), MAX_ROWS + 1);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        if (rows == null) {
+            return;
+        } else if (rows.chunk().rows() > MAX_ROWS) {
+            throw new SuretyException(ErrorCode.TOO_LARGE, "a message may hold " + MAX_ROWS + " rows at most");
+        }
+        lease.take(Merger.bytesHeldBy(rows.chunk()));
+        Parcel parcel = new Parcel(publisher, destination.stream(), rows.chunk());
+        if (rows.needTime()) {
+            parcel.stamp(arrivalMs(destination.stream().id(), view));
+        }
+        parcels.add(parcel);
+    }
+
+    /** A wall clock is read as the packet was, to tell apart messages that then waited together. */
+    private long arrivalMs(long streamId, StreamsView current) {
+        StreamsView then = visit.arrival().streams();
+        boolean wasWall = then.streams().stream()
+                .anyMatch(known -> known.id() == streamId && known.definition().wallClock());
+        long thenMs = wasWall ? then.clockMs(streamId) : StreamsView.UNKNOWN_CLOCK;
+        return thenMs != StreamsView.UNKNOWN_CLOCK ? thenMs : current.clockMs(streamId);
+    }
+
+    private void finish(@Nullable Throwable thrown) {
+        if (thrown != null) {
+            result.completeExceptionally(thrown);
+        } else if (parcels.removeIf(Parcel::streamIsGone)) {
+            // Another may have taken its place.
+            readWhenCurrent();
+        } else if (parcels.isEmpty()) {
+            result.complete(List.of(unwanted()));
+        } else {
+            result.complete(parcels.stream()
+                    .flatMap(parcel -> Stream.ofNullable(parcel.refusal()))
+                    .toList());
+        }
+    }
+
+    private Refusal unwanted() {
+        String stream = Topics.streamNamedBy(message.topic());
+        return publisher.refuse(
+                stream,
+                new SuretyException(
+                        ErrorCode.NOT_FOUND,
+                        stream.isEmpty()
+                                ? "no stream takes this message: its topic is not streams/NAME/csv or"
+                                        + " streams/NAME/ndjson, and no stream's mqtt mapping fits it"
+                                : "there is no stream " + stream));
+    }
+
+    private void retryOrGiveUp(String stream, SuretyException failure) {
+        if (!visit.retry(Visit.RETRY_MS, this::readWhenCurrent)) {
+            publisher.giveUp(result, stream, failure);
+        }
+    }
+}

@@ -1,0 +1,228 @@
+package io.surety.server.mqtt;
+
+import io.surety.cluster.api.StreamsView;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdict;
+import io.surety.protocol.Verdicts;
+import io.surety.server.request.Arrival;
+import io.surety.server.request.Failures;
+import io.surety.server.request.Merger;
+import io.surety.server.text.Chunk;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One stream's rows of a message, on their way to their verdicts through elections and overload.
+ *
+ * <p>Rows with no time of their own are stamped. They keep their stamp while any attempt may have saved them. One that
+ * is `late` is not in its second, which is closed, so no attempt can ever count, and the row gets a new stamp.
+ */
+final class Parcel {
+    /** Before any clock's start. The cluster then says that the clock has not started, or that the row is late. */
+    private static final long NO_TIME_MS = -(1L << 60);
+
+    private final Publisher publisher;
+    private final StreamsView.Stream stream;
+    private final Verdicts.Builder settled = new Verdicts.Builder();
+
+    /** The readings that have no verdict yet, and the row of the message that each is. Null once there are none. */
+    private @Nullable Chunk open;
+
+    private int[] messageRows = new int[0];
+    private int rowsInMessage;
+    private boolean stamped;
+    private boolean streamIsGone;
+    private @Nullable Refusal refusal;
+
+    Parcel(Publisher publisher, StreamsView.Stream stream, Chunk chunk) {
+        this.publisher = publisher;
+        this.stream = stream;
+        open = chunk;
+        rowsInMessage = chunk.rows();
+        messageRows = IntStream.range(0, rowsInMessage).toArray();
+    }
+
+    /** Of a message that the stream cannot read. */
+    Parcel(Publisher publisher, StreamsView.Stream stream, Refusal refusal) {
+        this.publisher = publisher;
+        this.stream = stream;
+        this.refusal = refusal;
+    }
+
+    boolean isFor(StreamsView.Stream other) {
+        return stream.id() == other.id();
+    }
+
+    boolean stamped() {
+        return stamped;
+    }
+
+    boolean streamIsGone() {
+        return streamIsGone;
+    }
+
+    @Nullable
+    Refusal refusal() {
+        return refusal;
+    }
+
+    /** About how much memory it holds. */
+    long bytes() {
+        return (open == null ? 0 : Merger.bytesHeldBy(open)) + 64L * rowsInMessage;
+    }
+
+    void stamp(long clockMs) {
+        ReadingBatch readings = Objects.requireNonNull(open).readings();
+        long timeMs = clockMs == StreamsView.UNKNOWN_CLOCK ? NO_TIME_MS : clockMs;
+        Arrays.fill(readings.longs(readings.schema().timeColumn()), 0, readings.size(), timeMs);
+        stamped = true;
+    }
+
+    /** Completes on the visit's loop, and fails if the outcome is unknown. A later visit may then call it again. */
+    CompletableFuture<Void> deliver(Visit visit) {
+        if (open == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        Attempts attempts = new Attempts(visit);
+        attempts.send();
+        return attempts.over;
+    }
+
+    /** Those of one visit. */
+    private final class Attempts {
+        final CompletableFuture<Void> over = new CompletableFuture<>();
+        private final Visit visit;
+        private boolean attemptAtLarge;
+        private boolean mustBeSentAgain;
+
+        Attempts(Visit visit) {
+            this.visit = visit;
+        }
+
+        void send() {
+            Topics topics = publisher.topicsOf(publisher.gateway.streams());
+            if (!topics.has(stream)) {
+                streamIsGone = true;
+                finish(null);
+                return;
+            }
+            Chunk chunk = Objects.requireNonNull(open);
+            var _ = publisher
+                    .save(topics, stream, chunk, () -> requireNoRowWasAhead(chunk.readings()))
+                    .whenCompleteAsync(
+                            (verdicts, thrown) -> {
+                                if (thrown == null) {
+                                    judged(chunk, verdicts);
+                                } else {
+                                    failed(Failures.explainIngest(thrown));
+                                }
+                            },
+                            visit.loop());
+        }
+
+        /** No other node can have called a stamped row `future`, since it would have given it another time. */
+        private void requireNoRowWasAhead(ReadingBatch readings) {
+            Arrival arrival = visit.arrival();
+            if (!stamped && (attemptAtLarge || arrival.heldUp()) && arrival.anyRowWasAhead(stream.id(), readings)) {
+                mustBeSentAgain = true;
+                throw Arrival.sendAgain();
+            }
+        }
+
+        private void judged(Chunk chunk, Verdicts verdicts) {
+            if (attemptAtLarge && verdicts.runs().stream().anyMatch(Verdicts.Run::doubtfulAfterResend)) {
+                giveUp(SuretyException.unavailable("an earlier attempt may count"));
+            } else if (!stamped && attemptAtLarge && verdicts.count(Verdict.DUPLICATE) > 0 && verdicts.refused() > 0) {
+                // A refusal is reported with the counts, and only a device's own resend may find its rows duplicates.
+                giveUp(SuretyException.unavailable("an earlier attempt may have saved some rows"));
+            } else {
+                settle(chunk, verdicts);
+            }
+        }
+
+        private void settle(Chunk chunk, Verdicts verdicts) {
+            List<Verdicts.Run> lasting = verdicts.runs().stream()
+                    .filter(run -> !needsNewStamp(run.verdict()))
+                    .toList();
+            settled.scatter(new Verdicts(verdicts.rows(), lasting), messageRows);
+            if (lasting.size() == verdicts.runs().size()) {
+                Verdicts all = settled.build(rowsInMessage);
+                finish(all.refused() > 0 ? Refusal.of(stream.name(), all) : null);
+                return;
+            }
+            int[] again = IntStream.range(0, chunk.readings().size())
+                    .filter(reading -> needsNewStamp(verdicts.of(chunk.rowOfReading()[reading])))
+                    .toArray();
+            messageRows = Arrays.stream(again)
+                    .map(reading -> messageRows[chunk.rowOfReading()[reading]])
+                    .toArray();
+            open = new Chunk(
+                    chunk.readings().select(again),
+                    IntStream.range(0, again.length).toArray(),
+                    List.of(),
+                    new long[again.length],
+                    List.of());
+            attemptAtLarge = false;
+            retry(0, this::stampAgain, tooSlow());
+        }
+
+        private boolean needsNewStamp(Verdict verdict) {
+            return stamped && (verdict == Verdict.LATE || verdict == Verdict.FUTURE);
+        }
+
+        private void stampAgain() {
+            long clockMs = publisher.gateway.streams().clockMs(stream.id());
+            if (visit.abandoned()) {
+                giveUp(tooSlow());
+            } else if (stream.definition().wallClock()
+                    && clockMs != StreamsView.UNKNOWN_CLOCK
+                    && clockMs == visit.device().lastNewStampMs) {
+                // A device's messages that waited together would otherwise share one identity.
+                retry(1, this::stampAgain, tooSlow());
+            } else {
+                visit.device().lastNewStampMs = clockMs;
+                stamp(clockMs);
+                send();
+            }
+        }
+
+        private void failed(SuretyException failure) {
+            if (mustBeSentAgain) {
+                giveUp(failure);
+            } else if (failure.code().retryable() || failure.code() == ErrorCode.NOT_FOUND) {
+                // Even with overload, the rows for another partition may have been saved.
+                attemptAtLarge = true;
+                // If the stream has gone, the next look at the topics will say so.
+                retry(Visit.RETRY_MS, this::send, failure);
+            } else {
+                finish(publisher.refuse(stream.name(), failure));
+            }
+        }
+
+        private void retry(long delayMs, Runnable step, SuretyException failure) {
+            if (!visit.retry(delayMs, step)) {
+                giveUp(failure);
+            }
+        }
+
+        private void finish(@Nullable Refusal outcome) {
+            open = null;
+            refusal = outcome;
+            over.complete(null);
+        }
+
+        private void giveUp(SuretyException unknown) {
+            publisher.giveUp(over, stream.name(), unknown);
+        }
+    }
+
+    private static SuretyException tooSlow() {
+        return SuretyException.unavailable("the reading was not saved before its second closed; send it again");
+    }
+}

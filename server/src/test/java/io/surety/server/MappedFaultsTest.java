@@ -1,0 +1,277 @@
+package io.surety.server;
+
+import static io.netty.handler.codec.mqtt.MqttQoS.AT_LEAST_ONCE;
+import static io.netty.handler.codec.mqtt.MqttQoS.EXACTLY_ONCE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttReasonCodes;
+import io.netty.handler.codec.mqtt.MqttVersion;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdicts;
+import io.surety.query.manifest.Manifest;
+import io.surety.server.access.Access;
+import io.surety.sql.ManifestCompiler;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Mapped messages that meet a change of their mapping, the close of their second, or the end of their connection. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class MappedFaultsTest {
+    private static final String BY_ARRIVAL = "{topic: meter, csv: [home, load], time: arrival}";
+
+    private final FakeGateway gateway = new FakeGateway();
+    private final List<AutoCloseable> open = new ArrayList<>();
+    private Server server;
+    private MqttClient client;
+
+    @BeforeEach
+    void start() throws IOException {
+        map(BY_ARRIVAL);
+        setClock(7_000);
+        server = startNode();
+        client = connect(server);
+    }
+
+    @AfterEach
+    void close() throws Exception {
+        for (AutoCloseable each : open.reversed()) {
+            each.close();
+        }
+    }
+
+    private Server startNode() {
+        Server node = Server.start(gateway, Access.OPEN, "127.0.0.1", 0, 0, 0);
+        open.add(node::close);
+        return node;
+    }
+
+    private MqttClient connect(Server node) throws IOException {
+        MqttClient connected = new MqttClient(node.mqttPort(), MqttVersion.MQTT_5, "plug");
+        open.add(connected);
+        return connected;
+    }
+
+    private void map(String mapping) {
+        String manifest = """
+                streams:
+                  readings:
+                    columns: {ts: TIMESTAMP, home: BIGINT, load: "DECIMAL(9,3)"}
+                    time: ts
+                    key: [home]
+                    lateness: 5s
+                    mqtt: [%s]
+                """.formatted(mapping);
+        gateway.mappings = ManifestCompiler.compile(manifest, new Manifest(List.of(), List.of()))
+                .streams()
+                .getFirst()
+                .mqtt();
+        gateway.streamsVersion = gateway.streamsVersion + 1;
+    }
+
+    private void setClock(long clockMs) {
+        gateway.horizonMs = clockMs + FakeGateway.SCHEMA.aheadMs();
+    }
+
+    private void closeAllBefore(long clockMs) {
+        setClock(clockMs);
+        gateway.closedBeforeMs = clockMs;
+    }
+
+    /** The first attempt saves home 1's load of 1 at 7 s, and its reply is lost. */
+    private void loseFirstReply(Runnable meanwhile) {
+        gateway.beforeIngest = () -> {
+            gateway.beforeIngest = () -> completedFuture(null);
+            gateway.saved.put(List.of(7_000L, 1L), 1_000L);
+            meanwhile.run();
+            return failedFuture(SuretyException.unavailable("the reply was lost"));
+        };
+    }
+
+    /** Returns once the node has taken the packets sent so far. */
+    private void ping(MqttClient sender) throws IOException {
+        sender.send(MqttMessage.PINGREQ);
+        assertThat(sender.read().fixedHeader().messageType()).isEqualTo(MqttMessageType.PINGRESP);
+    }
+
+    private void assertSaved(MqttClient sender) throws IOException {
+        assertThat(sender.readAck().reasonCode()).isZero();
+    }
+
+    @Test
+    void aNodeCatchesUpBeforeItReadsAMessage() throws IOException {
+        map("{topic: meter, csv: [ts, home, load, _]}");
+        gateway.beforeUpdate = () -> {
+            gateway.beforeUpdate = () -> {
+                map("{topic: meter, csv: [ts, home, _, load]}");
+                return completedFuture(null);
+            };
+            return failedFuture(SuretyException.unavailable("no majority"));
+        };
+        client.publish(1, "meter", "7,1,230,41");
+        assertSaved(client);
+        assertThat(gateway.saved).isEqualTo(Map.of(List.of(7_000L, 1L), 41_000L));
+    }
+
+    @Test
+    void aMessageDoesNotShareACheckThatBeganBeforeItCame() throws IOException {
+        map("{topic: meter, csv: [ts, home, load, _]}");
+        CompletableFuture<Void> early = new CompletableFuture<>();
+        gateway.beforeUpdate = () -> early;
+        client.publish(1, "meter", "7,1,41,41");
+        ping(client);
+        gateway.beforeUpdate = () -> CompletableFuture.runAsync(() -> map("{topic: meter, csv: [ts, home, _, load]}"));
+        client.publish(2, "meter", "7,2,230,41");
+        ping(client);
+        early.complete(null);
+        assertSaved(client);
+        assertSaved(client);
+        assertThat(gateway.saved.values()).containsExactly(41_000L, 41_000L);
+    }
+
+    @Test
+    void aRetryDoesNotReadTheMessageAnotherWay() throws IOException {
+        map("{topic: meter, csv: [ts, home, _, load]}");
+        loseFirstReply(() -> map("{topic: meter, csv: [ts, _, home, load]}"));
+        client.publish(1, "meter", "7,1,2,1");
+        assertSaved(client);
+        assertThat(gateway.saved).containsOnlyKeys(List.of(7_000L, 1L));
+    }
+
+    @Test
+    void onlyTheRowsThatMissedTheirSecondGetANewTime() throws IOException {
+        loseFirstReply(() -> closeAllBefore(20_000));
+        gateway.saved.put(List.of(7_000L, 4L), 0L);
+        client.publish(1, "meter", "3,x\n1,1\n2,1\n4,1");
+        assertThat(client.readAck()
+                        .properties()
+                        .getProperty(MqttProperties.REASON_STRING)
+                        .value())
+                .asString()
+                .startsWith("invalid: row 1")
+                .endsWith("(2 of 4 rows refused)");
+        assertThat(gateway.saved.keySet())
+                .filteredOn(identity -> identity.getLast() == 1)
+                .hasSize(1);
+        assertThat(gateway.saved.keySet())
+                .filteredOn(identity -> identity.getLast() == 2)
+                .hasSize(1);
+    }
+
+    @Test
+    void aReadingThatMissesItsSecondIsSavedInALaterOne() throws IOException {
+        gateway.beforeIngest = () -> CompletableFuture.runAsync(() -> closeAllBefore(20_000));
+        client.publish(1, "meter", "1,1");
+        assertSaved(client);
+        assertThat(gateway.saved).containsOnlyKeys(List.of(20_000L, 1L));
+    }
+
+    @Test
+    void readingsThatMissTheirSecondTogetherStayApart() throws Exception {
+        CompletableFuture<Void> fault = new CompletableFuture<>();
+        gateway.beforeIngest = () -> fault;
+        for (int packet = 1; packet <= 3; packet++) {
+            setClock(7_000 + packet);
+            client.publish(packet, "meter", "1,1");
+            ping(client);
+        }
+        closeAllBefore(20_000);
+        fault.complete(null);
+        for (int saved = 1; saved <= 3; saved++) {
+            while (gateway.saved.size() < saved) {
+                Thread.sleep(1);
+            }
+            setClock(20_000 + saved);
+        }
+        for (int packet = 1; packet <= 3; packet++) {
+            assertSaved(client);
+        }
+    }
+
+    @Test
+    void aReadingThatMayHaveCountedGetsNoNewTime() throws IOException {
+        gateway.lateDetail = "long closed, " + Verdicts.MAY_HAVE_COUNTED;
+        loseFirstReply(() -> {
+            gateway.saved.clear();
+            closeAllBefore(20_000);
+        });
+        client.publish(1, "meter", "1,1");
+        assertThat(client.readDisconnect()).isEqualTo(MqttReasonCodes.Disconnect.SERVER_BUSY);
+        assertThat(gateway.saved).isEmpty();
+    }
+
+    @Test
+    void aMessageThatWasNeverAnsweredCountsOnceWhenItIsSentAgain() throws IOException {
+        CompletableFuture<Void> judging = new CompletableFuture<>();
+        gateway.beforeIngest = () -> judging;
+        client.publish(1, "meter", "1,1");
+        ping(client);
+        setClock(8_000);
+        MqttClient again = connect(server);
+        assertThat(client.readDisconnect()).isEqualTo(MqttReasonCodes.Disconnect.SESSION_TAKEN_OVER);
+        again.publishAgain(1, AT_LEAST_ONCE, "meter", "1,1");
+        ping(again);
+        judging.complete(null);
+        assertSaved(again);
+        again.publish(2, "meter", "1,2");
+        assertSaved(again);
+        assertThat(gateway.saved).isEqualTo(Map.of(List.of(7_000L, 1L), 1_000L, List.of(8_000L, 1L), 2_000L));
+    }
+
+    @Test
+    void atQos2AMessageCountsOnceUntilItIsReleased() throws IOException {
+        client.publish(1, EXACTLY_ONCE, "meter", "1,1".getBytes(UTF_8));
+        assertSaved(client);
+        setClock(8_000);
+        MqttClient again = connect(server);
+        again.publishAgain(1, EXACTLY_ONCE, "meter", "1,1");
+        assertSaved(again);
+        assertThat(gateway.saved).hasSize(1);
+        again.sendHex("62020001");
+        assertThat(again.read().fixedHeader().messageType()).isEqualTo(MqttMessageType.PUBCOMP);
+        again.publishAgain(1, EXACTLY_ONCE, "meter", "1,1");
+        assertSaved(again);
+        assertThat(gateway.saved).hasSize(2);
+    }
+
+    @Test
+    void aNewMessageIsNotTakenForAnOldOne() throws IOException {
+        client.publish(1, "meter", "1,1");
+        assertSaved(client);
+        setClock(8_000);
+        client.publishAgain(1, EXACTLY_ONCE, "meter", "1,1");
+        assertSaved(client);
+        setClock(9_000);
+        client.publishAgain(1, EXACTLY_ONCE, "meter", "1,2");
+        assertSaved(client);
+        setClock(10_000);
+        client.publish(1, EXACTLY_ONCE, "meter", "1,2".getBytes(UTF_8));
+        assertSaved(client);
+        assertThat(gateway.saved).hasSize(4);
+    }
+
+    @Test
+    @ExpectedToFail("only the node that gave a message its time can recognise it")
+    void aMessageThatIsSentAgainToAnotherNodeCountsOnce() throws IOException {
+        client.publish(1, EXACTLY_ONCE, "meter", "1,1".getBytes(UTF_8));
+        assertSaved(client);
+        setClock(8_000);
+        MqttClient again = connect(startNode());
+        again.publishAgain(1, EXACTLY_ONCE, "meter", "1,1");
+        assertSaved(again);
+        assertThat(gateway.saved).hasSize(1);
+    }
+}
