@@ -15,7 +15,7 @@ streams:
       - topic: "{device}/events/rpc"
         when: /params/switch:*/apower
         json: {ts: /params/ts, channel: "*", power: "/params/switch:*/apower"}
-      # The first generation sends a bare number, with no time. One that is sent again counts again.
+      # The first generation sends a bare number, with no time. One that is sent again may count again.
       - topic: shellies/{device}/relay/{channel}/power
         csv: [power]
         time: arrival

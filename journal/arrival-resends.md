@@ -1,0 +1,28 @@
+# A resent message with no time counted twice
+
+**Found by** a review of the docs, which admitted it. Two of the examples use `time: arrival`.
+
+**How it showed.** A message that lost its connection before its answer was sent again, got a new time, and so was a new reading, even at QoS 2.
+
+**Cause.** Identity is key and time, and the node kept nothing else about a message.
+
+**Fix, in part.** A node remembers the stamped rows of each message by token, client id and packet id. A packet with the DUP flag and the same content takes them over, with
+their time or their verdicts. The node forgets them when it sends the PUBACK, or at QoS 2 gets the PUBREL.
+
+Remembering past the PUBACK would catch a lost one. But small clients use packet id 1 for every message, and an idle plug sends `0` every time. If the first send of its
+next reading were lost, the resend would look the same, and be acknowledged and dropped. The standard rules that out too.
+
+**Still open:** a resend to another node, or to one that has restarted. These were worked through, and not built.
+
+| option | why not |
+| --- | --- |
+| Ask the other nodes | Devices move because their node is dead or cut off. |
+| Find the earlier reading by its key and values | A steady load repeats them. |
+| Derive the time from the packet id | Any function of the clock differs between the two sends, for some gap. |
+| Store the packet id with the reading, in the partition | This could work. But ids are reused, so each PUBACK or PUBREL needs a second replicated write to free it, in a new format of log, snapshot and split. |
+
+Even that would miss clients that obey "no session" in the CONNACK, and publish their queue as new messages.
+
+**Cost.** A lookup under one lock for each message, and up to 1/64 of the heap.
+
+**Tests.** Two cases of `MappedFaultsTest` failed before. `aMessageThatIsSentAgainToAnotherNodeCountsOnce` is expected to fail.
