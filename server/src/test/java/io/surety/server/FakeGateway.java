@@ -69,7 +69,7 @@ final class FakeGateway implements Gateway {
     volatile Supplier<CompletableFuture<Void>> beforeRoute = () -> completedFuture(null);
     volatile Function<Ticket, CompletableFuture<Void>> beforeChange = _ -> completedFuture(null);
     volatile Supplier<CompletableFuture<Void>> beforeUpdate = () -> completedFuture(null);
-    volatile long streamsVersion = 1;
+    final AtomicInteger streamsVersion = new AtomicInteger(1);
     volatile long closedBeforeMs;
     volatile boolean wallClock = true;
     volatile long pausedMs;
@@ -98,7 +98,7 @@ final class FakeGateway implements Gateway {
     @Override
     public StreamsView streams() {
         long clockMs = horizonMs - SCHEMA.aheadMs();
-        long version = streamsVersion;
+        long version = streamsVersion.get();
         List<TopicMapping> mapped = mappings;
         return new StreamsView() {
             @Override

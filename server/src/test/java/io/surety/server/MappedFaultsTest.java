@@ -55,7 +55,7 @@ class MappedFaultsTest {
 
     private Server startNode() {
         Server node = Server.start(gateway, Access.OPEN, "127.0.0.1", 0, 0, 0);
-        open.add(node::close);
+        open.add(node);
         return node;
     }
 
@@ -79,7 +79,7 @@ class MappedFaultsTest {
                 .streams()
                 .getFirst()
                 .mqtt();
-        gateway.streamsVersion = gateway.streamsVersion + 1;
+        gateway.streamsVersion.incrementAndGet();
     }
 
     private void setClock(long clockMs) {
