@@ -12,6 +12,7 @@ import io.surety.cluster.control.ControlReplica;
 import io.surety.cluster.control.ControlView;
 import io.surety.cluster.control.NodeReport;
 import io.surety.cluster.dataflow.FanIn;
+import io.surety.cluster.dataflow.Guards;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.dataflow.OperatorHeap;
 import io.surety.cluster.dataflow.PartitionHeap;
@@ -65,7 +66,14 @@ final class Member {
         FeedStore feeds = new FeedStore(links, control, settings.fileSizes().feeds(), pace);
         FanIn fanIn = new FanIn(links, control, feeds.reader(), new CombiningTree(settings.fanIn()));
         this.services = new NodeServices(
-                links, control, feeds, fanIn, pace, new PartitionHeap(links, control), new OperatorHeap(platform));
+                links,
+                control,
+                feeds,
+                fanIn,
+                pace,
+                new PartitionHeap(links, control),
+                new OperatorHeap(platform),
+                new Guards(platform));
         this.replicas = new Replicas(services);
         this.requests = new ClientRequests(services);
         Witness witness =
@@ -73,7 +81,11 @@ final class Member {
         links.rpc().serve(NodeReport.ASK, ceilingNear -> {
             pace.setCeilingNear(ceilingNear);
             return NodeReport.make(
-                    platform.mainLoop(), witness.report(), replicas.health().load(controlReplica), feeds);
+                    platform.mainLoop(),
+                    witness.report(),
+                    services.guards().causes(),
+                    replicas.health().load(controlReplica),
+                    feeds);
         });
         control.onChange(() -> refusals.setStreams(
                 control.map().streams().stream().collect(Collectors.toMap(StreamEntry::id, StreamEntry::name))));

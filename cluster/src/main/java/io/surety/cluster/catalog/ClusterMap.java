@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param version the control state's version when the map last changed
  * @param lastId ids are never reused, so a recreated stream or task shares nothing with the old one
  * @param draining nodes that are to hold nothing, so that they can be removed
+ * @param stopped by task id
  * @param decisions the controller's most recent, oldest first
  */
 public record ClusterMap(
@@ -36,6 +39,7 @@ public record ClusterMap(
         @Nullable KeptEntry kept,
         List<StreamEntry> streams,
         List<TaskEntry> tasks,
+        SortedMap<Long, TaskStop> stopped,
         CatalogHistory history,
         List<ClusterStatus.Decision> decisions) {
     private static final int NODES_TO_SPARE_CONTROL = 128;
@@ -43,6 +47,7 @@ public record ClusterMap(
     /** A map that was stored in format 2 has no history. Every node has restarted since, and so knows all members. */
     public ClusterMap {
         history = Objects.requireNonNullElseGet(history, () -> CatalogHistory.empty(nodes.size()));
+        stopped = Objects.requireNonNullElseGet(stopped, TreeMap::new);
     }
 
     public Optional<StreamEntry> stream(String name) {

@@ -57,6 +57,7 @@ public record ControlState(
                 null,
                 List.of(),
                 List.of(),
+                new TreeMap<>(),
                 CatalogHistory.empty(identity.founders().size()),
                 List.of());
         return new ControlState(0, map, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());

@@ -25,6 +25,7 @@ public final class Draft {
     private final List<String> removed;
     private final Map<Long, StreamEntry> streams = new TreeMap<>();
     private final Map<Long, TaskEntry> tasks = new TreeMap<>();
+    private final SortedMap<Long, TaskStop> stopped;
     private final List<ClusterStatus.Decision> decisions;
     private final SortedMap<Long, Long> clocks;
     private final SortedMap<String, Mark> marks;
@@ -43,6 +44,7 @@ public final class Draft {
         map.nodes().forEach(node -> nodes.put(node.id(), node));
         map.streams().forEach(stream -> streams.put(stream.id(), stream));
         map.tasks().forEach(task -> tasks.put(task.id(), task));
+        stopped = new TreeMap<>(map.stopped());
         removed = new ArrayList<>(map.removed());
         decisions = new ArrayList<>(map.decisions());
         clocks = new TreeMap<>(base.clocks());
@@ -140,6 +142,10 @@ public final class Draft {
         }
     }
 
+    public void setStop(long taskId, @Nullable TaskStop stop) {
+        stopped.compute(taskId, (_, _) -> stop);
+    }
+
     public void setOverload(Overload newOverload) {
         overload = newOverload;
     }
@@ -162,6 +168,7 @@ public final class Draft {
 
     public void removeTask(long id) {
         tasks.remove(id);
+        stopped.remove(id);
         catalogChanged();
         dropUnusedMarks();
     }
@@ -216,6 +223,7 @@ public final class Draft {
                 kept,
                 List.copyOf(streams.values()),
                 List.copyOf(tasks.values()),
+                new TreeMap<>(stopped),
                 history,
                 List.copyOf(decisions));
     }

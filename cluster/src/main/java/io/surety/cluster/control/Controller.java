@@ -50,6 +50,7 @@ final class Controller {
     private final Recorder recorder;
     private final Map<String, Long> unreachableSinceMs = new TreeMap<>();
     private final Steward steward = new Steward();
+    private final TaskStops stops = new TaskStops();
     private final Admissions admissions = new Admissions();
     private final SharedCommits joins;
     private final SharedCommits barriers;
@@ -66,7 +67,7 @@ final class Controller {
         this.replica = replica;
         this.roots = roots;
         this.loop = replica.loop();
-        this.edits = new Edits(replica, links.platform().controllerLoop());
+        this.edits = new Edits(replica, links.platform());
         this.adoptions = new Adoptions(links, replica);
         this.recorder = new Recorder(links, replica);
         this.joins = new SharedCommits(loop, this::editMembers);
@@ -106,7 +107,7 @@ final class Controller {
     }
 
     /** Needs no cluster time: where two clocks disagree, only a third node's joining can settle it. */
-    private CompletableFuture<Long> editMembers(Consumer<Draft> change) {
+    CompletableFuture<Long> editMembers(Consumer<Draft> change) {
         return edits.add(
                 () -> {
                     long nowMs = links.clock().nowMs();
@@ -122,7 +123,7 @@ final class Controller {
     CompletableFuture<ControlCalls.Outcome> apply(ControlCalls.Apply order) {
         if (order.dryRun()) {
             return CompletableFuture.completedFuture(new ControlCalls.Outcome(
-                    CatalogEdits.apply(draft(), order.manifest()),
+                    edits.drafting(() -> CatalogEdits.apply(draft(), order.manifest())),
                     replica.state().version()));
         }
         List<Applied> applied = new ArrayList<>();
@@ -261,6 +262,7 @@ final class Controller {
         draft.noteAcquainted(taken.loadsSince(0).keySet());
         Retention.advance(draft, taken, replica.machine(), recorder);
         replica.held().forgetOld();
+        stops.review(draft, taken.stopped(), replica.machine());
         Shortfall shortfall = Strain.of(draft, replica.machine(), replica.held());
         splitter.advance(draft, taken, shortfall);
         // A replica's word that it is whole counts only if it knew the marks that it must be whole up to.

@@ -3,9 +3,12 @@ package io.surety.cluster.control;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.Draft;
 import io.surety.cluster.net.Async;
+import io.surety.cluster.net.Defects;
 import io.surety.platform.Loop;
+import io.surety.platform.Platform;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
+import io.surety.storage.MissingSlidesException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -39,15 +42,15 @@ final class Edits {
 
     private final ControlReplica replica;
     private final Loop loop;
-    private final Loop aside;
+    private final Platform platform;
     private final Deque<Edit> waiting = new ArrayDeque<>();
     private boolean committing;
     private boolean stopped;
 
-    Edits(ControlReplica replica, Loop aside) {
+    Edits(ControlReplica replica, Platform platform) {
         this.replica = replica;
         this.loop = replica.loop();
-        this.aside = aside;
+        this.platform = platform;
     }
 
     /** Commits a change, even an empty one, which proves that this node still leads. Completes with its version. */
@@ -64,6 +67,19 @@ final class Edits {
     void stop() {
         stopped = true;
         commitNext();
+    }
+
+    /** An exception refuses the change. Were it to halt this node, the caller's retry would halt the next controller. */
+    <T> T drafting(Supplier<T> work) {
+        try {
+            return work.get();
+        } catch (SuretyException refusal) {
+            throw refusal;
+        } catch (MissingSlidesException hole) {
+            throw SuretyException.unavailable(String.valueOf(hole.getMessage()));
+        } catch (RuntimeException defect) {
+            throw Defects.contain(platform, "the controller's draft of a change", defect);
+        }
     }
 
     private void commitNext() {
@@ -95,12 +111,15 @@ final class Edits {
     private CompletableFuture<byte[]> command(Edit edit, ControlState base) {
         try {
             Draft draft = edit.base.get();
-            Runnable rest = edit.change.begin(draft);
-            return Async.call(base.map().nodes().size() < NODES_TO_WORK_ASIDE ? loop : aside, () -> {
-                rest.run();
-                return CompletableFuture.completedFuture(
-                        ControlMachine.update(draft.state().since(base.version())));
-            });
+            Runnable rest = drafting(() -> edit.change.begin(draft));
+            Loop where = base.map().nodes().size() < NODES_TO_WORK_ASIDE ? loop : platform.controllerLoop();
+            return Async.call(
+                    where,
+                    () -> drafting(() -> {
+                        rest.run();
+                        return CompletableFuture.completedFuture(
+                                ControlMachine.update(draft.state().since(base.version())));
+                    }));
         } catch (SuretyException refusal) {
             return CompletableFuture.failedFuture(refusal);
         }

@@ -70,6 +70,7 @@ record MapPatch(
                         .map(stream -> stream.withLayout(partitionsByStream.apply(stream.id()), stream.counts()))
                         .toList(),
                 tasks,
+                map.stopped(),
                 map.history(),
                 decisions);
     }

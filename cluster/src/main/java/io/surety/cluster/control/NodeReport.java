@@ -11,18 +11,24 @@ import io.surety.cluster.net.Method;
 import io.surety.platform.Loop;
 import io.surety.platform.Network;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One node's part of a survey.
  *
+ * @param stopped the exceptions that have stopped work there, by the id of its task or counts
  * @param holdings null if it could not force its feeds in time
  */
 public record NodeReport(
-        NodeRun run, NodeLoad load, @Nullable List<Holding> holdings) {
+        NodeRun run,
+        SortedMap<Long, String> stopped,
+        NodeLoad load,
+        @Nullable List<Holding> holdings) {
     static final long PATIENCE_MS = 3_000;
 
+    private static final Codec<SortedMap<Long, String>> STOPPED = Codec.LONG.mapTo(Codec.STRING);
     private static final Codec<List<Holding>> HOLDINGS = new Codec<Holding>(
                     (out, holding) -> holding.feed()
                             .write(out)
@@ -39,6 +45,7 @@ public record NodeReport(
             new Codec<>(
                     (out, report) -> {
                         NodeRun.CODEC.write(out, report.run);
+                        STOPPED.write(out, report.stopped);
                         NodeLoad.CODEC.write(out, report.load);
                         if (report.holdings != null) {
                             HOLDINGS.write(out, report.holdings);
@@ -46,15 +53,22 @@ public record NodeReport(
                     },
                     in -> new NodeReport(
                             NodeRun.CODEC.read(in),
+                            STOPPED.read(in),
                             NodeLoad.CODEC.read(in),
                             in.remaining() == 0 ? null : HOLDINGS.read(in))));
 
     /** The load comes first, so that a replica which says that it is whole has then been forced to disk. */
     public static CompletableFuture<NodeReport> make(
-            Loop loop, NodeRun run, CompletableFuture<NodeLoad> load, FeedStore feeds) {
+            Loop loop,
+            NodeRun run,
+            SortedMap<Long, String> stopped,
+            CompletableFuture<NodeLoad> load,
+            FeedStore feeds) {
         CompletableFuture<NodeReport> full = Async.then(
-                loop, load, measured -> Async.map(loop, feeds.secure(), held -> new NodeReport(run, measured, held)));
+                loop,
+                load,
+                measured -> Async.map(loop, feeds.secure(), held -> new NodeReport(run, stopped, measured, held)));
         CompletableFuture<NodeReport> inTime = Async.within(loop, PATIENCE_MS, "the feeds", full);
-        return Async.then(loop, load, measured -> Async.orElse(inTime, new NodeReport(run, measured, null)));
+        return Async.then(loop, load, measured -> Async.orElse(inTime, new NodeReport(run, stopped, measured, null)));
     }
 }

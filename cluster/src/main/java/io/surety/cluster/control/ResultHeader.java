@@ -81,7 +81,12 @@ public record ResultHeader(
 
     /** Why one of the run's results fails, for every subscriber; null if it does not. */
     public @Nullable String failureAt(QueryPlan plan, long windowEnd, Globals globals) {
-        return RowView.failureOf(plan, windowEnd, globals, failure);
+        try {
+            return RowView.failureOf(plan, windowEnd, globals, failure);
+        } catch (RuntimeException defect) {
+            // Every reader of the result meets the same exception.
+            return "internal error: " + defect;
+        }
     }
 
     public long slideReadings(Globals globals) {

@@ -173,7 +173,7 @@ final class Splitter {
             return false;
         }
         Stream<FeedId> rows = map.tasksOf(stream.id()).stream()
-                .filter(task -> task.plan().keyed() != null)
+                .filter(task -> task.plan().keyed() != null && !map.stopped().containsKey(task.id()))
                 .map(task -> FeedId.rows(task.id(), child.number()));
         return !stream.definition().wallClock()
                 || Stream.concat(Stream.of(FeedId.blocks(stream.id(), child.number())), rows)

@@ -80,7 +80,8 @@ public final class Strain {
     private static Stream<TaskEntry> liveTasks(ClusterMap map) {
         return map.startedStreams().stream()
                 .filter(stream -> stream.definition().wallClock())
-                .flatMap(stream -> map.tasksOf(stream.id()).stream());
+                .flatMap(stream -> map.tasksOf(stream.id()).stream())
+                .filter(task -> !map.stopped().containsKey(task.id()));
     }
 
     private static List<TaskEntry> tasksWithin(

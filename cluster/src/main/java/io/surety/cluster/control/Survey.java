@@ -35,6 +35,7 @@ final class Survey {
     private final SortedMap<String, NodeLoad> loads = new TreeMap<>();
     private final Map<String, Double> busy = new TreeMap<>();
     private final Map<String, NodeRun> runs = new TreeMap<>();
+    private final Map<Long, String> stopped = new TreeMap<>();
     private List<String> missing = List.of();
     private long missingAtVersion = -1;
 
@@ -52,6 +53,7 @@ final class Survey {
 
     private void note(String node, NodeReport report) {
         runs.put(node, report.run());
+        stopped.putAll(report.stopped());
         busy.put(node, report.load().busy());
         if (report.holdings() != null) {
             loads.put(node, report.load());
@@ -68,6 +70,11 @@ final class Survey {
 
     Map<String, NodeRun> runs() {
         return runs;
+    }
+
+    /** The exceptions that have stopped work on some node, by the id of its task or counts. */
+    Map<Long, String> stopped() {
+        return stopped;
     }
 
     /** The longest of a stream's partitions. */

@@ -13,4 +13,5 @@ public record NodeServices(
         FanIn fanIn,
         BackgroundPace pace,
         PartitionHeap partitionHeap,
-        OperatorHeap operatorHeap) {}
+        OperatorHeap operatorHeap,
+        Guards guards) {}

@@ -1,6 +1,7 @@
 package io.surety.cluster.partition;
 
 import io.surety.cluster.catalog.CountsEntry;
+import io.surety.cluster.dataflow.Guards;
 import io.surety.cluster.dataflow.PartitionCalls;
 import io.surety.cluster.feed.Feed;
 import io.surety.ingest.Partition;
@@ -14,7 +15,9 @@ import io.surety.storage.block.BlockSource;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -35,6 +38,8 @@ final class BlockCounter {
     private final Partition partition;
     private final Feed blocks;
     private final HeapBudget heap;
+    private final Guards guards;
+    private final Map<Long, Guards.Guard> guardsByCounts = new TreeMap<>();
     private final LinkedHashMap<Key, Counted> cache = new LinkedHashMap<>();
     private long cachedBytes;
 
@@ -50,7 +55,8 @@ final class BlockCounter {
         }
     }
 
-    BlockCounter(Partition partition, Feed blocks, HeapBudget heap) {
+    BlockCounter(Partition partition, Feed blocks, HeapBudget heap, Guards guards) {
+        this.guards = guards;
         this.heap = heap;
         this.partition = partition;
         this.blocks = blocks;
@@ -108,7 +114,11 @@ final class BlockCounter {
     /** Sorts and counts an open slide in full, which spares doing so at its close unless more readings come. */
     void countAhead(CountsEntry counts, long openSlide) {
         dropOpenUnless(counts, openSlide, counted -> counted.readings == partition.readingsIn(openSlide));
-        countedAt(counts, openSlide, true);
+        try {
+            countedAt(counts, openSlide, true);
+        } catch (SuretyException _) {
+            // Whoever asks for these counts is told.
+        }
     }
 
     private @Nullable Counted dropOpenUnless(CountsEntry counts, long slide, Predicate<Counted> stillGood) {
@@ -159,12 +169,21 @@ final class BlockCounter {
             counted = dropOpenUnless(counts, slide, known -> known.readings == block.size());
             if (counted == null) {
                 counted = new Counted(
-                        block.size(), SlideCounts.of(counts.measure(), source.schema(), block, source.keys()));
+                        block.size(),
+                        guardOf(counts)
+                                .answer(() -> SlideCounts.of(counts.measure(), source.schema(), block, source.keys())));
             }
             trimCache();
             cache.put(key, counted);
             cachedBytes += counted.bytes();
         }
         return counted;
+    }
+
+    /** Counting keeps no state, so only a guard that has stopped it is worth keeping. */
+    private Guards.Guard guardOf(CountsEntry counts) {
+        guardsByCounts.values().removeIf(guard -> !guard.isStopped() || guard.mayRetry());
+        return guardsByCounts.computeIfAbsent(
+                counts.id(), id -> guards.guard(id, "the counting of a global aggregate"));
     }
 }

@@ -86,7 +86,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
                 blocks::log,
                 this,
                 machine -> links.consensus().open(group, machine, loop));
-        this.counter = new BlockCounter(partition, blocks, links.platform().heap());
+        this.counter = new BlockCounter(partition, blocks, links.platform().heap(), services.guards());
         this.headStart = new HeadStart(loop, context, partition, counter);
         this.handover = new Handover(services, loop, stream.id(), entry, partition);
         loop.execute(this::shrinkIfIdle);

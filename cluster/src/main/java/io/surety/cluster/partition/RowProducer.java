@@ -5,6 +5,7 @@ import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.dataflow.CheckpointFile;
+import io.surety.cluster.dataflow.Guards;
 import io.surety.cluster.dataflow.Milestone;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.dataflow.OperatorHeap;
@@ -58,6 +59,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
     private int priority;
     private boolean restoring;
     private Run run;
+    private Guards.Guard guard;
     private boolean deleted;
     private @Nullable Resting resting;
 
@@ -100,6 +102,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         this.start = entry.rowsStart(task);
         this.task = task;
         this.heap = joinHeap();
+        this.guard = newGuard();
         this.windowSeconds = Objects.requireNonNull(task.plan().keyed()).longestWindowSeconds();
         this.rows = services.feeds().open(FeedId.rows(task.id(), entry.number()), loop, this);
         this.run = new Run(resumePoint());
@@ -123,6 +126,11 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
             heap.leave();
             heap = joinHeap();
             heapChanged();
+        }
+        if (guard.mayRetry()) {
+            guard = newGuard();
+            restart();
+            run.ignoresCheckpoint = true;
         }
         heap.describe("the groups of " + task.name(), entry.pending() ? Integer.MIN_VALUE : priority);
         restoring = !map.overload().lightens(task.id()) && (copier.copying() || (restoring && !run.caughtUp));
@@ -213,7 +221,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         if (entry.pending()) {
             return null;
         }
-        if (copier.copying()) {
+        if (copier.copying() || guard.isStopped()) {
             return rows.waitingFor();
         }
         if (heap.isStopped() && !finished()) {
@@ -285,6 +293,10 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         return services.operatorHeap().join(task.id() + (entry.pending() ? " pending" : ""), loop, this::heapChanged);
     }
 
+    private Guards.Guard newGuard() {
+        return services.guards().guard(task.id(), "the groups of " + task.name());
+    }
+
     private void heapChanged() {
         if (!deleted && heap.isStopped()) {
             startRun(run.position);
@@ -298,6 +310,14 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
     }
 
     private boolean work() {
+        boolean more = guard.step(this::step);
+        if (guard.isStopped() && !deleted) {
+            startRun(resumePoint());
+        }
+        return more;
+    }
+
+    private boolean step() {
         if (deleted || heap.isStopped() || copier.copying()) {
             return false;
         }
@@ -409,7 +429,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
                 span -> {
                     current.pulling = false;
                     if (current.operators == null) {
-                        start(current, span.items());
+                        guard.run(() -> start(current, span.items()));
                     } else {
                         current.globals = span;
                         Milestone.GLOBALS_RECEIVED.passed(services, rows.id(), span.through());

@@ -97,7 +97,7 @@ public final class RangeHost implements Hosted, Feed.Owner {
     public CompletableFuture<RangeCalls.Totals> totals(RangeCalls.Window window, long after) {
         // The future completes on this loop.
         return window(window)
-                .totals(after)
+                .ask(operator -> operator.totals(after))
                 .thenApply(totals -> new RangeCalls.Totals(totals, collector.lastCollected()));
     }
 
@@ -110,29 +110,29 @@ public final class RangeHost implements Hosted, Feed.Owner {
     }
 
     public CompletableFuture<RangeCalls.Overlay> overlay(RangeCalls.Window window, long slide) {
-        if (!window(window).isLoaded() || slide - collector.position() > OpenCounts.MAX_SLIDES) {
+        if (!window(window).ask(WindowOperator::isLoaded) || slide - collector.position() > OpenCounts.MAX_SLIDES) {
             throw SuretyException.unavailable(ring.id() + " is too far behind");
         }
         return Async.then(
                 loop,
                 open.refresh(collector.position(), slide),
-                _ -> window(window).overlay(slide, open));
+                _ -> window(window).ask(operator -> operator.overlay(slide, open)));
     }
 
     public CompletableFuture<List<List<RangeCalls.Ranked>>> ranks(RangeCalls.RanksRequest request) {
-        return window(request.window()).values(request.questions());
+        return window(request.window()).ask(operator -> operator.values(request.questions()));
     }
 
     public CompletableFuture<List<List<RangeCalls.Ranked>>> overlayRanks(RangeCalls.OverlayRank request) {
-        return CompletableFuture.completedFuture(
-                window(request.window()).overlays().ranked(request.token(), request.questions()));
+        return CompletableFuture.completedFuture(window(request.window())
+                .ask(operator -> operator.overlays().ranked(request.token(), request.questions())));
     }
 
     private WindowReplica newWindow(RangeCalls.Window id) {
         return new WindowReplica(
-                mayHoldBytes -> new WindowOperator(
+                (guard, mayHoldBytes) -> new WindowOperator(
                         services.links().platform(),
-                        loop,
+                        guard.over(loop),
                         new Ring(ring.id(), ring.log(), start, collector::position),
                         ring.sideFile((id.ranks() ? "tree-" : "total-") + id.seconds()),
                         floor,
@@ -140,15 +140,16 @@ public final class RangeHost implements Hosted, Feed.Owner {
                         id.ranks(),
                         mayHoldBytes),
                 onChange ->
-                        services.operatorHeap().join(countsId + "/" + id.seconds() + "/" + id.ranks(), loop, onChange));
+                        services.operatorHeap().join(countsId + "/" + id.seconds() + "/" + id.ranks(), loop, onChange),
+                () -> services.guards().guard(countsId, "the tree of a global window"));
     }
 
-    private WindowOperator window(RangeCalls.Window window) {
+    private WindowReplica window(RangeCalls.Window window) {
         WindowReplica replica = windows.get(window);
         if (replica == null) {
             throw SuretyException.unavailable(window + " is not known here");
         }
-        return replica.operator();
+        return replica;
     }
 
     @Override

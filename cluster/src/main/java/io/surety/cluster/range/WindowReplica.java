@@ -1,24 +1,34 @@
 package io.surety.cluster.range;
 
 import io.surety.cluster.catalog.TaskEntry;
+import io.surety.cluster.dataflow.Guards;
 import io.surety.cluster.dataflow.OperatorHeap;
 import io.surety.protocol.SuretyException;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One window at one owner of a range. Its operator runs for as long as the heap has room for it. */
+/** One window at one owner of a range. Its operator runs for as long as the heap has room for it, and it does not throw. */
 final class WindowReplica {
-    private final Function<LongPredicate, WindowOperator> start;
+    private final BiFunction<Guards.Guard, LongPredicate, WindowOperator> start;
+    private final Supplier<Guards.Guard> newGuard;
+    private Guards.Guard guard;
     private final OperatorHeap.Part heap;
     private @Nullable WindowOperator operator;
     private long decided = Long.MIN_VALUE;
     private boolean stopped;
 
-    WindowReplica(Function<LongPredicate, WindowOperator> start, Function<Runnable, OperatorHeap.Part> joinHeap) {
+    WindowReplica(
+            BiFunction<Guards.Guard, LongPredicate, WindowOperator> start,
+            Function<Runnable, OperatorHeap.Part> joinHeap,
+            Supplier<Guards.Guard> newGuard) {
+        this.newGuard = newGuard;
+        this.guard = newGuard.get();
         this.start = start;
         this.heap = joinHeap.apply(this::followHeap);
     }
@@ -34,11 +44,13 @@ final class WindowReplica {
         followHeap();
     }
 
-    WindowOperator operator() {
-        if (operator == null) {
-            throw SuretyException.unavailable(heap.shortage());
-        }
-        return operator;
+    <T> T ask(Function<WindowOperator, T> question) {
+        return guard.answer(() -> {
+            if (operator == null) {
+                throw SuretyException.unavailable(heap.shortage());
+            }
+            return question.apply(operator);
+        });
     }
 
     Stream<WindowOperator> running() {
@@ -47,6 +59,9 @@ final class WindowReplica {
 
     @Nullable
     String waitingFor() {
+        if (guard.isStopped()) {
+            return null;
+        }
         return operator == null ? heap.shortage() : operator.waitingFor();
     }
 
@@ -60,12 +75,18 @@ final class WindowReplica {
         if (stopped) {
             return;
         }
-        if (heap.isStopped()) {
+        if (guard.mayRetry()) {
+            drop();
+            guard = newGuard.get();
+        }
+        if (heap.isStopped() || guard.isStopped()) {
             drop();
             heap.hold(0);
         } else {
-            operator = operator == null ? start.apply(heap::hold) : operator;
-            operator.keepUpWith(decided);
+            guard.run(() -> {
+                operator = operator == null ? start.apply(guard, heap::hold) : operator;
+                operator.keepUpWith(decided);
+            });
         }
     }
 

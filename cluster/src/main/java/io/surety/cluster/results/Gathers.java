@@ -3,8 +3,11 @@ package io.surety.cluster.results;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.dataflow.GatherCalls;
+import io.surety.cluster.dataflow.Guards;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.net.Async;
+import io.surety.platform.Loop;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -17,8 +20,21 @@ import java.util.TreeSet;
  */
 public final class Gathers {
     private final NodeServices services;
-    private final Map<Long, TaskGather> gathers = new TreeMap<>();
+    private final Map<Long, Guarded> gathers = new TreeMap<>();
     private int started;
+
+    /** A gather, whose own tasks run under the guard, and the loop beneath that. */
+    private record Guarded(TaskGather gather, Guards.Guard guard, Loop loop) {
+        void keepUpWith(ControlState.StartedTask task) {
+            loop.execute(() -> {
+                guard.run(() ->
+                        gather.keepUpWith(task.results().safe(), task.entry().priority()));
+                if (guard.isStopped()) {
+                    gather.stop();
+                }
+            });
+        }
+    }
 
     private Gathers(NodeServices services) {
         this.services = services;
@@ -32,15 +48,18 @@ public final class Gathers {
     private void listen() {
         services.control().onChange(this::update);
         services.links().rpc().serve(GatherCalls.GATHER, request -> {
-            TaskGather gather = gathers.get(request.taskId());
-            return gather == null
+            Guarded known = gathers.get(request.taskId());
+            return known == null
                     ? Async.unavailable("task " + request.taskId() + " is not known here")
-                    : Async.call(gather.loop(), () -> gather.gather(request));
+                    : Async.call(known.loop, () -> known.guard.answer(() -> known.gather.gather(request)));
         });
     }
 
     private void update() {
         ControlState state = services.control().state();
+        List.copyOf(gathers.keySet()).stream()
+                .filter(id -> Objects.requireNonNull(gathers.get(id)).guard.mayRetry())
+                .forEach(this::drop);
         Set<Long> unwanted = new TreeSet<>(gathers.keySet());
         if (services.control().controllers().contains(services.links().self())) {
             state.map().tasks().stream()
@@ -48,21 +67,22 @@ public final class Gathers {
                     .flatMap(task -> state.startedTask(task.id()).stream())
                     .forEach(task -> {
                         unwanted.remove(task.entry().id());
-                        TaskGather gather = gathers.computeIfAbsent(task.entry().id(), _ -> start(task.entry()));
-                        gather.loop()
-                                .execute(() -> gather.keepUpWith(
-                                        task.results().safe(), task.entry().priority()));
+                        gathers.computeIfAbsent(task.entry().id(), _ -> start(task.entry()))
+                                .keepUpWith(task);
                     });
         }
-        for (long id : unwanted) {
-            TaskGather gather = Objects.requireNonNull(gathers.remove(id));
-            gather.loop().execute(gather::stop);
-        }
+        unwanted.forEach(this::drop);
+    }
+
+    private void drop(long taskId) {
+        Guarded known = Objects.requireNonNull(gathers.remove(taskId));
+        known.loop.execute(known.gather::stop);
     }
 
     /** Loops are taken from the other end than subscribers take them, so that a task's two copies run side by side. */
-    private TaskGather start(TaskEntry task) {
-        return new TaskGather(
-                services, services.links().platform().subscriberLoop(--started & Integer.MAX_VALUE), task);
+    private Guarded start(TaskEntry task) {
+        Loop loop = services.links().platform().subscriberLoop(--started & Integer.MAX_VALUE);
+        Guards.Guard guard = services.guards().guard(task.id(), "the merged rows of " + task.name());
+        return new Guarded(new TaskGather(services, guard.over(loop), task), guard, loop);
     }
 }

@@ -4,9 +4,11 @@ import io.surety.cluster.api.ResultsGoneException;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.TaskEntry;
+import io.surety.cluster.catalog.TaskStop;
 import io.surety.cluster.dataflow.Milestone;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.net.Defects;
 import io.surety.cluster.net.Nudge;
 import io.surety.operators.rows.NetChanges;
 import io.surety.operators.rows.Selection;
@@ -96,6 +98,16 @@ final class SharedView {
     }
 
     private void advance() {
+        try {
+            makeWanted();
+        } catch (RuntimeException defect) {
+            SuretyException failure =
+                    Defects.contain(services.links().platform(), "the results of " + task.name(), defect);
+            readers().forEach(reader -> reader.fail(failure));
+        }
+    }
+
+    private void makeWanted() {
         handOut();
         int turn = 0;
         while (!claim.isEvicted() && readers.stream().anyMatch(Reader::wantsMore) && makeNext()) {
@@ -130,6 +142,10 @@ final class SharedView {
         }
         long windowEnd = target();
         try {
+            TaskStop stop = state.map().stopped().get(task.id());
+            if (stop != null && windowEnd > stop.after()) {
+                throw stop.refusal();
+            }
             List<PartitionEntry> owners =
                     state.map().stream(task.streamId()).orElseThrow().ownersOf(windowEnd);
             if (owners.isEmpty() && task.plan().keyed() != null) {

@@ -13,13 +13,15 @@ import java.util.stream.IntStream;
 /** A measure's ranges and their boundaries, as the control group has decided them so far. */
 final class RangeDirectory {
     private final ControlReplica control;
+    private final Loop loop;
     private final long streamId;
     private final boolean ranks;
     private CountsEntry counts;
     private long settledThrough = Long.MIN_VALUE;
 
     /** @param ranks whether its windows are those with trees */
-    RangeDirectory(ControlReplica control, long streamId, CountsEntry counts, boolean ranks) {
+    RangeDirectory(ControlReplica control, Loop loop, long streamId, CountsEntry counts, boolean ranks) {
+        this.loop = loop;
         this.ranks = ranks;
         this.control = control;
         this.streamId = streamId;
@@ -27,7 +29,7 @@ final class RangeDirectory {
     }
 
     Loop loop() {
-        return control.loop();
+        return loop;
     }
 
     List<RangeCalls.Window> windows(long seconds) {

@@ -4,6 +4,7 @@ import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
+import io.surety.cluster.catalog.TaskStop;
 import io.surety.cluster.control.ControlCalls;
 import io.surety.cluster.control.ControlReplica;
 import io.surety.cluster.dataflow.NodeServices;
@@ -91,7 +92,8 @@ public final class Roots implements ControlReplica.TaskRoots {
                         ? root.waitingFor()
                         : "the window that ends at " + Instant.ofEpochSecond(task.resultAfter(decided)) + " to close";
         RecentLabels.Sum recent = newest == null ? null : recent(task, newest);
-        String failure = recent == null ? null : recent.failure();
+        TaskStop stop = control.state().map().stopped().get(task.id());
+        String failure = stop != null ? stop.cause() : recent == null ? null : recent.failure();
         return new ClusterStatus.TaskStatus(
                 task.name(),
                 failure != null ? "failing" : overdue ? "delayed" : "running",

@@ -5,6 +5,7 @@ import io.surety.cluster.catalog.GlobalWindow;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.control.ControlReplica;
+import io.surety.cluster.dataflow.Guards;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.net.Async;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ final class StreamRoots {
     private final boolean upgrading;
     private final Map<Use, WindowSeries> series = new LinkedHashMap<>();
     private final Map<WindowSeries, List<TaskRoot>> users = new LinkedHashMap<>();
+    private final Map<WindowSeries, Guards.Guard> guards = new LinkedHashMap<>();
     private final Map<Long, TaskRoot> roots = new TreeMap<>();
 
     private boolean stopped;
@@ -40,16 +42,17 @@ final class StreamRoots {
             for (GlobalWindow window : GlobalWindow.allOf(task.plan())) {
                 CountsEntry counts = stream.countsOf(window.measure()).orElseThrow();
                 boolean ranks = window.isRankedBy(task);
-                used.put(
-                        window,
-                        series.computeIfAbsent(
-                                new Use(window, ranks),
-                                _ -> new WindowSeries(
-                                        services,
-                                        new RangeDirectory(control, stream.id(), counts, ranks),
-                                        window.seconds(),
-                                        ranks ? window.quantilesFor(tasks) : List.of(),
-                                        this::advance)));
+                used.put(window, series.computeIfAbsent(new Use(window, ranks), _ -> {
+                    Guards.Guard guard = services.guards().guard(counts.id(), "the search of a global window");
+                    WindowSeries found = new WindowSeries(
+                            services,
+                            new RangeDirectory(control, guard.over(control.loop()), stream.id(), counts, ranks),
+                            window.seconds(),
+                            ranks ? window.quantilesFor(tasks) : List.of(),
+                            this::advance);
+                    guards.put(found, guard);
+                    return found;
+                }));
             }
             TaskRoot root = new TaskRoot(services, control, task, new TaskWindows(task.plan(), used), this::advance);
             roots.put(task.id(), root);
@@ -60,7 +63,10 @@ final class StreamRoots {
     }
 
     boolean runs(List<TaskEntry> tasks) {
-        return taskIds.equals(idsOf(tasks)) && upgrading == StoredPlans.areOutdated(tasks);
+        return taskIds.equals(idsOf(tasks))
+                && upgrading == StoredPlans.areOutdated(tasks)
+                && roots.values().stream().noneMatch(TaskRoot::needsReplacing)
+                && guards.values().stream().noneMatch(Guards.Guard::mayRetry);
     }
 
     TaskRoot rootOf(TaskEntry task) {
@@ -75,7 +81,8 @@ final class StreamRoots {
         users.forEach((found, using) -> {
             LongSummaryStatistics decided =
                     using.stream().mapToLong(TaskRoot::globalsThrough).summaryStatistics();
-            found.consumedThrough(decided.getMin(), decided.getMax());
+            Objects.requireNonNull(guards.get(found))
+                    .run(() -> found.consumedThrough(decided.getMin(), decided.getMax()));
         });
     }
 

@@ -7,12 +7,14 @@ import io.surety.cluster.control.ControlReplica;
 import io.surety.cluster.control.ResultHeader;
 import io.surety.cluster.control.Strain;
 import io.surety.cluster.dataflow.FailedSlides;
+import io.surety.cluster.dataflow.Guards;
 import io.surety.cluster.dataflow.Milestone;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.ClusterClock;
 import io.surety.operators.Globals;
+import io.surety.platform.Loop;
 import io.surety.storage.MissingSlidesException;
 import io.surety.storage.Span;
 import java.util.ArrayList;
@@ -32,6 +34,8 @@ final class TaskRoot {
 
     private final NodeServices services;
     private final ControlReplica control;
+    private final Guards.Guard guard;
+    private final Loop loop;
     private final long taskId;
     private final TaskWindows windows;
     private final Runnable onDecision;
@@ -44,19 +48,21 @@ final class TaskRoot {
     TaskRoot(NodeServices services, ControlReplica control, TaskEntry task, TaskWindows windows, Runnable onDecision) {
         this.services = services;
         this.control = control;
+        this.guard = services.guards().guard(task.id(), "the root of " + task.name());
+        this.loop = guard.over(control.loop());
         this.taskId = task.id();
         this.windows = windows;
         this.onDecision = onDecision;
-        this.rows = new RowProgress(services, control.loop(), taskId, this::advance);
-        this.gather = new GatherProgress(services, control.loop(), taskId, this::advance);
+        this.rows = new RowProgress(services, loop, taskId, this::advance);
+        this.gather = new GatherProgress(services, loop, taskId, this::advance);
         rows.update(stream(), task, resultsThrough());
         rows.recall(resultsThrough(), lastRowCounts(task));
         ClusterClock clock = services.links().clock();
         this.keeper = new ContractKeeper(
-                control.loop(),
+                loop,
                 windows,
                 rows,
-                new Alarm(clock, control.loop(), this::advance),
+                new Alarm(clock, loop, this::advance),
                 new Causes(services.links(), control),
                 control.held());
     }
@@ -71,6 +77,15 @@ final class TaskRoot {
 
     /** Proposes whatever can be decided now. */
     void advance() {
+        guard.run(this::propose);
+    }
+
+    /** Whether an exception has stopped it, and it is time for a new one. */
+    boolean needsReplacing() {
+        return guard.mayRetry();
+    }
+
+    private void propose() {
         if (stopped || services.links().clock().nowMs() == ClusterClock.UNKNOWN) {
             return;
         }

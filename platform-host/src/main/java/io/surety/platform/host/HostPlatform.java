@@ -158,6 +158,11 @@ public final class HostPlatform implements Platform, AutoCloseable {
         halt.accept(cause);
     }
 
+    @Override
+    public void reportDefect(String what, RuntimeException cause) {
+        LOG.error("Carrying on after an {}", what, cause);
+    }
+
     /** Frees the threads, the port and the lock of an idle platform. A node has no need of this: it just exits. */
     @Override
     public void close() {

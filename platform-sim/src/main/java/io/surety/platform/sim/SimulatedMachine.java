@@ -19,6 +19,7 @@ public final class SimulatedMachine {
     private long taskCostUs;
     private long lightTaskCostUs;
     private long heapBytes = 4L << 30;
+    private boolean expectsDefects;
     private @Nullable SimulatedProcess process;
 
     SimulatedMachine(String address, EventQueue events, SplittableRandom seeds, SimulatedNetwork network) {
@@ -53,6 +54,15 @@ public final class SimulatedMachine {
 
     long heapBytes() {
         return heapBytes;
+    }
+
+    /** Lets its processes outlive a defect, as real ones do. Otherwise one halts them, so that no test overlooks it. */
+    public void expectDefects() {
+        expectsDefects = true;
+    }
+
+    boolean expectsDefects() {
+        return expectsDefects;
     }
 
     public boolean isUp() {

@@ -101,6 +101,13 @@ final class SimulatedProcess implements Platform, Clock, Cpu, Network {
     }
 
     @Override
+    public void reportDefect(String what, RuntimeException cause) {
+        if (!machine.expectsDefects()) {
+            halt(cause);
+        }
+    }
+
+    @Override
     public Clock clock() {
         return this;
     }
