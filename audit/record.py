@@ -300,7 +300,7 @@ class Recovery(Period):
 
 @dataclass
 class Applied(Period):
-    """A task was added or given a new contract. No slide is named if the reply that named it was lost."""
+    """A task was added or given a new contract. No slide is named if the reply that added it was lost."""
 
     task: dict[str, Any]
     from_slide: int | None
@@ -309,10 +309,10 @@ class Applied(Period):
 
 @dataclass
 class Limited(Period):
-    """The checked stream was given a new `max_rate`. No slide is named if the reply that named it was lost."""
+    """The checked stream was given a new `max_rate`."""
 
     max_rate: int
-    from_slide: int | None
+    from_slide: int
 
 
 @dataclass
@@ -333,11 +333,11 @@ class Exists(Period):
 
 @dataclass
 class Lowered(Period):
-    """A probed stream was given a `max_rate` that binds. No slide is named if the reply that named it was lost."""
+    """A probed stream was given a `max_rate` that binds."""
 
     name: str
     max_rate: int
-    from_slide: int | None
+    from_slide: int
 
 
 @dataclass

@@ -1,6 +1,6 @@
 /*
- * A stream's max_rate is lowered: no slide ever holds more than the rank bounds allow for, and from the slide that the
- * reply names, none holds more than the new limit. The code is in Allowances, Adoptions and StreamEntry.maxReadings.
+ * A stream's max_rate is lowered: no slide ever holds more than its limit, which is the new one from the slide that the
+ * reply names and the old one before it. The code is in Allowances, Adoptions and StreamEntry.maxReadings.
  *
  * Two partitions take readings and lend allowance for any slide at any time, and each hears of the change whenever it
  * does. So nothing rests on a clock or a delay.
@@ -8,13 +8,17 @@
  * Each -D flag below takes out one part of the rule. models/check shows that each part is needed.
  */
 #define SLIDES 2
-#define OLD_SHARE 2
-#define NEW_SHARE 1
+/* Shares are rounded, so a partition's may rise as the limit falls. */
+#define OLD_SHARE(p) (p == 0 -> 2 : 1)
+#define NEW_SHARE(p) (p == 0 -> 0 : 2)
+#define OLD_LIMIT 3
+#define NEW_LIMIT 2
 #define INTENDED 0 /* the slide from which the controller means the new limit to hold */
-#define NOT_YET SLIDES
+#define NOT_YET (SLIDES + 1)
 
 typedef Partition {
   bool knows;
+  bool settled;
   bool reported;
   byte firstUnused;
   byte saved[SLIDES];
@@ -28,7 +32,14 @@ byte adoptedFrom = NOT_YET;
 byte i;
 
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
-#define SHARE(p, slide) (part[p].knows && slide >= INTENDED -> NEW_SHARE : OLD_SHARE)
+#ifdef NOTHING_IS_TENTATIVE
+#define TENTATIVE_SHARE(p) NEW_SHARE(p)
+#else
+#define TENTATIVE_SHARE(p) (OLD_SHARE(p) < NEW_SHARE(p) -> OLD_SHARE(p) : NEW_SHARE(p))
+#endif
+#define SETTLED_SHARE(p, slide) (slide >= adoptedFrom -> NEW_SHARE(p) : OLD_SHARE(p))
+#define UNSETTLED_SHARE(p, slide) (part[p].knows && slide >= INTENDED -> TENTATIVE_SHARE(p) : OLD_SHARE(p))
+#define SHARE(p, slide) (part[p].settled -> SETTLED_SHARE(p, slide) : UNSETTLED_SHARE(p, slide))
 #define SPARE(p, slide) (SHARE(p, slide) + part[p].received[slide] - part[p].given[slide] - part[p].saved[slide])
 
 #ifdef LOANS_ARE_NOT_REPORTED
@@ -38,9 +49,9 @@ byte i;
 #endif
 
 #ifdef NOTICE_IS_TRUSTED
-#define BOUND(slide) (2 * (committed && slide >= INTENDED -> NEW_SHARE : OLD_SHARE))
+#define BOUND(slide) (committed && slide >= INTENDED -> NEW_LIMIT : OLD_LIMIT)
 #else
-#define BOUND(slide) (2 * (slide >= adoptedFrom -> NEW_SHARE : OLD_SHARE))
+#define BOUND(slide) (slide >= adoptedFrom -> NEW_LIMIT : OLD_LIMIT)
 #endif
 
 #ifdef ONE_REPORT_IS_ENOUGH
@@ -75,6 +86,8 @@ end:
   do
   :: part[0].knows = true
   :: part[1].knows = true
+  :: d_step { adoptedFrom != NOT_YET -> part[0].settled = true }
+  :: d_step { adoptedFrom != NOT_YET -> part[1].settled = true }
   :: d_step { !part[0].reported -> report(0) }
   :: d_step { !part[1].reported -> report(1) }
   :: d_step {

@@ -4,7 +4,7 @@ import json
 from collections import Counter
 from collections.abc import Iterator
 
-from audit.checks.evidence import UNNAMED_CHANGE_S, Evidence
+from audit.checks.evidence import Evidence
 from audit.load.calls import SEND_AGAIN
 from audit.record import Exists, Ledger, Lowered, Probe
 
@@ -46,13 +46,12 @@ def probed_readings_count_once(evidence: Evidence) -> Iterator[str]:
 def max_rate_changes_at_the_named_slide(evidence: Evidence) -> Iterator[str]:
     """The probes are far below the old limit, so none is over the rate before that slide."""
     for change in evidence.all(Lowered):
-        earliest, latest = change.from_slide or change.start, change.from_slide or change.end + UNNAMED_CHANGE_S
         for ledger in evidence.all(Ledger):
             for slide, count in _counts(ledger).items() if ledger.name == change.name else ():
-                if slide >= latest and count > change.max_rate:
+                if slide >= change.from_slide and count > change.max_rate:
                     yield f"slide {slide} holds {count} readings after {change}"
         for probe in evidence.all(Probe):
-            if probe.name == change.name and probe.slide < earliest and '"over_rate"' in probe.body:
+            if probe.name == change.name and probe.slide < change.from_slide and '"over_rate"' in probe.body:
                 yield f"refused before {change}: {probe}"
 
 

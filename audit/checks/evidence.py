@@ -14,8 +14,6 @@ from audit.record import Applied, Batch, Call, Event, Limited, Reading, Send, Sp
 from audit.shapes import SHAPES, Row
 
 ACKNOWLEDGED = ("saved", "duplicate", "saved or duplicate")
-# How far from its request a change is taken to lie, when the reply that named its slide was lost.
-UNNAMED_CHANGE_S = 15
 Kind = TypeVar("Kind")
 
 
@@ -43,7 +41,6 @@ class Result:
     rows: frozenset[Row] | None
     removed: list[Row] = field(default_factory=list)
     withheld: list[Row] = field(default_factory=list)
-    contract_known: bool = True
 
     @property
     def quality(self) -> dict[str, Any]:
@@ -115,15 +112,8 @@ class Evidence:
             firsts[name] = added.from_slide or min(given, default=self.task(name).slide_from(int(added.end)))
         return firsts
 
-    def max_rates(self, slide: int) -> list[int]:
-        """The one in force. There are two near a change whose slide was never named."""
-        rates = [MAX_RATE]
-        for change in self._rate_changes:
-            if slide >= (change.from_slide or change.end + UNNAMED_CHANGE_S):
-                rates = [change.max_rate]
-            elif not change.from_slide and slide >= change.start - UNNAMED_CHANGE_S:
-                rates.append(change.max_rate)
-        return rates
+    def max_rate(self, slide: int) -> int:
+        return [MAX_RATE, *(change.max_rate for change in self._rate_changes if slide >= change.from_slide)][-1]
 
     @cached_property
     def _rate_changes(self) -> list[Limited]:
@@ -185,10 +175,8 @@ class Evidence:
     def _results(self, subscription: Subscription) -> Iterator[Result]:
         for result in _parse(subscription, self.task(subscription.task)):
             for change in self.guests.get(subscription.task, [])[1:]:
-                if result.slide >= (change.from_slide or change.end + UNNAMED_CHANGE_S):
+                if change.from_slide is not None and result.slide >= change.from_slide:
                     result.task = Task(**change.task)
-                elif not change.from_slide and result.slide >= change.start - UNNAMED_CHANGE_S:
-                    result.contract_known = False
             yield result
 
 

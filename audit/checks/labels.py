@@ -26,8 +26,6 @@ def rank_error_within_label(evidence: Evidence) -> Iterator[str]:
 
 def label_within_contract(evidence: Evidence) -> Iterator[str]:
     for result in evidence.results:
-        if not result.contract_known:
-            continue
         task, quality = result.task, result.quality
         error, coverage = float(quality["rank_error"]), float(quality["coverage"])
         declared = error <= task.rank_error and quality["complete"]
@@ -46,7 +44,7 @@ def delay_is_labelled(evidence: Evidence) -> Iterator[str]:
     for result in evidence.results:
         decided = result.header["decided_at"]
         due = result.slide + Decimal(str(result.task.ceiling_s))
-        if result.contract_known and result.quality["delayed"] != (decided > due):
+        if result.quality["delayed"] != (decided > due):
             yield f"{result} was decided at {decided}, under the label {result.quality}"
         if not result.slide - evidence.clock_error_s <= decided <= result.received + evidence.clock_error_s:
             yield f"{result} was received at {result.received:.3f}, and claims to be decided at {decided}"

@@ -61,7 +61,7 @@ def exact_results_are_true(evidence: Evidence) -> Iterator[str]:
     counts = evidence.truth.counts()
     for result in evidence.checked_results:
         task, saw = result.task, result.header["slide_readings"]
-        may_be_early = task.fallback_error is not None or not result.contract_known
+        may_be_early = task.fallback_error is not None
         if task.shape == "outliers" and result.quality["complete"]:
             may_be_early = False  # Rows are made from whole slides.
         if saw > counts[result.slide] or (saw < counts[result.slide] and not may_be_early):

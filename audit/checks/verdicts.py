@@ -100,11 +100,11 @@ def over_rate_only_near_the_limit(evidence: Evidence) -> Iterator[str]:
     counts = evidence.truth.counts()
     refused = {answer.reading.slide: answer for answer in evidence.answers if answer.verdict == "over_rate"}
     for slide, answer in refused.items():
-        if counts[slide] < 0.8 * min(evidence.max_rates(slide)):
-            yield f"its second holds only {counts[slide]} of {evidence.max_rates(slide)}: {answer}"
+        if counts[slide] < 0.8 * evidence.max_rate(slide):
+            yield f"its second holds only {counts[slide]} of {evidence.max_rate(slide)}: {answer}"
     for slide, count in counts.items():
-        if count > max(evidence.max_rates(slide)):
-            yield f"slide {slide} holds {count} readings, over {evidence.max_rates(slide)}"
+        if count > evidence.max_rate(slide):
+            yield f"slide {slide} holds {count} readings, over {evidence.max_rate(slide)}"
 
 
 def invalid_only_for_bad_rows(evidence: Evidence) -> Iterator[str]:

@@ -7,7 +7,7 @@ from dataclasses import asdict, replace
 from typing import Any
 
 from audit.job import BULK, CHECKED, LATENESS_S, MAX_RATE, NAMED, SHAPED_TASKS, STREAMS, Task, manifest_of
-from audit.load.orders import LIMIT_S, named_slide, order
+from audit.load.orders import LIMIT_S, changed_from, named_slide, order
 from audit.load.subscriber import Subscriber
 from audit.load.watcher import Watcher, newest_view
 from audit.record import Applied, Deleted, Limited, Order, Owed, Recorder, Split
@@ -63,7 +63,7 @@ class Operator:
     def _host_a_task(self) -> None:
         """An unanswered apply may still take effect later, so none follows it."""
         task = self._with_new_contract(self._new_task())
-        applied = self._apply(task)
+        applied = self._apply(task, new=True)
         slots = self._random.sample(range(len(self._urls)), 2)
         subscribers = [Subscriber(self._urls, slot, task, self._recorder) for slot in slots]
         for changes_left in reversed(range(4)):
@@ -97,10 +97,10 @@ class Operator:
         coverage = 0.4 if lenient and task.shape == "outliers" else 1
         return replace(task, ceiling_s=ceiling_s, fallback_error=0.3 if lenient else None, min_coverage=coverage)
 
-    def _apply(self, task: Task) -> Applied:
+    def _apply(self, task: Task, new: bool = False) -> Applied:
         attempts = self.order("POST", "/v1/apply", manifest_of({}, [task]), [200])
         last = attempts[-1]
-        from_slide = named_slide(last, "tasks")
+        from_slide = named_slide(last, "tasks") if new else changed_from(last, "tasks")
         applied = Applied(attempts[0].sent, last.received, asdict(task), from_slide, at_first_try=len(attempts) == 1)
         self._recorder.add(applied)
         return applied
@@ -123,7 +123,7 @@ class Operator:
         rate = self._random.choice([each for each in RATES if each != self._streams[CHECKED]["max_rate"]])
         attempts = self._apply_stream(CHECKED, max_rate=rate)
         last = attempts[-1]
-        from_slide = named_slide(last, "streams")
+        from_slide = changed_from(last, "streams")
         self._recorder.add(Limited(attempts[0].sent, last.received, rate, from_slide))
         self.rates_changed += 1
 

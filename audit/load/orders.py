@@ -31,3 +31,8 @@ def named_slide(applied: Order, part: str) -> int | None:
     """Of the first of the reply's streams or tasks."""
     slide: int | None = json.loads(applied.body)[part][0]["from_slide"] if applied.status == 200 else None
     return slide
+
+
+def changed_from(applied: Order, part: str) -> int:
+    """A change of terms or contract names its slide, however often it was sent. With none, it is held to all slides."""
+    return named_slide(applied, part) or 0

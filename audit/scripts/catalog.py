@@ -4,13 +4,12 @@ import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from audit.checks.evidence import UNNAMED_CHANGE_S
 from audit.faults.cuts import between, dropping
 from audit.faults.processes import names
 from audit.faults.stage import Stage
 from audit.job import PROBED_STREAM, Task, manifest_of
 from audit.load.calls import read_results
-from audit.load.orders import named_slide, order
+from audit.load.orders import changed_from, order
 from audit.load.probes import probing
 from audit.load.watcher import newest_view
 from audit.plan import Plan
@@ -89,7 +88,7 @@ class _Changes:
                 time.sleep(CUT_S)
             deleted, again = recreating.result()
             lowered = lowering.result()
-            time.sleep(max(0, (lowered.from_slide or lowered.end + UNNAMED_CHANGE_S) - time.time()) + 3)
+            time.sleep(max(0, lowered.from_slide - time.time()) + 3)
         stage.recorder.add(Exists(again, time.time(), self._again, there=True))
         for name, answered in deleting.items():
             stage.recorder.add(Exists(answered.result(), time.time(), name, there=False))
@@ -106,7 +105,7 @@ class _Changes:
     def _lower(self) -> Lowered:
         attempts = self._apply(manifest_of({self._limited: PROBED_STREAM | {"max_rate": TIGHT_RATE}}, []))
         last = attempts[-1]
-        lowered = Lowered(attempts[0].sent, last.received, self._limited, TIGHT_RATE, named_slide(last, "streams"))
+        lowered = Lowered(attempts[0].sent, last.received, self._limited, TIGHT_RATE, changed_from(last, "streams"))
         self._stage.recorder.add(lowered)
         return lowered
 

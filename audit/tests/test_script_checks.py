@@ -83,7 +83,7 @@ DOCTORED: dict[str, dict[str, list[Event]]] = {
     },
     "max_rate_changes_at_the_named_slide": {
         "passed": [Lowered(T - 9, T - 8, "s", 5, SLIDE), probe(), ledger(8)],
-        "passed long after an unnamed change": [Lowered(T - 30, T - 29, "s", 5, None), probe(), ledger(8)],
+        "passed just after an unnamed change": [Lowered(T - 2, T - 1, "s", 5, 0), probe(), ledger(8)],
         "too soon": [Lowered(T - 9, T - 8, "s", 5, SLIDE + 1), probe(refused="over_rate")],
     },
     "refusals_are_counted": {

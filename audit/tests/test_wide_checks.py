@@ -226,11 +226,8 @@ class WideChecksTest(unittest.TestCase):
     def test_a_rate_holds_only_from_its_slide(self) -> None:
         self.assertEqual(breaches([*wide_record(), Limited(T - 9, T - 8, 3, SLIDE + 1)]), set())
 
-    def test_a_rate_whose_slide_was_never_named_holds_soon(self) -> None:
-        self.assertEqual(breaches([*wide_record(), Limited(T - 9, T - 8, 3, None)]), set())
-        self.assertEqual(
-            breaches([*wide_record(), Limited(T - 30, T - 29, 3, None)]), {"over_rate_only_near_the_limit"}
-        )
+    def test_a_rate_whose_slide_was_never_named_gets_no_grace(self) -> None:
+        self.assertEqual(breaches([*wide_record(), Limited(T - 9, T - 8, 3, 0)]), {"over_rate_only_near_the_limit"})
 
     def test_only_a_new_leader_explains_a_duplicate_at_first_publish(self) -> None:
         events = [*wide_record(), Batch(2, [NEW]), Publish(**vars(send(2, T, duplicate=1)))]

@@ -53,12 +53,6 @@ final class ApplyCommand implements Callable<Integer> {
     }
 
     private static void add(Table table, String kind, List<Applied.Change> changes) {
-        changes.forEach(change -> table.add(
-                kind,
-                change.name(),
-                change.action(),
-                change.earliestSlide() == null
-                        ? change.fromSlide()
-                        : change.fromSlide() + " (in part from " + change.earliestSlide() + ")"));
+        changes.forEach(change -> table.add(kind, change.name(), change.action(), change.fromSlide()));
     }
 }

@@ -4,9 +4,11 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.block.BlockStore;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /**
  * How many readings this partition may save in each open slide: its keys' share of max_rate, plus what it has received,
@@ -46,24 +48,29 @@ final class Allowances {
     }
 
     void learn(List<Terms> known) {
-        if (known.size() > terms.size()) {
+        if (Terms.isNewer(known, terms)) {
             terms = known;
         }
     }
 
-    /** The slide's max_rate, or 0 if it has none. */
+    /** The highest max_rate that the slide may turn out to have, or 0 if it may have none. Refusals go by this. */
     long limit(long slide) {
-        for (Terms limit : terms.reversed()) {
-            if (limit.fromSlide() <= slide) {
-                return limit.readingsPerSlide();
-            }
-        }
-        return 0;
+        List<Long> rates = Terms.ratesAt(terms, slide);
+        return rates.contains(0L) ? 0 : Collections.max(rates);
     }
 
+    /** The lowest, or 0 if it is sure to have none. */
+    long lowestLimit(long slide) {
+        return limits(slide).min().orElse(0);
+    }
+
+    /** The least under any limit that the slide may have. Shares are rounded, so that may be the higher limit's. */
     long share(long slide) {
-        long limit = limit(slide);
-        return limit == 0 ? UNLIMITED : spec.keys().shareOf(limit);
+        return limits(slide).map(spec.keys()::shareOf).min().orElse(UNLIMITED);
+    }
+
+    private LongStream limits(long slide) {
+        return Terms.ratesAt(terms, slide).stream().mapToLong(Long::longValue).filter(rate -> rate > 0);
     }
 
     long allowance(long slide) {
@@ -88,7 +95,8 @@ final class Allowances {
         long limit = limit(slide);
         long saved = store.rowsIn(slide);
         Account known = view(slide);
-        if (saved >= limit || (known.askedAll && saved + known.savedElsewhere.sum() >= limit - limit / 5)) {
+        boolean full = saved >= limit || (known.askedAll && saved + known.savedElsewhere.sum() >= limit - limit / 5);
+        if (limit > 0 && full) {
             account(slide).refusing = true;
             return true;
         }
@@ -102,7 +110,10 @@ final class Allowances {
         for (int i = 0; i < request.asks().size(); i++) {
             LoanRequest.Ask ask = request.asks().get(i);
             long slide = ask.slide();
-            if (slide > holds.countedAfter() && tenure.owns(slide) && ask.limit() > 0 && ask.limit() == limit(slide)) {
+            if (slide > holds.countedAfter()
+                    && tenure.owns(slide)
+                    && ask.limit() > 0
+                    && ask.limit() == lowestLimit(slide)) {
                 Account account = account(slide);
                 account.received.merge(ask.credits());
                 long saved = holds.readingsIn(slide);

@@ -179,7 +179,7 @@ final class Borrower {
         Tally credits = new Tally().merge(gifts.getOrDefault(slide, Map.of()).getOrDefault(lender, new Tally()));
         credits.raise(spec.partition(), allowances.givenTo(slide, lender));
         return new LoanRequest.Ask(
-                slide, allowances.limit(slide), allowances.receivedFrom(slide, lender) + amount, credits);
+                slide, allowances.lowestLimit(slide), allowances.receivedFrom(slide, lender) + amount, credits);
     }
 
     private LoanReply noteGifts(LoanReply reply) {

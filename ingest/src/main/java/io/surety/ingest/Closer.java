@@ -2,6 +2,7 @@ package io.surety.ingest;
 
 import io.surety.consensus.Group;
 import io.surety.platform.Loop;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** While its replica leads, commits the clock at the moment that a slide is due to close or its hold ends, with or without traffic. */
@@ -18,6 +19,7 @@ final class Closer {
     private final Proposer proposer;
     private long proposedThrough = Long.MIN_VALUE;
     private long proposedFloor = Long.MIN_VALUE;
+    private List<Terms> proposedTerms = List.of();
     private Loop.@Nullable Timer timer;
     private boolean releasing;
     private boolean stopped;
@@ -42,6 +44,7 @@ final class Closer {
     private void restart(long delayMs) {
         proposedThrough = Long.MIN_VALUE;
         proposedFloor = Long.MIN_VALUE;
+        proposedTerms = List.of();
         releasing = false;
         checkIn(delayMs);
     }
@@ -58,11 +61,13 @@ final class Closer {
         long due = machine.closableThrough(clockMs);
         // Under a wall clock the floor travels with the next close.
         long floor = context.wallClock() ? Long.MIN_VALUE : machine.safeFloor(context.floor());
-        if (due > Math.max(proposedThrough, machine.store().closedThrough())
+        if (termsHaveSettled()
+                || due > Math.max(proposedThrough, machine.store().closedThrough())
                 || floor > Math.max(proposedFloor, machine.store().floor())) {
             proposedThrough = due;
             proposedFloor = floor;
-            proposer.hurry(new Command.Sync(), _ -> context.holds(machine.hold()), _ -> restart(RETRY_MS));
+            proposedTerms = List.copyOf(context.terms());
+            proposer.hurry(new Command.Sync(), _ -> synced(), _ -> restart(RETRY_MS));
         }
         context.holds(machine.hold());
         long nextMs = machine.timetable().dueAtMs(machine.timetable().dueThrough(clockMs) + 1);
@@ -74,6 +79,22 @@ final class Closer {
             proposer.hurry(new Command.Sync(), _ -> released(), _ -> restart(RETRY_MS));
         }
         checkIn(context.wallClock() ? Math.min(POLL_MS, nextMs - clockMs) : POLL_MS);
+    }
+
+    /** A slide may then be due that is not by the tentative terms in the log. */
+    private boolean termsHaveSettled() {
+        List<Terms> logged = machine.allowances().terms();
+        return !logged.isEmpty()
+                && logged.getLast().tentative()
+                && Terms.isNewer(context.terms(), logged)
+                && Terms.isNewer(context.terms(), proposedTerms);
+    }
+
+    private void synced() {
+        context.holds(machine.hold());
+        if (machine.releaseAtMs() <= machine.clockMs()) {
+            checkIn(0);
+        }
     }
 
     private void released() {

@@ -9,11 +9,11 @@ import java.util.List;
 sealed interface Command {
     void write(ByteWriter out);
 
-    static Command read(ByteReader in) {
+    static Command read(ByteReader in, int version) {
         int tag = in.getByte();
         return switch (tag) {
             case Sync.TAG -> new Sync();
-            case Ingest.TAG -> new Ingest(in.getLong(), in.getLong(), in.getBytes());
+            case Ingest.TAG -> Ingest.read(in, version);
             case Lend.TAG -> new Lend(LoanRequest.read(in), Formats.readList(in, ByteReader::getVarint));
             case Receive.TAG -> new Receive(LoanReply.read(in));
             case AskedAll.TAG -> new AskedAll(Formats.readList(in, ByteReader::getSigned));
@@ -34,13 +34,21 @@ sealed interface Command {
         }
     }
 
-    /** A {@link NumberedBatch}, with the stream's clock when it reached the cluster, and the leader. Yields a {@link Ruling}. */
-    record Ingest(long enteredMs, long arrivalMs, byte[] batch) implements Command {
+    /** A {@link NumberedBatch}, with the stream's clock when it reached the leader. Yields a {@link Ruling}. */
+    record Ingest(Stamp stamp, long arrivalMs, byte[] batch) implements Command {
         static final int TAG = 1;
+
+        /** In place of an arrival, for rows that came on time and have waited for a loan. */
+        static final long AFTER_LOAN = Long.MIN_VALUE;
+
+        static Ingest read(ByteReader in, int version) {
+            Stamp stamp = version < Formats.SETTLED_TERMS ? Stamp.of(in.getLong(), Integer.MAX_VALUE) : Stamp.read(in);
+            return new Ingest(stamp, in.getLong(), in.getBytes());
+        }
 
         @Override
         public void write(ByteWriter out) {
-            out.putByte(TAG).putLong(enteredMs).putLong(arrivalMs).putBytes(batch);
+            stamp.write(out.putByte(TAG)).putLong(arrivalMs).putBytes(batch);
         }
     }
 

@@ -3,17 +3,25 @@ package io.surety.ingest;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import java.util.List;
+import java.util.Objects;
 
 /** Which readings are too late or too early for a partition. No change of timing takes back a refusal. Replicated. */
 final class Cutoffs {
     private final Timing first;
+    private final FutureRefusals refusals = new FutureRefusals();
     private Timetable timetable;
-    private int termCount;
+    private List<Terms> terms = List.of();
     private boolean wallClock;
     private long lateThrough;
     private long forgottenThrough = Long.MIN_VALUE;
 
-    /** Batches that reached the cluster before this time may have been sent again, and refused under a shorter ahead. */
+    /** No slide up to this one is held once it is due. It is past lateThrough while slides of a longer lateness are open. */
+    private long newestLate = Long.MIN_VALUE;
+
+    /** Whether the entry that is being applied predates {@link Formats#SETTLED_TERMS}, and must give what it gave then. */
+    private boolean oldRules;
+
+    /** By the old rules, a batch that reached the cluster before this time is held to the shorter ahead. */
     private long aheadRaisedAtMs = Long.MIN_VALUE;
 
     private long shorterAheadMs;
@@ -32,14 +40,17 @@ final class Cutoffs {
         return timetable.timing();
     }
 
-    void follow(List<Terms> terms, boolean wall, long clockMs, long closedThrough) {
-        if (terms.size() == termCount && (wallClock || !wall)) {
+    /** Call it as each entry begins. */
+    void follow(int version, List<Terms> known, boolean wall, long clockMs, long closedThrough) {
+        oldRules = version < Formats.SETTLED_TERMS;
+        refusals.forgetThrough(closedThrough);
+        if (!Terms.isNewer(known, terms) && (wallClock || !wall)) {
             return;
         }
         Timetable before = timetable;
-        adopt(terms, wallClock || wall);
+        adopt(known, wallClock || wall);
         if (!timing().equals(before.timing())) {
-            forgottenThrough = Math.max(forgottenThrough, Math.min(closedThrough, before.forgottenThrough(clockMs)));
+            forgottenThrough = Math.max(forgottenThrough, Math.min(closedThrough, forgottenBy(before, clockMs)));
         }
         if (timing().aheadMs() > before.timing().aheadMs()) {
             aheadRaisedAtMs = clockMs;
@@ -49,6 +60,28 @@ final class Cutoffs {
 
     void advance(long clockMs) {
         lateThrough = Math.max(lateThrough, timetable.lateThrough(clockMs));
+        if (!oldRules) {
+            newestLate = Math.max(newestLate, timetable.newestLate(clockMs));
+            lateThrough = Math.max(lateThrough, Math.min(newestLate, timetable.dueThrough(clockMs)));
+        }
+    }
+
+    /** Whether a slide takes no more readings, though it may wait for earlier ones to close. */
+    boolean isLate(long slide, long clockMs) {
+        return slide <= lateThrough || (slide <= newestLate && timetable.dueAtMs(slide) <= clockMs);
+    }
+
+    /** No later slide has refused a reading as late. */
+    long newestLate() {
+        return newestLate;
+    }
+
+    boolean oldRules() {
+        return oldRules;
+    }
+
+    FutureRefusals refusals() {
+        return refusals;
     }
 
     /** The newest slide that takes no more readings, whether or not it has closed yet. */
@@ -61,14 +94,21 @@ final class Cutoffs {
     }
 
     long forgottenThrough(long clockMs) {
-        return Math.max(forgottenThrough, timetable.forgottenThrough(clockMs));
+        return Math.max(forgottenThrough, forgottenBy(timetable, clockMs));
     }
 
-    /** The latest reading that may be saved from a batch that reached the cluster at {@code enteredMs}. */
-    long lastTimeMs(long enteredMs, long clockMs) {
+    /** The latest reading that a batch may save. A resend may have been refused under any ahead since its stamp. */
+    long lastTimeMs(Stamp.Known stamp, long clockMs) {
         long aheadMs = timing().aheadMs();
-        return Math.min(enteredMs, clockMs)
-                + (enteredMs < aheadRaisedAtMs ? Math.min(aheadMs, shorterAheadMs) : aheadMs);
+        if (oldRules && stamp.clockMs() < aheadRaisedAtMs) {
+            aheadMs = Math.min(aheadMs, shorterAheadMs);
+        }
+        for (int index = stamp.adopted(); index < terms.size(); index++) {
+            aheadMs = Math.min(
+                    aheadMs,
+                    Objects.requireNonNullElse(terms.get(index).timing(), first).aheadMs());
+        }
+        return Math.min(stamp.clockMs(), clockMs) + aheadMs;
     }
 
     void write(ByteWriter out) {
@@ -76,19 +116,31 @@ final class Cutoffs {
                 .putSigned(lateThrough)
                 .putSigned(forgottenThrough)
                 .putSigned(aheadRaisedAtMs)
-                .putVarint(shorterAheadMs);
+                .putVarint(shorterAheadMs)
+                .putSigned(newestLate);
+        refusals.write(out);
     }
 
-    void restore(ByteReader in, List<Terms> terms) {
-        adopt(terms, in.getBoolean());
+    void restore(ByteReader in, int version, List<Terms> known, long clockMs) {
+        if (version == Formats.OLDEST_VERSION) {
+            lateThrough = Math.max(lateThrough, timetable.lateThrough(clockMs));
+            return;
+        }
+        adopt(known, in.getBoolean());
         lateThrough = in.getSigned();
         forgottenThrough = in.getSigned();
         aheadRaisedAtMs = in.getSigned();
         shorterAheadMs = in.getVarint();
+        newestLate = version < Formats.SETTLED_TERMS ? Long.MIN_VALUE : in.getSigned();
+        refusals.restore(in, version);
     }
 
-    private void adopt(List<Terms> terms, boolean wall) {
-        termCount = terms.size();
+    private long forgottenBy(Timetable table, long clockMs) {
+        return oldRules ? table.lateThrough(clockMs - table.timing().rememberMs()) : table.forgottenThrough(clockMs);
+    }
+
+    private void adopt(List<Terms> known, boolean wall) {
+        terms = known;
         wallClock = wall;
         timetable = new Timetable(first, terms, wall);
     }

@@ -1,5 +1,6 @@
 package io.surety.ingest;
 
+import io.surety.protocol.FutureDetails;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdicts;
@@ -62,12 +63,11 @@ final class Details {
         return "its second would hold more than the stream's max_rate of " + limit + " readings";
     }
 
-    String future(long earliestMs, long latestMs, long clockMs) {
-        String times = earliestMs == latestMs
-                ? Instant.ofEpochMilli(earliestMs) + " is"
-                : Instant.ofEpochMilli(earliestMs) + " to " + Instant.ofEpochMilli(latestMs) + " are";
-        return nameOf(schema.timeColumn()) + ": " + times + " more than " + duration(schema.aheadMs())
-                + " past the stream's clock, which shows " + Instant.ofEpochMilli(clockMs);
+    FutureDetails future(long clockMs) {
+        return new FutureDetails(
+                schema,
+                "more than " + duration(schema.aheadMs()) + " past the stream's clock, which shows "
+                        + Instant.ofEpochMilli(clockMs));
     }
 
     private String nameOf(int column) {

@@ -7,27 +7,39 @@ import java.util.List;
 /**
  * What a leader writes to a partition's log. The parts apply in this order, and a stale one changes nothing.
  *
+ * @param version of the format that it was read from
  * @param terms all of the stream's, or none if the leader has no news of them
+ * @param answeredBeforeMs the leader has answered every batch that reached it before this time
  */
-record Entry(List<Terms> terms, boolean wallClock, Room room, List<Command> commands, long clockMs, long floor) {
+record Entry(
+        int version,
+        List<Terms> terms,
+        boolean wallClock,
+        Room room,
+        List<Command> commands,
+        long clockMs,
+        long floor,
+        long answeredBeforeMs) {
 
     byte[] encode(int expectedBytes) {
         ByteWriter out = new ByteWriter(64 + 16 * commands.size() + expectedBytes).putByte(Formats.VERSION);
         Formats.writeTerms(out, terms);
         out.putBoolean(wallClock).putInt(room.keys()).putInt(room.openReadings());
         Formats.writeList(out, commands, command -> command.write(out));
-        return out.putLong(clockMs).putLong(floor).toBytes();
+        return out.putLong(clockMs).putLong(floor).putLong(answeredBeforeMs).toBytes();
     }
 
     static Entry decode(byte[] encoded) {
         ByteReader in = new ByteReader(encoded);
         int version = Formats.readVersion(in, "a partition's log entry");
         return new Entry(
+                version,
                 Formats.readTerms(in, version),
                 version > Formats.OLDEST_VERSION && in.getBoolean(),
                 new Room(in.getInt(), in.getInt()),
-                Formats.readList(in, Command::read),
+                Formats.readList(in, _ -> Command.read(in, version)),
                 in.getLong(),
-                in.getLong());
+                in.getLong(),
+                version < Formats.SETTLED_TERMS ? Long.MAX_VALUE : in.getLong());
     }
 }

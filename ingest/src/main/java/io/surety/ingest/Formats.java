@@ -5,13 +5,17 @@ import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.MalformedBytesException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The parts that this module's binary formats share. */
 final class Formats {
     /** Of entries and snapshots. */
-    static final int VERSION = 4;
+    static final int VERSION = 5;
+
+    /** The first with tentative terms, a full {@link Stamp} and {@link AwaitedLoans}. Older entries replay by their own rules. */
+    static final int SETTLED_TERMS = 5;
 
     /** It has no timing in its terms, and no held slides. */
     static final int OLDEST_VERSION = 3;
@@ -31,12 +35,24 @@ final class Formats {
         return items;
     }
 
+    static void writeMap(ByteWriter out, Map<Long, Long> map) {
+        out.putVarint(map.size());
+        map.forEach((key, value) -> out.putSigned(key).putSigned(value));
+    }
+
+    static void readMap(ByteReader in, Map<Long, Long> into) {
+        for (int left = in.getCount(in.remaining()); left > 0; left--) {
+            into.put(in.getSigned(), in.getSigned());
+        }
+    }
+
     static void writeTerms(ByteWriter out, List<Terms> terms) {
         writeList(out, terms, each -> {
             out.putSigned(each.fromSlide()).putVarint(each.readingsPerSlide()).putBoolean(each.timing() != null);
             if (each.timing() != null) {
                 each.timing().write(out);
             }
+            out.putBoolean(each.tentative());
         });
     }
 
@@ -46,13 +62,14 @@ final class Formats {
                 _ -> new Terms(
                         in.getSigned(),
                         in.getVarint(),
-                        version > OLDEST_VERSION && in.getBoolean() ? Timing.read(in) : null));
+                        version > OLDEST_VERSION && in.getBoolean() ? Timing.read(in) : null,
+                        version >= SETTLED_TERMS && in.getBoolean()));
     }
 
     /** Of an entry or a snapshot. */
     static int readVersion(ByteReader in, String what) {
         int version = in.getByte();
-        return version == OLDEST_VERSION ? version : require(version, VERSION, what);
+        return version >= OLDEST_VERSION && version < VERSION ? version : require(version, VERSION, what);
     }
 
     static void requireVersion(ByteReader in, int expected, String what) {

@@ -15,6 +15,9 @@ final class Holds {
     /** With three latenesses' worth more, so that slides which each wait that long still gain on the clock. */
     private static final int SLIDES_WITH_RESERVE = 16;
 
+    /** Of the closed ones, since another partition may keep them open for a loan. */
+    private static final int SLIDES_THAT_LEND = 3;
+
     /**
      * A slide that is due and has readings, or that has turned some away.
      *
@@ -129,10 +132,13 @@ final class Holds {
 
     /** Call it just before the store closes these slides. */
     void closing(long through) {
-        if (cutoffs.timing().outage() == null) {
+        boolean holding = cutoffs.timing().outage() != null;
+        if (!holding && cutoffs.oldRules()) {
             closedCounts.clear();
         } else {
-            long keptAfter = Math.min(through - UsualCount.SECONDS, cutoffs.lateThrough());
+            long keptAfter = holding
+                    ? Math.min(through - UsualCount.SECONDS, cutoffs.lateThrough())
+                    : through - SLIDES_THAT_LEND;
             // An import may be of slides from long before the partition's clock is known.
             keptAfter = Math.max(keptAfter, through - Outage.LONGEST.toSeconds());
             for (long slide = Math.max(keptAfter, store.closedThrough()) + 1; slide <= through; slide++) {

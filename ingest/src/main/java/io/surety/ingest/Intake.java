@@ -27,14 +27,14 @@ final class Intake {
     }
 
     /** The reply is completed only on the partition's loop. */
-    void accept(byte[] batch, long enteredMs, long arrivalMs, CompletableFuture<Receipt> reply) {
+    void accept(byte[] batch, Stamp stamp, long arrivalMs, CompletableFuture<Receipt> reply) {
         try {
             int rows = admit(batch);
             desk = desk.current();
             int bytes = batch.length;
             count(1, rows, bytes);
             var _ = reply.whenComplete((_, _) -> count(-1, -rows, -bytes));
-            new Submission(desk, rows, arrivalMs, reply).start(batch, enteredMs);
+            new Submission(desk, rows, stamp, arrivalMs, reply).start(batch);
         } catch (MalformedBytesException malformed) {
             reply.completeExceptionally(
                     new SuretyException(ErrorCode.BAD_REQUEST, "the batch is malformed: " + malformed.getMessage()));

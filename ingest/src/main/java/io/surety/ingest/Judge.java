@@ -25,6 +25,10 @@ final class Judge {
         long room;
         long mostOpenReadings;
 
+        /** Why its time lets it take no new reading. */
+        @Nullable
+        Finding tooLate;
+
         @Nullable
         SlideReadings readings;
     }
@@ -36,6 +40,7 @@ final class Judge {
     private final Tenure tenure;
     private final Cutoffs cutoffs;
     private final Holds holds;
+    private final AwaitedLoans loans;
     private final RowChecks checks;
     private final Cursor[] cursors = new Cursor[CURSORS];
     private NumberedBatch numbered;
@@ -45,9 +50,26 @@ final class Judge {
     private Room room = Room.MOST;
 
     private long clockMs;
+    private long arrivalMs;
     private long futureAfterMs;
 
-    Judge(PartitionSpec spec, BlockStore store, Allowances allowances, Tenure tenure, Cutoffs cutoffs, Holds holds) {
+    /** The batch's latest time that may be saved, and the latest that no resend can have been refused for. */
+    private long lastTimeMs;
+
+    private long lastSureTimeMs;
+
+    /** Whether the batch may date from before a split. A child does not know what its parent refused. */
+    private boolean predatesSplit;
+
+    Judge(
+            PartitionSpec spec,
+            BlockStore store,
+            Allowances allowances,
+            Tenure tenure,
+            Cutoffs cutoffs,
+            Holds holds,
+            AwaitedLoans loans) {
+        this.loans = loans;
         this.cutoffs = cutoffs;
         this.holds = holds;
         this.tenure = tenure;
@@ -66,11 +88,11 @@ final class Judge {
         return BatchBuffers.of(store.buffers(), schema).numbered().encode(sent, store.keys(), activeAfter);
     }
 
-    Ruling judge(byte[] encoded, long enteredMs, long clockMs) {
+    Ruling judge(Command.Ingest command, long clockMs) {
         HashKeyTable keys = store.keys();
         numbered = BatchBuffers.of(store.buffers(), schema).numbered();
         batch = numbered.readings();
-        if (!numbered.load(encoded, keys, store.floor())) {
+        if (!numbered.load(command.batch(), keys, store.floor())) {
             return new Ruling.Outdated();
         }
         batchNumber++;
@@ -78,7 +100,11 @@ final class Judge {
 
         boolean allValid = checks.allValid(batch);
         futureAfterMs = clockMs + cutoffs.timing().aheadMs();
-        long lastTimeMs = cutoffs.lastTimeMs(enteredMs, clockMs);
+        arrivalMs = command.arrivalMs();
+        Stamp stamp = command.stamp();
+        lastTimeMs = cutoffs.lastTimeMs(stamp.sent(), clockMs);
+        lastSureTimeMs = Math.min(lastTimeMs, cutoffs.lastTimeMs(stamp.arrived(), clockMs));
+        predatesSplit = StreamSchema.slideOf(stamp.arrived().clockMs()) <= tenure.after();
         int[] ids = numbered.ids();
         // The leader's ids cannot be reused during this batch, but those that are found here can.
         boolean findsAll = numbered.hasManyStrangers();
@@ -95,14 +121,13 @@ final class Judge {
                 if (id == HashKeyTable.ABSENT || (findsAll && keys.reuses() != reuses)) {
                     id = keys.find(batch, row);
                 }
-                Finding finding = allValid || checks.problem(batch, row) == null
-                        ? judgeRow(keys, row, id, lastTimeMs)
-                        : Finding.BAD_VALUE;
+                Finding finding =
+                        allValid || checks.problem(batch, row) == null ? judgeRow(keys, row, id) : Finding.BAD_VALUE;
                 if (finding != null) {
                     rows.add(row);
                     findings.add(finding);
                 } else if (allValid && (!findsAll || keys.reuses() == reuses)) {
-                    row = saveFollowing(row, from + count, lastTimeMs);
+                    row = saveFollowing(row, from + count);
                 }
             }
         }
@@ -128,7 +153,7 @@ final class Judge {
     }
 
     /** Null if the row was saved. */
-    private @Nullable Finding judgeRow(HashKeyTable keys, int row, int knownId, long lastTimeMs) {
+    private @Nullable Finding judgeRow(HashKeyTable keys, int row, int knownId) {
         long timeMs = timeOf(row);
         long slide = StreamSchema.slideOf(timeMs);
         if (knownId == HashKeyTable.ABSENT && !spec.keys().contains(batch.hashOf(row))) {
@@ -140,24 +165,27 @@ final class Judge {
         if (!tenure.owns(slide)) {
             return Finding.ELSEWHERE;
         }
-        if (timeMs > lastTimeMs) {
-            // If its time has come only while this attempt was on its way, a resend may have been refused meanwhile.
-            return timeMs > futureAfterMs ? Finding.FUTURE : Finding.ELSEWHERE;
+        if (timeMs > lastSureTimeMs
+                && (timeMs > lastTimeMs || predatesSplit || cutoffs.refusals().mayInclude(slide))) {
+            return judgeEarlyRow(keys, row, knownId, slide);
         }
         Cursor cursor = cursorOf(slide);
         SlideReadings readings = cursor.readings;
-        long sequence = batch.sequenceOf(row);
-        if (knownId != HashKeyTable.ABSENT && readings != null && !keys.isAfterNewest(knownId, timeMs, sequence)) {
-            Verdict earlier = readings.compare(knownId, batch, row);
-            if (earlier != null) {
-                return earlier == Verdict.DUPLICATE ? Finding.DUPLICATE : Finding.CONFLICT;
-            }
+        Finding known = lookUp(keys, row, knownId, readings);
+        if (known != null) {
+            return known;
         }
-        if (slide <= cutoffs.lateThrough()) {
-            return Finding.LATE;
+        if (cursor.tooLate != null) {
+            return cursor.tooLate;
         }
         if (cursor.room <= 0) {
-            return allowances.refuses(slide) ? Finding.OVER_RATE : Finding.DEFERRED;
+            if (allowances.refuses(slide)) {
+                return Finding.OVER_RATE;
+            }
+            if (!cutoffs.oldRules()) {
+                loans.add(slide, arrivalMs);
+            }
+            return Finding.DEFERRED;
         }
         if (heapRoomIn(cursor) <= 0) {
             if (openReadings >= cursor.mostOpenReadings) {
@@ -173,21 +201,50 @@ final class Judge {
             readings = store.openOrStart(slide);
             cursor.readings = readings;
         }
-        keys.noteReading(id, timeMs, sequence);
+        keys.noteReading(id, timeMs, batch.sequenceOf(row));
         readings.add(id, batch, row);
         cursor.room--;
         openReadings++;
         return null;
     }
 
+    /** For a row that was in the future when this attempt began. */
+    private Finding judgeEarlyRow(HashKeyTable keys, int row, int knownId, long slide) {
+        // It may have been saved under a longer ahead.
+        Finding known = cutoffs.oldRules() ? null : lookUp(keys, row, knownId, store.open(slide));
+        if (known != null) {
+            return known;
+        }
+        if (timeOf(row) <= futureAfterMs) {
+            // Its time has come while this attempt was on its way, and a resend may have been refused meanwhile.
+            return Finding.ELSEWHERE;
+        }
+        cutoffs.refusals().add(slide);
+        return Finding.FUTURE;
+    }
+
+    /** Null unless the row's identity is among a slide's readings. */
+    private @Nullable Finding lookUp(HashKeyTable keys, int row, int id, @Nullable SlideReadings readings) {
+        if (id == HashKeyTable.ABSENT
+                || readings == null
+                || keys.isAfterNewest(id, timeOf(row), batch.sequenceOf(row))) {
+            return null;
+        }
+        Verdict saved = readings.compare(id, batch, row);
+        if (saved == null) {
+            return null;
+        }
+        return saved == Verdict.DUPLICATE ? Finding.DUPLICATE : Finding.CONFLICT;
+    }
+
     /**
      * The fast path, column by column: saves the rows after a saved one for as long as they are in its slide and plainly
      * new, and returns the last row saved.
      */
-    private int saveFollowing(int saved, int end, long lastTimeMs) {
+    private int saveFollowing(int saved, int end) {
         long slide = StreamSchema.slideOf(timeOf(saved));
         Cursor cursor = cursorOf(slide);
-        if (cursor.readings == null || slide * 1000 - 1 > lastTimeMs) {
+        if (cursor.readings == null || slide * 1000 - 1 > lastSureTimeMs) {
             return saved;
         }
         int from = saved + 1;
@@ -220,10 +277,23 @@ final class Judge {
         return cursor;
     }
 
+    private @Nullable Finding tooLate(long slide) {
+        boolean awaited = loans.contains(slide);
+        if (awaited && arrivalMs == Command.Ingest.AFTER_LOAN) {
+            return null;
+        }
+        if (cutoffs.isLate(slide, clockMs)) {
+            // A copy of a row may be among those that wait, and be saved yet.
+            return awaited ? Finding.ELSEWHERE : Finding.LATE;
+        }
+        return cutoffs.timetable().isInDoubt(slide, clockMs) ? Finding.ELSEWHERE : null;
+    }
+
     private void aim(Cursor cursor, long slide) {
         cursor.batchNumber = batchNumber;
         cursor.slide = slide;
         cursor.readings = store.open(slide);
+        cursor.tooLate = tooLate(slide);
         cursor.mostOpenReadings = room.openReadings() - (holds.leavesReserve(slide) ? room.reserve() : 0);
         cursor.room = allowances.isRefusing(slide) ? 0 : allowances.allowance(slide) - store.rowsIn(slide);
     }

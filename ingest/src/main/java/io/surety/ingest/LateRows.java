@@ -76,13 +76,13 @@ final class LateRows {
         }
         BlockStore store = machine.store();
         if (slide > store.closedThrough()) {
-            // A fence came before the close, so the slide is a child's.
+            // It is a child's, by a fence that came before the close, or is still open for a loan or under new terms.
             Arrays.stream(requestRows, from, next).forEach(receipt::handBack);
             return;
         }
-        // The floor starts at the origin, before which nothing was saved.
+        // The floor starts at the origin. Before a child's, its parent may have saved readings.
         boolean forgotten = slide <= machine.forgottenThrough(clockMs)
-                || (slide <= store.floor() && slide > machine.spec().origin());
+                || (slide <= store.floor() && slide > machine.spec().streamOrigin());
         BitSet suspects = findSuspects(from, next, forgotten);
         SlideReadings saved = suspects.isEmpty() ? null : store.search(slide, suspects);
         for (int row = from; row < next; row++) {
@@ -101,9 +101,7 @@ final class LateRows {
         if (!forgotten) {
             return details.late;
         }
-        // A child's origin is later than the stream's, so its parent may have saved what lies before that.
-        boolean misdated = slide <= machine.spec().origin() - YEAR_SECONDS
-                && !machine.spec().child();
+        boolean misdated = slide <= machine.spec().streamOrigin() - YEAR_SECONDS;
         return misdated ? details.beforeStart((slide - 1) * 1000) : details.forgotten;
     }
 

@@ -90,12 +90,12 @@ public final class Partition {
 
     /** Gives every reading of an encoded {@link ReadingBatch} its verdict. The bytes come straight from a client. */
     public CompletableFuture<Receipt> ingest(byte[] batch) {
-        return ingest(batch, Long.MAX_VALUE);
+        return ingest(batch, Stamp.NOW);
     }
 
-    /** For a batch that may have been held up since the stream's clock was at {@code enteredMs}. Rows that were in the future then, and no longer are, are handed back. */
-    public CompletableFuture<Receipt> ingest(byte[] batch, long enteredMs) {
-        return withClock((reply, clockMs) -> intake.accept(batch, enteredMs, clockMs, reply));
+    /** For a batch that may have been held up since it was stamped. Rows that were in the future then, and no longer are, are handed back. */
+    public CompletableFuture<Receipt> ingest(byte[] batch, Stamp stamp) {
+        return withClock((reply, clockMs) -> intake.accept(batch, stamp, clockMs, reply));
     }
 
     /** Commits the context's present clock and terms. Completes with the newest slide that earlier ones can have affected. */
@@ -160,8 +160,8 @@ public final class Partition {
     }
 
     /** When a slide closes, unless it is held. */
-    public long dueAtMs(long slide) {
-        return machine.timetable().dueAtMs(slide);
+    public long closesAtMs(long slide) {
+        return machine.timetable().closesAtMs(slide);
     }
 
     /** The committed floor: key ids in blocks up to it may have been reused. It trails the clock by {@code remember} or more. */

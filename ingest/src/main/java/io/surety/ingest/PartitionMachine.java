@@ -2,6 +2,7 @@ package io.surety.ingest;
 
 import io.surety.consensus.ReplicatedMachine;
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.SlideLog;
@@ -31,6 +32,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     private final Cutoffs cutoffs;
     private final Holds holds;
     private final Allowances allowances;
+    private final AwaitedLoans loans = new AwaitedLoans();
     private final Judge judge;
     private final Footprint footprint;
     private long clockMs;
@@ -46,7 +48,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         cutoffs = new Cutoffs(spec);
         holds = new Holds(store, cutoffs);
         allowances = new Allowances(spec, store, tenure, holds);
-        judge = new Judge(spec, store, allowances, tenure, cutoffs, holds);
+        judge = new Judge(spec, store, allowances, tenure, cutoffs, holds, loans);
         footprint = new Footprint(store);
         // By the time of a split, the lateness may be far shorter than the first one.
         clockMs = spec.origin() * 1000 + (spec.child() ? 0 : spec.schema().latenessMs());
@@ -82,7 +84,9 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
 
     @Nullable
     Hold hold() {
-        return releaseAtMs() == Long.MAX_VALUE ? null : holds.current();
+        long releaseAtMs = releaseAtMs();
+        boolean onlyForLoan = releaseAtMs <= clockMs && store.closedThrough() >= loans.freeThrough();
+        return releaseAtMs == Long.MAX_VALUE || onlyForLoan ? null : holds.current();
     }
 
     Timing timing() {
@@ -118,9 +122,9 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
      * At the leader, makes the command for a client's batch. Earlier entries have earlier stamps, so they cannot raise the
      * floor past what is forgotten by its arrival; one more slide allows for a clock that steps back.
      */
-    Command.Ingest ingestOf(SentBatch sent, long enteredMs, long arrivalMs) {
+    Command.Ingest ingestOf(SentBatch sent, Stamp stamp, long arrivalMs) {
         long activeAfter = Math.max(store.floor(), forgottenThrough(Math.max(clockMs, arrivalMs)) + 1);
-        return new Command.Ingest(enteredMs, arrivalMs, judge.number(sent, activeAfter));
+        return new Command.Ingest(stamp, arrivalMs, judge.number(sent, activeAfter));
     }
 
     /** The group is about to be deleted, and the block log may already be closed. */
@@ -138,10 +142,12 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         long closedBefore = store.closedThrough();
         unpackedInEntry = 0;
         allowances.learn(entry.terms());
-        cutoffs.follow(allowances.terms(), entry.wallClock(), Math.max(clockMs, entry.clockMs()), closedBefore);
+        long endMs = Math.max(clockMs, entry.clockMs());
+        cutoffs.follow(entry.version(), allowances.terms(), entry.wallClock(), endMs, closedBefore);
         judge.keepWithin(entry.room());
+        loans.answeredBefore(entry.answeredBeforeMs());
         for (Command command : entry.commands()) {
-            results.add(run(command));
+            results.add(run(command, endMs));
         }
         advanceClock(entry.clockMs());
         if (holds.any()) {
@@ -175,6 +181,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         allowances.write(out);
         cutoffs.write(out);
         holds.write(out);
+        loans.write(out);
         store.write(out);
         byte[] snapshot = out.toBytes();
         return log.get().force().thenApply(_ -> snapshot);
@@ -199,11 +206,11 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         clockMs = in.getSigned();
         tenure.restore(in);
         allowances.restore(in, version);
+        cutoffs.restore(in, version, allowances.terms(), clockMs);
         if (version > Formats.OLDEST_VERSION) {
-            cutoffs.restore(in, allowances.terms());
             holds.restore(in);
         }
-        cutoffs.advance(clockMs);
+        loans.restore(in, version);
         store.restore(in, version > Formats.OLDEST_VERSION);
         judge.recount();
         reportSize();
@@ -219,11 +226,11 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         listener.resized(footprint.bytes(judge.openReadings()), store.keys().weight());
     }
 
-    private Object run(Command command) {
+    private Object run(Command command, long endMs) {
         switch (command) {
-            case Command.Ingest(long enteredMs, long arrivalMs, byte[] batch) -> {
-                advanceClock(arrivalMs);
-                return judge.judge(batch, enteredMs, clockMs);
+            case Command.Ingest ingest -> {
+                advanceClock(ingest.arrivalMs());
+                return judge.judge(ingest, clockMs);
             }
             case Command.Lend lend -> {
                 return allowances.lend(lend);
@@ -236,14 +243,15 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
             case Command.Inherit(long parentFence) -> tenure.inherit(parentFence);
             case Command.Import(Extract extract) -> takeIn(extract);
             case Command.Sync _ -> {
-                return newestInUse();
+                // Past the clock too, so that no terms are settled for a time before a partition had heard of them.
+                return Math.max(newestInUse(), StreamSchema.slideOf(endMs));
             }
         }
         return command;
     }
 
     private long newestInUse() {
-        return Math.max(store.newestSlide(), allowances.newestDealings());
+        return Math.max(Math.max(store.newestSlide(), cutoffs.newestLate()), allowances.newestDealings());
     }
 
     private void takeIn(Extract extract) {
@@ -256,7 +264,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     private void advanceClock(long stampMs) {
         clockMs = Math.max(clockMs, stampMs);
         cutoffs.advance(clockMs);
-        long due = closableThrough(clockMs);
+        long due = Math.min(closableThrough(clockMs), loans.freeThrough());
         while (store.closedThrough() < due && unpackedInEntry < MOST_UNPACKED_AN_ENTRY) {
             long through = holds.releasedThrough(due, clockMs);
             if (through == store.closedThrough()) {

@@ -8,11 +8,13 @@ import io.surety.protocol.StreamSchema;
  *
  * @param schema as it was when the stream started, since the log holds every later timing
  * @param origin the slide that its blocks start after
+ * @param streamOrigin the slide up to which the stream has no readings
  * @param child whether it was split from another, and so starts by importing that one's slides
  */
-public record PartitionSpec(StreamSchema schema, int partition, HashRange keys, long origin, boolean child) {
+public record PartitionSpec(
+        StreamSchema schema, int partition, HashRange keys, long origin, long streamOrigin, boolean child) {
     /** One of the equal partitions that a stream begins with. */
     public PartitionSpec(StreamSchema schema, int partition, int partitionCount, long origin) {
-        this(schema, partition, HashRange.ALL.part(partition, partitionCount), origin, false);
+        this(schema, partition, HashRange.ALL.part(partition, partitionCount), origin, origin, false);
     }
 }

@@ -6,6 +6,9 @@ import io.surety.platform.Loop;
 import io.surety.protocol.ReadingBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +44,10 @@ final class Proposer {
     private final PartitionContext context;
     private final Allowances allowances;
     private final IntSupplier keyCount;
+
+    /** How many batches still lack their verdicts, by when they arrived. */
+    private final NavigableMap<Long, Integer> unanswered = new TreeMap<>();
+
     private List<Pending> queue = new ArrayList<>();
     private int queuedRows;
     private int queuedBatches;
@@ -67,6 +74,13 @@ final class Proposer {
         this.context = context;
         this.allowances = allowances;
         lastBatchesMs = clock.monotonicMs();
+    }
+
+    /** Until a batch is answered, entries let no slide close in which its rows wait for a loan. */
+    void keepOpenFor(long arrivalMs, CompletableFuture<?> answer) {
+        unanswered.merge(arrivalMs, 1, Integer::sum);
+        var _ = answer.whenComplete(
+                (_, _) -> unanswered.computeIfPresent(arrivalMs, (_, count) -> count > 1 ? count - 1 : null));
     }
 
     /** Proposes a client's batch, soon. The caller bounds how many are waiting. */
@@ -147,12 +161,14 @@ final class Proposer {
     private void propose(List<Pending> merged, int bytes, long clockMs) {
         List<Terms> terms = context.terms();
         Entry entry = new Entry(
-                terms.size() > allowances.terms().size() ? terms : List.of(),
+                Formats.VERSION,
+                Terms.isNewer(terms, allowances.terms()) ? terms : List.of(),
                 context.wallClock(),
                 context.room(keyCount.getAsInt()),
                 merged.stream().map(Pending::command).toList(),
                 clockMs,
-                context.floor());
+                context.floor(),
+                unanswered.isEmpty() ? Long.MAX_VALUE : unanswered.firstKey());
         int batches = bytes > 0 ? 1 : 0;
         entriesInFlight++;
         batchesInFlight += batches;

@@ -13,7 +13,7 @@ sealed interface Ruling {
         CLOSED,
         /** Its slide takes no more readings, and only waits for earlier ones to close. */
         LATE,
-        /** No verdict here: its slide is the parent's or a child's, or it was in the future when this attempt began. */
+        /** No verdict here: its slide is the parent's or a child's, it was in the future when this attempt began, or it cannot be called late yet. */
         ELSEWHERE,
         FUTURE,
         OVER_RATE,

@@ -1,14 +1,14 @@
 package io.surety.ingest;
 
 import io.surety.ingest.Ruling.Finding;
+import io.surety.protocol.FutureDetails;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdict;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
-import java.util.LongSummaryStatistics;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a ruling into verdicts, at the leader that replies. Here {@code i} numbers the ruling's unsaved rows. */
 final class RulingReader {
@@ -21,6 +21,7 @@ final class RulingReader {
     private final long[] timesMs;
     private final IntArrayList closed = new IntArrayList();
     private final IntArrayList deferred = new IntArrayList();
+    private @Nullable FutureDetails future;
 
     /** Gives every verdict that needs neither a block nor a loan. */
     RulingReader(
@@ -59,7 +60,7 @@ final class RulingReader {
         return finding == ruling.findings().get(i - 1)
                 && switch (finding) {
                     case BAD_VALUE -> false;
-                    case FUTURE -> ruling.rows()[i] == ruling.rows()[i - 1] + 1 || timesMs[i] == timesMs[i - 1];
+                    case FUTURE -> timesMs[i] == timesMs[i - 1];
                     case OVER_RATE -> slideOf(i) == slideOf(i - 1);
                     default -> true;
                 };
@@ -70,8 +71,8 @@ final class RulingReader {
             case DUPLICATE -> give(first, end, Verdict.DUPLICATE, "");
             case CONFLICT -> give(first, end, Verdict.CONFLICT, details.conflict);
             case FUTURE -> {
-                LongSummaryStatistics times = Arrays.stream(timesMs, first, end).summaryStatistics();
-                give(first, end, Verdict.FUTURE, details.future(times.getMin(), times.getMax(), ruling.clockMs()));
+                future = future != null ? future : details.future(ruling.clockMs());
+                give(first, end, Verdict.FUTURE, future.of(timesMs[first]));
             }
             case OVER_RATE ->
                 give(

@@ -41,6 +41,7 @@ final class Submission {
 
     private final Desk desk;
     private final PartitionMachine machine;
+    private final Stamp stamp;
     private final long arrivalMs;
     private final CompletableFuture<Receipt> reply;
     private final Receipt.Builder receipt;
@@ -50,15 +51,16 @@ final class Submission {
 
     private int rounds;
 
-    Submission(Desk desk, int rows, long arrivalMs, CompletableFuture<Receipt> reply) {
+    Submission(Desk desk, int rows, Stamp stamp, long arrivalMs, CompletableFuture<Receipt> reply) {
         this.desk = desk;
         this.machine = desk.machine;
+        this.stamp = stamp;
         this.arrivalMs = arrivalMs;
         this.reply = reply;
         receipt = new Receipt.Builder(rows);
     }
 
-    void start(byte[] batch, long enteredMs) {
+    void start(byte[] batch) {
         SentBatch sent = load(batch);
         ReadingBatch readings = sent.readings();
         long[] timesMs = readings.longs(readings.schema().timeColumn());
@@ -80,8 +82,9 @@ final class Submission {
             requestRow = row -> proposed[row];
             sent.load(readings.select(proposed).encode());
         }
+        desk.proposer.keepOpenFor(arrivalMs, reply);
         desk.proposer.offer(
-                machine.ingestOf(sent, enteredMs, arrivalMs),
+                machine.ingestOf(sent, stamp, arrivalMs),
                 sent.readings().size(),
                 this::ruled,
                 reply::completeExceptionally);
@@ -173,7 +176,7 @@ final class Submission {
             // The partition may have stopped meanwhile, and its log may be gone.
             if (!reply.isDone()) {
                 desk.proposer.hurry(
-                        machine.ingestOf(load(readings.encode()), Long.MAX_VALUE, Long.MIN_VALUE),
+                        machine.ingestOf(load(readings.encode()), stamp, Command.Ingest.AFTER_LOAN),
                         this::ruled,
                         reply::completeExceptionally);
             }

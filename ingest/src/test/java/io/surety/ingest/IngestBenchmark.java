@@ -64,7 +64,14 @@ final class IngestBenchmark implements Partition.Listener {
             samples[0][second] = (double) applyAll(entries(fleet, second)) / fleet.size();
             samples[4][second] = (double) numberingNs / fleet.size();
             byte[] close = new Entry(
-                            List.of(), false, Room.MOST, List.of(), (START + second + 1) * 1000, Long.MIN_VALUE)
+                            Formats.VERSION,
+                            List.of(),
+                            false,
+                            Room.MOST,
+                            List.of(),
+                            (START + second + 1) * 1000,
+                            Long.MIN_VALUE,
+                            Long.MAX_VALUE)
                     .encode(0);
             samples[1][second] =
                     (double) applyAll(List.of(machines.stream().map(_ -> close).toList())) / fleet.size();
@@ -107,14 +114,21 @@ final class IngestBenchmark implements Partition.Listener {
                 byte[] batch = part.readings().encode();
                 batchBytes += batch.length;
                 long startNs = THREADS.getCurrentThreadCpuTime();
-                Command.Ingest ingest = machines.get(part.partition())
-                        .ingestOf(sent.load(batch), Long.MAX_VALUE, (START + second) * 1000);
+                Command.Ingest ingest =
+                        machines.get(part.partition()).ingestOf(sent.load(batch), Stamp.NOW, (START + second) * 1000);
                 numberingNs += THREADS.getCurrentThreadCpuTime() - startNs;
                 logBytes += ingest.batch().length;
                 boolean twice = order.equals("resent") && round == ENTRIES_A_SECOND - 1;
-                entries.add(
-                        new Entry(List.of(), false, Room.MOST, twice ? List.of(ingest, ingest) : List.of(ingest), 0, 0)
-                                .encode(0));
+                entries.add(new Entry(
+                                Formats.VERSION,
+                                List.of(),
+                                false,
+                                Room.MOST,
+                                twice ? List.of(ingest, ingest) : List.of(ingest),
+                                0,
+                                0,
+                                Long.MAX_VALUE)
+                        .encode(0));
             }
             rounds.add(entries);
         }

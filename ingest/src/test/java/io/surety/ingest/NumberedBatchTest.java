@@ -82,11 +82,13 @@ class NumberedBatchTest implements Partition.Listener {
             batch.longs(SCHEMA.keyColumns().get(0))[row] = plug / 7;
             batch.longs(SCHEMA.keyColumns().get(1))[row] = plug;
         }
-        return machine.ingestOf(new SentBatch(SCHEMA).load(batch.encode()), Long.MAX_VALUE, second * 1000);
+        return machine.ingestOf(new SentBatch(SCHEMA).load(batch.encode()), Stamp.NOW, second * 1000);
     }
 
     private List<Object> apply(List<Command> commands, long second, long floor) {
-        byte[] entry = new Entry(List.of(), false, Room.MOST, commands, second * 1000, floor).encode(0);
+        byte[] entry = new Entry(
+                        Formats.VERSION, List.of(), false, Room.MOST, commands, second * 1000, floor, Long.MAX_VALUE)
+                .encode(0);
         return ((PartitionMachine.Results) machine.apply(0, entry)).byCommand();
     }
 

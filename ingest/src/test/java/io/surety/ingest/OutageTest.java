@@ -208,12 +208,12 @@ class OutageTest {
 
     @Test
     void aLongerAheadSavesNoCopyOfARefusedReading() {
-        long enteredMs = stream.clockMs();
+        Stamp stamp = Stamp.of(stream.clockMs(), 0);
         byte[] early = readings(slide() + 30, 0, 1).encode();
         assertThat(stream.host.await(partition().ingest(early)).verdicts().of(0))
                 .isEqualTo(Verdict.FUTURE);
         change(new Timing(5_000, 60_000, 60_000, null));
-        assertThat(stream.host.await(partition().ingest(early, enteredMs)).elsewhere())
+        assertThat(stream.host.await(partition().ingest(early, stamp)).elsewhere())
                 .containsExactly(0);
         assertThat(stream.host.await(partition().ingest(early)).verdicts().of(0))
                 .isEqualTo(Verdict.SAVED);

@@ -47,6 +47,7 @@ final class TestStream implements PartitionContext, Partition.Listener {
     /** The chance that a loan request is lost, that its reply is, and that it arrives twice. */
     double loanFaults;
 
+    int loanDelayMs;
     int loanRequests;
 
     TestStream(long seed, StreamSchema schema, int partitionCount) {
@@ -143,7 +144,7 @@ final class TestStream implements PartitionContext, Partition.Listener {
             boolean replyLost = fault();
             host.loop()
                     .schedule(
-                            random.nextInt(fault() ? 400 : 3),
+                            loanDelayMs + random.nextInt(fault() ? 400 : 3),
                             () -> host.loop()
                                     .when(
                                             partitions.get(partition).lend(request),

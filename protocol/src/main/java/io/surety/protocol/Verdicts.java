@@ -19,7 +19,7 @@ public record Verdicts(int rows, List<Run> runs) {
     private static final int FORMAT_VERSION = 1;
     private static final Verdict[] BY_ORDINAL = Verdict.values();
 
-    /** Rows first..last, from 0, that share a verdict other than SAVED. The detail describes the first of them. */
+    /** Rows first..last, from 0, that share a verdict other than SAVED, and its detail. */
     public record Run(int first, int last, Verdict verdict, String detail) {
         public int size() {
             return last - first + 1;
@@ -182,7 +182,7 @@ public record Verdicts(int rows, List<Run> runs) {
         }
 
         private static boolean continues(Run run, @Nullable Run next) {
-            return next != null && run.hasCauseOf(next);
+            return next != null && run.verdict == next.verdict && run.detail.equals(next.detail);
         }
 
         private void cover(int row) {

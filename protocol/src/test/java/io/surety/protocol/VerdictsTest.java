@@ -29,6 +29,15 @@ class VerdictsTest {
     }
 
     @Test
+    void futureRowsKeepTheirOwnDates() {
+        Verdicts verdicts = new Verdicts.Builder()
+                .add(0, Verdict.FUTURE, "2031")
+                .add(1, Verdict.FUTURE, "2032")
+                .build(2);
+        assertThat(verdicts.runs()).map(Run::detail).containsExactly("2031", "2032");
+    }
+
+    @Test
     void randomVerdictsSurviveEncoding() {
         for (int seed = 0; seed < 500; seed++) {
             SplittableRandom random = new SplittableRandom(seed);

@@ -195,7 +195,7 @@ class CatalogChangeTest {
     }
 
     @Test
-    void aRateThatAFaultDelaysBeginsNoSoonerThanTheReplySays() {
+    void aRateThatAFaultDelaysBeginsExactlyWhereTheReplySays() {
         start(5);
         StreamRoute route = create(0, "wall\n    max_rate: 5000");
         cut(CONTROL, List.of(3, 4));
@@ -208,11 +208,11 @@ class CatalogChangeTest {
         }
 
         Applied.Change change = simulation.await(reply).streams().getFirst();
-        assertThat(change.earliestSlide()).isLessThan(change.fromSlide());
+
         sent.forEach((slide, verdicts) -> {
-            if (slide < change.earliestSlide()) {
+            if (slide < change.fromSlide()) {
                 assertThat(count(Verdict.OVER_RATE, verdicts)).isZero();
-            } else if (slide >= change.fromSlide()) {
+            } else {
                 assertThat(savedOf(verdicts)).isBetween(1, 20);
             }
         });
@@ -288,7 +288,7 @@ class CatalogChangeTest {
         assertThat(applied.tasks().getFirst().action()).isEqualTo("created");
         assertThat(applied.tasks().getFirst().fromSlide()).isNotNull();
         assertThat(apply(4, STREAM.formatted("max_rate: 20")).streams())
-                .containsExactly(new Applied.Change("readings", "unchanged", null));
+                .containsExactly(new Applied.Change("readings", "unchanged", fromSlide(applied)));
     }
 
     @Test

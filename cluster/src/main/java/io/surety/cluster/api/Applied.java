@@ -1,6 +1,5 @@
 package io.surety.cluster.api;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,23 +9,15 @@ public record Applied(List<Change> streams, List<Change> tasks) {
      * What became of one stream or task.
      *
      * @param action created, updated or unchanged
-     * @param fromSlide the first window_end that the change affects, if known yet
-     * @param earliestSlide given only if a fault held up some partitions, when the others began the change at this slide
+     * @param fromSlide the first window_end that the change affects, if known yet. If unchanged, that of the last change
+     *     of terms or contract, since its reply may have been lost.
      */
     public record Change(
-            String name,
-            String action,
-            @Nullable Long fromSlide,
+            String name, String action, @Nullable Long fromSlide) {
 
-            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Long earliestSlide) {
-        public Change(String name, String action, @Nullable Long fromSlide) {
-            this(name, action, fromSlide, null);
-        }
-
-        /** The same change, which all partitions hold to only from some slide. */
+        /** The same change, which may have been put off to a later slide. */
         public Change adoptedAt(long slide) {
-            return fromSlide == null || slide <= fromSlide ? this : new Change(name, action, slide, fromSlide);
+            return fromSlide == null || slide <= fromSlide ? this : new Change(name, action, slide);
         }
     }
 }

@@ -47,4 +47,14 @@ public interface StreamsView {
 
     /** The same from before any pause of the node, during which a request may have waited to be read. */
     long clockBeforePauseMs(long streamId);
+
+    /** When a slide and all before it are due to close. After a change, earlier slides keep the lateness that they had. */
+    default long closesAtMs(StreamDefinition stream, long slide) {
+        return slide * 1000 + stream.schema().latenessMs();
+    }
+
+    /** No later reading has been saved under terms that the stream no longer has. */
+    default long savedByEarlierTermsUpToMs(long streamId) {
+        return Long.MIN_VALUE;
+    }
 }

@@ -13,9 +13,12 @@ import io.surety.query.manifest.TaskDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What users do to streams and tasks, as changes to a {@link Draft}. A refusal throws, and the draft is dropped. */
 public final class CatalogEdits {
+    static final String UNCHANGED = "unchanged";
+
     private static final int MAX_STREAMS = 64;
     private static final int MAX_TASKS = 256;
 
@@ -52,13 +55,7 @@ public final class CatalogEdits {
 
     /** Notes that every partition has committed a stream's first changes, before it used any slide past {@code inUse}. */
     public static void recordAdoption(Draft draft, long streamId, int changes, long inUse) {
-        draft.map().stream(streamId).ifPresent(stream -> {
-            List<Long> slides = new ArrayList<>(stream.adoptedFrom());
-            while (slides.size() < changes) {
-                slides.add(Math.max(stream.rateLimits().get(slides.size() + 1).fromSlide(), inUse + 1));
-            }
-            draft.put(stream.withAdoptions(slides));
-        });
+        draft.map().stream(streamId).ifPresent(stream -> draft.put(stream.withAdoptions(changes, inUse)));
     }
 
     static void advanceClock(Draft draft, StreamEntry stream, long nowMs) {
@@ -98,8 +95,30 @@ public final class CatalogEdits {
         draft.record("deleted stream " + stream.name(), "requested");
     }
 
-    static Applied.Change unchanged(String name) {
-        return new Applied.Change(name, "unchanged", null);
+    /** It names the slide of the change that gave the stream these terms, since the reply to that may have been lost. */
+    static Applied.Change unchanged(ClusterMap map, StreamDefinition wanted) {
+        Long since = map.stream(wanted.name())
+                .filter(stream -> stream.changes() > 0 && keepsTerms(stream, wanted))
+                .map(stream -> stream.rateLimits().getLast().fromSlide())
+                .orElse(null);
+        return new Applied.Change(wanted.name(), UNCHANGED, since);
+    }
+
+    static Applied.Change unchanged(ClusterMap map, TaskDefinition wanted) {
+        Long since = map.task(wanted.name())
+                .filter(task -> task.definition().contract().equals(wanted.contract()))
+                .map(CatalogEdits::changedFrom)
+                .orElse(null);
+        return new Applied.Change(wanted.name(), UNCHANGED, since);
+    }
+
+    /** The first result under a task's last change. Null if it has not changed since it started. */
+    private static @Nullable Long changedFrom(TaskEntry task) {
+        return task.first() == null || task.earlierContracts().isEmpty()
+                ? null
+                : Math.max(
+                        task.first(),
+                        task.resultAfter(task.earlierContracts().getLast().through()));
     }
 
     private static Applied.Change applyStream(Draft draft, StreamDefinition wanted) {
@@ -121,7 +140,7 @@ public final class CatalogEdits {
                     List.of());
             draft.record("placed " + stream.partitions().size() + " partitions of " + wanted.name(), "new stream");
         } else if (stream.definition().equals(wanted)) {
-            return unchanged(wanted.name());
+            return unchanged(draft.map(), wanted);
         } else {
             checkChange(draft, stream, wanted);
             if (stream.start() == null) {
@@ -165,21 +184,21 @@ public final class CatalogEdits {
     }
 
     private static List<Terms> termsFromTheStart(StreamDefinition stream) {
-        return List.of(termsOf(stream, Long.MIN_VALUE));
+        return List.of(termsOf(stream, Long.MIN_VALUE, false));
     }
 
-    private static Terms termsOf(StreamDefinition stream, long fromSlide) {
-        return new Terms(fromSlide, stream.maxRate(), Timing.of(stream.schema(), stream.outage()));
+    private static Terms termsOf(StreamDefinition stream, long fromSlide, boolean tentative) {
+        return new Terms(fromSlide, stream.maxRate(), Timing.of(stream.schema(), stream.outage()), tentative);
     }
 
     private static boolean keepsTerms(StreamEntry stream, StreamDefinition wanted) {
-        return termsOf(stream.definition(), 0).equals(termsOf(wanted, 0));
+        return termsFromTheStart(stream.definition()).equals(termsFromTheStart(wanted));
     }
 
     private static List<Terms> termsWith(StreamEntry stream, StreamDefinition wanted, long fromSlide) {
         return keepsTerms(stream, wanted)
                 ? stream.rateLimits()
-                : Stream.concat(stream.rateLimits().stream(), Stream.of(termsOf(wanted, fromSlide)))
+                : Stream.concat(stream.rateLimits().stream(), Stream.of(termsOf(wanted, fromSlide, true)))
                         .toList();
     }
 
@@ -204,14 +223,13 @@ public final class CatalogEdits {
 
     private static Applied.Change updateTask(Draft draft, StreamEntry stream, TaskEntry task, TaskDefinition wanted) {
         if (task.definition().equals(wanted)) {
-            return unchanged(wanted.name());
+            return unchanged(draft.map(), wanted);
         }
         if (task.streamId() != stream.id() || !task.plan().equals(wanted.plan())) {
             throw conflict("the query of task " + wanted.name()
                     + " cannot change; add a task under a new name, then delete this one");
         }
         List<TaskEntry.EarlierContract> earlier = new ArrayList<>(task.earlierContracts());
-        Long fromSlide = null;
         if (task.first() != null) {
             long decided = draft.markOf(FeedId.results(task.id())).safe();
             earlier.removeIf(old -> old.through() <= decided);
@@ -221,10 +239,10 @@ public final class CatalogEdits {
                     ? StreamSchema.slideOf(clockMs)
                     : stream.timetable().dueThrough(clockMs);
             earlier.add(new TaskEntry.EarlierContract(through, task.definition().contract()));
-            fromSlide = Math.max(task.first(), task.resultAfter(through));
         }
-        draft.put(new TaskEntry(task.id(), wanted, task.streamId(), task.first(), earlier));
-        return new Applied.Change(wanted.name(), "updated", fromSlide);
+        TaskEntry updated = new TaskEntry(task.id(), wanted, task.streamId(), task.first(), earlier);
+        draft.put(updated);
+        return new Applied.Change(wanted.name(), "updated", changedFrom(updated));
     }
 
     private static SuretyException conflict(String detail) {

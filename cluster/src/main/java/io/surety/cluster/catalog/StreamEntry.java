@@ -8,6 +8,7 @@ import io.surety.protocol.StreamSchema;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.plan.Measure;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * A stream in the catalog.
  *
  * @param start null until its clock has started; only then do its partitions exist
- * @param rateLimits its terms: the first, and then one for each change
+ * @param rateLimits its terms as they were asked for: the first, and then one for each change. See {@link #terms}.
  * @param adoptedFrom for each change that every partition has committed, the slide from which all of them hold to it
  * @param partitions in the order of their numbers, which may have gaps
  */
@@ -64,7 +65,23 @@ public record StreamEntry(
     }
 
     public Timetable timetable() {
-        return new Timetable(firstTiming(), rateLimits, definition.wallClock());
+        return new Timetable(firstTiming(), terms(), definition.wallClock());
+    }
+
+    /** Its terms as they stand. Tentative ones are settled by their adoption, at the slide that it names. */
+    public List<Terms> terms() {
+        List<Terms> terms = new ArrayList<>(rateLimits);
+        for (int index = 1; index < terms.size(); index++) {
+            Terms asked = terms.get(index);
+            if (asked.tentative()) {
+                boolean settled = index <= adopted();
+                long from = settled
+                        ? adoptedFrom.get(index - 1)
+                        : Math.max(asked.fromSlide(), terms.get(index - 1).fromSlide() + 1);
+                terms.set(index, new Terms(from, asked.readingsPerSlide(), asked.timing(), !settled));
+            }
+        }
+        return terms;
     }
 
     private Timing firstTiming() {
@@ -150,13 +167,14 @@ public record StreamEntry(
 
     /** The most readings that the slides (after, through] can ever hold; empty if ingest enforces no limit on some. */
     public OptionalLong maxReadings(long after, long through) {
+        List<Terms> terms = terms();
         BigInteger readings = BigInteger.ZERO;
         for (long slide = Math.max(after, origin()) + 1; slide <= through; ) {
             long most = 0;
             long end = through;
             // A limit may be in use from its own first slide until the next one is adopted.
-            for (int index = 0; index < rateLimits.size(); index++) {
-                Terms limit = rateLimits.get(index);
+            for (int index = 0; index < terms.size(); index++) {
+                Terms limit = terms.get(index);
                 long last = index < adopted() ? adoptedFrom.get(index) - 1 : Long.MAX_VALUE;
                 if (slide < limit.fromSlide()) {
                     end = Math.min(end, limit.fromSlide() - 1);
@@ -164,7 +182,10 @@ public record StreamEntry(
                     if (limit.readingsPerSlide() == 0) {
                         return OptionalLong.empty();
                     }
-                    most = Math.max(most, limit.readingsPerSlide());
+                    // Changes stored in format 3 were never tentative. Their slides may mix the shares of two limits.
+                    most = limit.tentative()
+                            ? Math.max(most, limit.readingsPerSlide())
+                            : most + limit.readingsPerSlide();
                     end = Math.min(end, last);
                 }
             }
@@ -184,7 +205,13 @@ public record StreamEntry(
         return new StreamEntry(id, newDefinition, start, newLimits, adoptedFrom, partitions, counts);
     }
 
-    StreamEntry withAdoptions(List<Long> slides) {
+    /** Every partition has committed its first changes, before it used any slide past {@code inUse}. */
+    StreamEntry withAdoptions(int changes, long inUse) {
+        List<Long> slides = new ArrayList<>(adoptedFrom);
+        while (slides.size() < changes) {
+            long after = slides.isEmpty() ? inUse : Math.max(inUse, slides.getLast());
+            slides.add(Math.max(rateLimits.get(slides.size() + 1).fromSlide(), after + 1));
+        }
         return new StreamEntry(id, definition, start, rateLimits, slides, partitions, counts);
     }
 

@@ -22,8 +22,12 @@ public final class UserEdits {
             return new Applied(changed(applied.streams()), changed(applied.tasks()));
         });
         return new Applied(
-                recall(manifest.streams().stream().map(StreamDefinition::name), changes.streams()),
-                recall(manifest.tasks().stream().map(TaskDefinition::name), changes.tasks()));
+                recall(
+                        manifest.streams().stream().map(stream -> CatalogEdits.unchanged(draft.map(), stream)),
+                        changes.streams()),
+                recall(
+                        manifest.tasks().stream().map(task -> CatalogEdits.unchanged(draft.map(), task)),
+                        changes.tasks()));
     }
 
     public static void deleteStream(Draft draft, String name, Request request) {
@@ -109,15 +113,16 @@ public final class UserEdits {
 
     private static List<Applied.Change> changed(List<Applied.Change> all) {
         return all.stream()
-                .filter(change -> !change.equals(CatalogEdits.unchanged(change.name())))
+                .filter(change -> !change.action().equals(CatalogEdits.UNCHANGED))
                 .toList();
     }
 
-    private static List<Applied.Change> recall(Stream<String> names, List<Applied.Change> changed) {
-        return names.map(name -> changed.stream()
-                        .filter(change -> change.name().equals(name))
+    private static List<Applied.Change> recall(Stream<Applied.Change> ifUnchanged, List<Applied.Change> changed) {
+        return ifUnchanged
+                .map(same -> changed.stream()
+                        .filter(change -> change.name().equals(same.name()))
                         .findFirst()
-                        .orElse(CatalogEdits.unchanged(name)))
+                        .orElse(same))
                 .toList();
     }
 }

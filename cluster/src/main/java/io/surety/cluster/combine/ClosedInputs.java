@@ -145,7 +145,8 @@ public final class ClosedInputs {
         long nowMs = services.links().clock().nowMs();
         return services.control().map().stream(scope.streamId())
                 .filter(stream -> stream.definition().wallClock() && nowMs != ClusterClock.UNKNOWN)
-                .map(stream -> stream.timetable().dueAtMs(after + 1) + (branch.height() + 1) * DUE_MS_PER_LEVEL - nowMs)
+                .map(stream ->
+                        stream.timetable().closesAtMs(after + 1) + (branch.height() + 1) * DUE_MS_PER_LEVEL - nowMs)
                 .filter(untilDueMs -> untilDueMs > 0 && untilDueMs < FeedReader.PATIENCE_FOR_NEW_MS)
                 .orElse(FeedReader.PATIENCE_FOR_NEW_MS);
     }

@@ -2,6 +2,7 @@ package io.surety.cluster.control;
 
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.Draft;
+import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.net.ClusterClock;
@@ -39,12 +40,12 @@ public final class Strain {
         return nowMs != ClusterClock.UNKNOWN
                 && !map.overload().declared()
                 && liveTasks(map).filter(task -> slackMs(map, task) > 0).anyMatch(task -> {
-                    long limitMs = limitMs(NEAR_MARGIN, map, task);
                     long decided = machine.decidedThrough(FeedId.results(task.id()));
                     return LongStream.range(0, RECENT_RESULTS)
                             .map(back -> decided - back)
                             .anyMatch(slide -> decidedAtMs(machine, task, slide)
-                                    > Math.max(slide * 1000 + limitMs, nowMs - RECENT_RESULTS * 1000L));
+                                    > Math.max(
+                                            limitAtMs(NEAR_MARGIN, map, task, slide), nowMs - RECENT_RESULTS * 1000L));
                 });
     }
 
@@ -93,10 +94,10 @@ public final class Strain {
     }
 
     private static boolean isWithin(double margin, ClusterMap map, TaskEntry task, ControlMachine machine, long nowMs) {
-        long limitMs = limitMs(margin, map, task);
+
         long decided = machine.decidedThrough(FeedId.results(task.id()));
-        return nowMs > task.resultAfter(decided) * 1000 + limitMs
-                || decidedAtMs(machine, task, decided) > decided * 1000 + limitMs;
+        return nowMs > limitAtMs(margin, map, task, task.resultAfter(decided))
+                || decidedAtMs(machine, task, decided) > limitAtMs(margin, map, task, decided);
     }
 
     private static long slackMs(ClusterMap map, TaskEntry task) {
@@ -104,8 +105,15 @@ public final class Strain {
         return Math.clamp(task.definition().contract().ceilingMs() - latenessMs, 0, FULL_SLACK_MS);
     }
 
-    private static long limitMs(double margin, ClusterMap map, TaskEntry task) {
-        return task.definition().contract().ceilingMs() - Math.round(margin * (double) slackMs(map, task));
+    /** Waiting for slides that still have an earlier, longer lateness is no strain. */
+    private static long limitAtMs(double margin, ClusterMap map, TaskEntry task, long slide) {
+        StreamEntry stream = map.stream(task.streamId()).orElseThrow();
+        long waitMs = Math.max(
+                0, stream.timetable().closesAfterMs(slide) - stream.schema().latenessMs());
+        return slide * 1000
+                + waitMs
+                + task.definition().contract().ceilingMs()
+                - Math.round(margin * (double) slackMs(map, task));
     }
 
     /** Long.MIN_VALUE if no result's header stands at the slide. A header between two results says nothing of either. */

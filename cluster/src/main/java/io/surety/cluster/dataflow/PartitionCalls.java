@@ -5,6 +5,7 @@ import io.surety.cluster.net.Codec;
 import io.surety.cluster.net.Method;
 import io.surety.ingest.Extract;
 import io.surety.ingest.Receipt;
+import io.surety.ingest.Stamp;
 import io.surety.operators.Globals;
 import io.surety.operators.counts.ValueRange;
 import io.surety.platform.Network;
@@ -43,15 +44,15 @@ public final class PartitionCalls {
     /** Asks a parent for the readings of a child's keys in the closed slides past {@code after}, but for the first {@code skipped}. */
     public record ExtractRequest(FeedId blocks, HashRange keys, long after, int skipped) {}
 
-    /** A client's batch, and the stream's clock when a node took it in. */
-    public record Send(long enteredMs, byte[] batch) {}
+    /** A client's batch. */
+    public record Send(Stamp stamp, byte[] batch) {}
 
     public static final Method<Send, Receipt> INGEST = new Method<>(
             "ingest",
             Network.Lane.BULK,
             new Codec<>(
-                    (out, send) -> out.putLong(send.enteredMs).putBytes(send.batch),
-                    in -> new Send(in.getLong(), in.getBytes())),
+                    (out, send) -> send.stamp.write(out).putBytes(send.batch),
+                    in -> new Send(Stamp.read(in), in.getBytes())),
             new Codec<>((out, receipt) -> receipt.write(out), Receipt::read));
 
     public static final Method<ExtractRequest, Extract> EXTRACT = new Method<>(

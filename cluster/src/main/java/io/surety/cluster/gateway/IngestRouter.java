@@ -10,6 +10,7 @@ import io.surety.cluster.net.Async;
 import io.surety.cluster.net.ClusterClock;
 import io.surety.cluster.net.Links;
 import io.surety.ingest.Receipt;
+import io.surety.ingest.Stamp;
 import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
@@ -51,16 +52,20 @@ final class IngestRouter {
 
     CompletableFuture<Verdicts> ingest(StreamEntry stream, int number, byte[] batch) {
         Stalls.Moment beforeStall = stalls.beforeRecent();
-        long clockMs = clockMs(stream, beforeStall == null ? stalls.now() : beforeStall);
-        Delivery delivery = new Delivery(stream, links.platform().workerLoop(number), beforeStall != null);
+        Stalls.Moment arrival = stalls.earliestArrival();
+        Stamp stamp = new Stamp(
+                requireTimeAt(stream, beforeStall == null ? stalls.now() : beforeStall), knownAt(stream, arrival));
+        Delivery delivery = new Delivery(stream, links.platform().workerLoop(number), arrival, beforeStall != null);
         PartitionEntry addressed = stream.partition(number)
-                .filter(partition -> ownsAllOpenSlides(stream, partition, clockMs))
+                .filter(partition ->
+                        ownsAllOpenSlides(stream, partition, stamp.sent().clockMs()))
                 .orElse(null);
         CompletableFuture<Receipt> receipt = addressed != null
-                ? delivery.send(addressed, batch, clockMs)
-                : Async.call(delivery.loop, () -> delivery.shareOut(delivery.decode(batch), clockMs));
-        CompletableFuture<Verdicts> verdicts =
-                receipt.thenCompose(first -> delivery.settle(first, () -> delivery.decode(batch)));
+                ? delivery.send(addressed, batch, stamp)
+                : Async.call(delivery.loop, () -> delivery.shareOut(delivery.decode(batch), stamp));
+        CompletableFuture<Verdicts> verdicts = receipt.thenCompose(
+                        first -> delivery.settle(first, () -> delivery.decode(batch)))
+                .thenCompose(answer -> delivery.confirmFuture(answer, batch));
         // Checked last, since a slow disk or worker can hold a batch for longer than a lease.
         return verdicts.thenCompose(answer -> control.current().thenApply(state -> {
             var _ = find(state, stream.id());
@@ -83,13 +88,19 @@ final class IngestRouter {
         return partition.current() && partition.after() <= stream.schema().closedThrough(clockMs);
     }
 
-    private static long clockMs(StreamEntry stream, Stalls.Moment moment) {
+    /** Its clock is {@link ClusterClock#UNKNOWN}, which is before any other, if the node did not know it. */
+    private static Stamp.Known knownAt(StreamEntry stream, Stalls.Moment moment) {
         ControlState state = moment.state();
-        long clockMs = state.clockMs(state.map().stream(stream.id()).orElse(stream), moment.clusterTimeMs());
-        if (clockMs == ClusterClock.UNKNOWN) {
+        StreamEntry entry = state.map().stream(stream.id()).orElse(stream);
+        return new Stamp.Known(state.clockMs(entry, moment.clusterTimeMs()), entry.adopted());
+    }
+
+    private static Stamp.Known requireTimeAt(StreamEntry stream, Stalls.Moment moment) {
+        Stamp.Known known = knownAt(stream, moment);
+        if (known.clockMs() == ClusterClock.UNKNOWN) {
             throw SuretyException.unavailable("this node does not know the time of " + stream.name() + " yet");
         }
-        return clockMs;
+        return known;
     }
 
     private long nowMs() {
@@ -97,24 +108,27 @@ final class IngestRouter {
     }
 
     /**
-     * One client's batch on its way, in rounds. A round begins only when every attempt of the last is answered, so the
-     * sender is still waiting. It saves no row that is in the future by the clock at its beginning.
+     * One client's batch on its way, in rounds. A round begins only when every attempt of the last is answered. Its
+     * {@link Stamp} says which rows it may save.
      */
     private final class Delivery {
         private final StreamEntry stream;
         private final Loop loop;
+        private final Stalls.Moment arrival;
+        private final Stalls.Moment began = stalls.now();
         private final long deadlineMs = nowMs() + PATIENCE_MS;
 
         /** Its sender may have given up, so it gets no second round, which would judge by a later clock. */
         private final boolean heldUp;
 
-        Delivery(StreamEntry stream, Loop loop, boolean heldUp) {
+        Delivery(StreamEntry stream, Loop loop, Stalls.Moment arrival, boolean heldUp) {
+            this.arrival = arrival;
             this.stream = stream;
             this.loop = loop;
             this.heldUp = heldUp;
         }
 
-        CompletableFuture<Receipt> send(PartitionEntry partition, byte[] batch, long clockMs) {
+        CompletableFuture<Receipt> send(PartitionEntry partition, byte[] batch, Stamp stamp) {
             return links.leaders()
                     .call(
                             stream.groupOf(partition.number()),
@@ -122,7 +136,7 @@ final class IngestRouter {
                             deadlineMs - nowMs(),
                             batch.length / RETRY_BYTES_A_MS,
                             PartitionCalls.INGEST,
-                            new PartitionCalls.Send(clockMs, batch))
+                            new PartitionCalls.Send(stamp, batch))
                     .thenApply(reply -> {
                         Receipt receipt = reply.value();
                         Verdicts verdicts = receipt.verdicts();
@@ -131,7 +145,8 @@ final class IngestRouter {
                         if (reply.resent()
                                 && (verdicts.count(Verdict.DUPLICATE) + verdicts.count(Verdict.FUTURE) > 0
                                         || !receipt.elsewhere().isEmpty()
-                                        || mayHaveForgotten(verdicts, clockMs))) {
+                                        || mayHaveForgotten(
+                                                verdicts, stamp.sent().clockMs()))) {
                             throw SuretyException.unavailable("the partition changed leader");
                         }
                         return receipt;
@@ -141,18 +156,18 @@ final class IngestRouter {
         /** Whether a row that was saved in this round could be past the stream's memory already. */
         private boolean mayHaveForgotten(Verdicts verdicts, long roundBeganMs) {
             return verdicts.runs().stream().anyMatch(Verdicts.Run::forgotten)
-                    && clockMs(stream, stalls.now()) - roundBeganMs + CLOCK_SLACK_MS
+                    && requireTimeAt(stream, stalls.now()).clockMs() - roundBeganMs + CLOCK_SLACK_MS
                             >= stream.schema().rememberMs();
         }
 
-        CompletableFuture<Receipt> shareOut(ReadingBatch batch, long clockMs) {
+        CompletableFuture<Receipt> shareOut(ReadingBatch batch, Stamp stamp) {
             StreamEntry latest = find(control.state(), stream.id());
             List<ReadingBatch.Part> parts = split(latest, batch);
             List<CompletableFuture<Receipt>> answers = parts.stream()
                     .map(part -> send(
                             latest.partition(part.partition()).orElseThrow(),
                             part.readings().encode(),
-                            clockMs))
+                            stamp))
                     .toList();
             // Other parts may still be running, which a reply of overload would deny.
             return Async.recover(loop, Async.all(loop, answers), refusal -> Async.unavailable(refusal.detail()))
@@ -188,10 +203,40 @@ final class IngestRouter {
         }
 
         private CompletableFuture<Verdicts> nextRound(ReadingBatch batch) {
-            long clockMs = clockMs(stream, stalls.now());
+            Stamp.Known now = requireTimeAt(stream, stalls.now());
+            // A node often hears of a new time just after the batch that was sent for it.
+            Stamp stamp = new Stamp(
+                    now, nowMs() - arrival.monotonicMs() < Stalls.LEAST_HITCH_MS ? now : knownAt(stream, arrival));
             return heldUp || nowMs() > deadlineMs
-                    ? Async.unavailable("a partition of " + stream.name() + " is being split, or the batch was held up")
-                    : shareOut(batch, clockMs).thenCompose(receipt -> settle(receipt, () -> batch));
+                    ? Async.unavailable(
+                            "a partition of " + stream.name() + " is being split or changed, or the batch was held up")
+                    : shareOut(batch, stamp).thenCompose(receipt -> settle(receipt, () -> batch));
+        }
+
+        /**
+         * A partition's clock may be behind that of a node which has taken in an earlier attempt, and will let it save the
+         * row. A manual clock may be far behind, so only the controller knows how far any node can have come.
+         */
+        CompletableFuture<Verdicts> confirmFuture(Verdicts verdicts, byte[] batch) {
+            if (verdicts.count(Verdict.FUTURE) == 0) {
+                return CompletableFuture.completedFuture(verdicts);
+            }
+            CompletableFuture<Stalls.Moment> newest = stream.definition().wallClock()
+                    ? CompletableFuture.completedFuture(began)
+                    : Async.call(links.platform().mainLoop(), control::refresh).thenApply(_ -> stalls.now());
+            return Async.map(loop, newest, moment -> {
+                long lastMs = requireTimeAt(stream, moment).clockMs()
+                        + stream.schema().aheadMs();
+                long[] timesMs = decode(batch).longs(stream.schema().timeColumn());
+                if (verdicts.runs().stream()
+                        .filter(run -> run.verdict() == Verdict.FUTURE)
+                        .flatMapToInt(run -> IntStream.rangeClosed(run.first(), run.last()))
+                        .anyMatch(row -> timesMs[row] <= lastMs)) {
+                    throw SuretyException.unavailable(
+                            "the clock of " + stream.name() + " has just reached some readings");
+                }
+                return verdicts;
+            });
         }
 
         ReadingBatch decode(byte[] batch) {

@@ -2,6 +2,7 @@ package io.surety.cluster.gateway;
 
 import io.surety.cluster.api.StreamsView;
 import io.surety.cluster.catalog.ControlState;
+import io.surety.query.manifest.StreamDefinition;
 import java.util.List;
 
 /** The streams of a control state, for the node's servers. */
@@ -26,6 +27,23 @@ record KnownStreams(Stalls.Moment now, Stalls.Moment beforePause) implements Str
     @Override
     public long clockBeforePauseMs(long streamId) {
         return clockAt(beforePause, streamId);
+    }
+
+    @Override
+    public long savedByEarlierTermsUpToMs(long streamId) {
+        return now.state().map().stream(streamId)
+                .filter(stream -> stream.changes() > 0)
+                .map(stream -> stream.adopted() < stream.changes()
+                        ? Long.MAX_VALUE
+                        : stream.adoptedFrom().getLast() * 1000)
+                .orElse(Long.MIN_VALUE);
+    }
+
+    @Override
+    public long closesAtMs(StreamDefinition stream, long slide) {
+        return now.state().map().stream(stream.name())
+                .map(entry -> entry.timetable().closesAtMs(slide))
+                .orElseGet(() -> StreamsView.super.closesAtMs(stream, slide));
     }
 
     private static long clockAt(Stalls.Moment moment, long streamId) {

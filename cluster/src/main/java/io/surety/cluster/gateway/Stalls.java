@@ -6,6 +6,7 @@ import io.surety.cluster.control.ControlView;
 import io.surety.cluster.net.Links;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,20 +14,33 @@ import org.jspecify.annotations.Nullable;
  * its sender gave up and asked another node. Used on the main loop.
  */
 final class Stalls {
-    private static final long LOOK_PERIOD_MS = 100;
+    /** A hitch is any gap between two looks that is this long. Shorter ones are no more than a network's delay. */
+    static final long LEAST_HITCH_MS = 100;
+
+    private static final long LOOK_PERIOD_MS = 40;
     private static final long LEAST_STALL_MS = 500;
 
     /** How long the requests that queued up may take to be read and parsed. */
     private static final long BACKLOG_MS = 2_000;
 
+    private static final long BACKLOG_PER_HITCH = BACKLOG_MS / LEAST_STALL_MS;
+
     /** What this node knew of the time, at a moment when it was running. */
     record Moment(long monotonicMs, long clusterTimeMs, ControlState state) {}
 
-    private record Stall(Moment before, long endMs) {}
+    private record Hitch(Moment before, long endMs) {
+        long lengthMs() {
+            return endMs - before.monotonicMs;
+        }
+
+        boolean isOver(long nowMs) {
+            return nowMs - endMs > Math.min(BACKLOG_MS, BACKLOG_PER_HITCH * lengthMs());
+        }
+    }
 
     private final Links links;
     private final ControlView control;
-    private final Deque<Stall> recent = new ArrayDeque<>();
+    private final Deque<Hitch> recent = new ArrayDeque<>();
     private Moment last;
     private volatile Moment oldestRemembered;
 
@@ -42,7 +56,13 @@ final class Stalls {
     @Nullable
     Moment beforeRecent() {
         look();
-        return recent.isEmpty() ? null : recent.element().before;
+        return beforeStall();
+    }
+
+    /** The earliest that a request which is read now may have reached this node. */
+    Moment earliestArrival() {
+        look();
+        return recent.isEmpty() ? last : recent.element().before;
     }
 
     /** Safe on any loop. */
@@ -64,13 +84,20 @@ final class Stalls {
 
     private void look() {
         Moment now = now();
-        if (now.monotonicMs - last.monotonicMs > LEAST_STALL_MS) {
-            recent.add(new Stall(last, now.monotonicMs));
+        if (now.monotonicMs - last.monotonicMs >= LEAST_HITCH_MS) {
+            recent.add(new Hitch(last, now.monotonicMs));
         }
-        while (!recent.isEmpty() && now.monotonicMs - recent.element().endMs > BACKLOG_MS) {
-            recent.remove();
-        }
+        recent.removeIf(hitch -> hitch.isOver(now.monotonicMs));
         last = now;
-        oldestRemembered = recent.isEmpty() ? now : recent.element().before;
+        oldestRemembered = Objects.requireNonNullElse(beforeStall(), now);
+    }
+
+    private @Nullable Moment beforeStall() {
+        for (Hitch hitch : recent) {
+            if (hitch.lengthMs() > LEAST_STALL_MS) {
+                return hitch.before;
+            }
+        }
+        return null;
     }
 }

@@ -33,6 +33,7 @@ final class ClusterContext implements PartitionContext {
     private final int number;
     private ControlState state;
     private StreamEntry stream;
+    private List<Terms> terms;
     private long blocksFloor;
     private long followedVersion = -1;
     private List<String> hosts = List.of();
@@ -47,6 +48,7 @@ final class ClusterContext implements PartitionContext {
         this.links = links;
         this.state = state;
         this.stream = stream;
+        this.terms = stream.terms();
         this.blocksFloor = state.startedStream(stream.id())
                 .map(started -> started.blocks().floor())
                 .orElse(Objects.requireNonNull(stream.start()).origin());
@@ -57,6 +59,7 @@ final class ClusterContext implements PartitionContext {
             newer.startedStream(stream.id()).ifPresent(current -> {
                 state = newer;
                 stream = current.entry();
+                terms = stream.terms();
                 blocksFloor = current.blocks().floor();
             });
         }
@@ -78,7 +81,7 @@ final class ClusterContext implements PartitionContext {
 
     @Override
     public List<Terms> terms() {
-        return stream.rateLimits();
+        return terms;
     }
 
     @Override

@@ -31,7 +31,7 @@ final class HeadStart {
         long slide = partition.closedThrough() + 1;
         int readings = partition.readingsIn(slide);
         long nowMs = context.clockMs();
-        long atMs = partition.dueAtMs(slide) - LEAD_MS;
+        long atMs = partition.closesAtMs(slide) - LEAD_MS;
         if (context.wallClock() && readings > 0 && nowMs != ClusterClock.UNKNOWN && nowMs < atMs) {
             timer = loop.schedule(atMs - nowMs, () -> {
                 if (partition.readingsIn(slide) == readings) {

@@ -77,7 +77,12 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
                 brandNew,
                 entry.placement().replicas());
         PartitionSpec spec = new PartitionSpec(
-                stream.firstSchema(), index, entry.keys(), stream.originOf(entry), entry.parent() != null);
+                stream.firstSchema(),
+                index,
+                entry.keys(),
+                stream.originOf(entry),
+                stream.origin(),
+                entry.parent() != null);
         this.partition = new Partition(
                 links.platform(),
                 loop,
@@ -93,7 +98,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         Leaders.Office office = links.leaders().open(groupName, partition.group(), loop);
         office.serve(PartitionCalls.INGEST, send -> {
             DiskSpace.requireRoom(links.platform());
-            return partition.ingest(send.batch(), send.enteredMs());
+            return partition.ingest(send.batch(), send.stamp());
         });
         office.serve(PartitionOrders.FENCE, handover::fence);
         office.serve(PartitionCalls.LEND, partition::lend);

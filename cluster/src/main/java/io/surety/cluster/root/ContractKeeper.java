@@ -75,13 +75,13 @@ final class ContractKeeper {
     @Nullable
     Globals approximateGlobals(StreamEntry stream, TaskEntry task, long windowEnd) {
         Contract contract = task.contractAt(windowEnd).contract();
-        Deadlines deadlines = Deadlines.of(windowEnd, stream.timetable().latenessMs(windowEnd), contract);
+        Deadlines deadlines = Deadlines.of(windowEnd, stream.timetable().closesAfterMs(windowEnd), contract);
         if (!alarm.hasCome(deadlines.estimateAtMs())) {
             return null;
         }
         boolean open = alarm.nowMs() < deadlines.closeAtMs();
         // A result that was due before its close is late for that, and not for the usual moment's work that follows.
-        boolean dueWhileOpen = contract.ceilingMs() <= stream.timetable().latenessMs(windowEnd);
+        boolean dueWhileOpen = contract.ceilingMs() <= stream.timetable().closesAfterMs(windowEnd);
         boolean waitedForClose = alarm.nowMs() < deadlines.closeAtMs() + (dueWhileOpen ? USUAL_WORK_MS : 0);
         String waitingFor =
                 waitedForClose ? "its window to close" : windows.slowest().waitingFor();
@@ -114,7 +114,7 @@ final class ContractKeeper {
     @Nullable
     Tally partialCoverage(StreamEntry stream, TaskEntry task, long windowEnd, BooleanSupplier uncounted) {
         Contract contract = task.contractAt(windowEnd).contract();
-        Deadlines deadlines = Deadlines.of(windowEnd, stream.timetable().latenessMs(windowEnd), contract);
+        Deadlines deadlines = Deadlines.of(windowEnd, stream.timetable().closesAfterMs(windowEnd), contract);
         if (!alarm.hasCome(deadlines.withholdAtMs())) {
             return null;
         }
@@ -148,7 +148,7 @@ final class ContractKeeper {
     /** Notes what a result waits for once it has all its rows, if that may make it late. */
     void awaitsGather(StreamEntry stream, TaskEntry task, long windowEnd, String waitingFor) {
         Contract contract = task.contractAt(windowEnd).contract();
-        if (alarm.hasCome(Deadlines.of(windowEnd, stream.timetable().latenessMs(windowEnd), contract)
+        if (alarm.hasCome(Deadlines.of(windowEnd, stream.timetable().closesAfterMs(windowEnd), contract)
                 .withholdAtMs())) {
             causes.noteWait(stream, windowEnd, waitingFor);
         }

@@ -147,9 +147,10 @@ final class WindowEstimator {
         OptionalLong room = stream.maxReadings(Math.max(completeThrough, slide - seconds), slide);
         Estimate estimate = new Estimate(slide, true, present, new TreeMap<>());
         List<RankSearch> searches = new ArrayList<>();
-        if (present > 0 && room.isPresent()) {
-            long missing = room.getAsLong()
-                    - overlays.stream().mapToLong(RangeCalls.Overlay::openCount).sum();
+        long missing = room.orElse(-1)
+                - overlays.stream().mapToLong(RangeCalls.Overlay::openCount).sum();
+        // A controller that has been deposed may not know that the limit was raised.
+        if (present > 0 && missing >= 0) {
             for (BigDecimal quantile : quantiles) {
                 searches.add(new RankSearch(
                         slide,

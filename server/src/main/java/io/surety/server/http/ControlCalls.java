@@ -76,7 +76,7 @@ record ControlCalls(Gateway gateway) {
                 .mapToLong(task -> task.plan().resultAfter(slide - 1))
                 .max()
                 .orElse(slide);
-        return gateway.advanceClock(name, windowEnd * 1000 + stream.schema().latenessMs(), ticket)
+        return gateway.advanceClock(name, gateway.streams().closesAtMs(stream, windowEnd), ticket)
                 .handle((_, thrown) -> {
                     // A manual clock refuses only to go back, and then the windows are closed already.
                     if (thrown != null

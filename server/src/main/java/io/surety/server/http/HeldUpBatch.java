@@ -1,6 +1,7 @@
 package io.surety.server.http;
 
 import io.surety.cluster.api.StreamsView;
+import io.surety.protocol.FutureDetails;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdict;
@@ -22,11 +23,14 @@ record HeldUpBatch(Arrival arrival, long streamId, int partition, ReadingBatch r
         boolean wallClock = arrival.streams().streams().stream()
                 .anyMatch(
                         stream -> stream.id() == streamId && stream.definition().wallClock());
-        if (wallClock && clockMs != StreamsView.UNKNOWN_CLOCK) {
+        if (wallClock
+                && clockMs != StreamsView.UNKNOWN_CLOCK
+                && clockMs + readings.schema().aheadMs() >= gateway.streams().savedByEarlierTermsUpToMs(streamId)) {
             requireNoDoubtUpTo(clockMs);
             return refuseAheadOf(clockMs, gateway);
         }
-        // A node's view of a manual clock can be old, so only the partition may say `future`.
+        // A node's view of a manual clock can be old, and a longer ahead may have saved a row. Only the partition can
+        // tell.
         requireNoDoubtUpTo(gateway.streams().clockMs(streamId));
         return gateway.ingest(streamId, partition, readings.encode());
     }
@@ -44,15 +48,13 @@ record HeldUpBatch(Arrival arrival, long streamId, int partition, ReadingBatch r
         StreamSchema schema = readings.schema();
         long[] times = times();
         long horizonMs = clockMs + schema.aheadMs();
-        String detail = "%s: times such as %s are too far past the stream's clock, which showed %s when they arrived"
-                .formatted(
-                        schema.columns().get(schema.timeColumn()).name(),
-                        Instant.ofEpochMilli(Arrival.latestMs(readings)),
-                        Instant.ofEpochMilli(clockMs));
+        FutureDetails details = new FutureDetails(
+                schema,
+                "too far past the stream's clock, which showed " + Instant.ofEpochMilli(clockMs) + " when it arrived");
         Verdicts.Builder verdicts = new Verdicts.Builder();
         IntStream.range(0, readings.size())
                 .filter(row -> times[row] > horizonMs)
-                .forEach(row -> verdicts.add(row, Verdict.FUTURE, detail));
+                .forEach(row -> verdicts.add(row, Verdict.FUTURE, details.of(times[row])));
         Verdicts ahead = verdicts.build(readings.size());
         int[] rest = IntStream.range(0, readings.size())
                 .filter(row -> times[row] <= horizonMs)

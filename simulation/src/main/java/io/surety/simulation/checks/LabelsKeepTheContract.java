@@ -27,13 +27,8 @@ final class LabelsKeepTheContract {
     static void check(Evidence evidence) {
         evidence.results.forEach((task, results) -> results.values().forEach(result -> {
             checkForm(task, result);
-            List<Contract> contracts = evidence.history.contractOf(task).possibleAt(result.windowEnd());
-            CHECK.require(
-                    contracts.stream().anyMatch(contract -> keeps(evidence.history, contract, result)),
-                    "%s: %s breaks %s",
-                    task.name(),
-                    result,
-                    contracts);
+            Contract contract = evidence.history.contractOf(task).at(result.windowEnd());
+            CHECK.require(keeps(evidence.history, contract, result), "%s: %s breaks %s", task.name(), result, contract);
             Map<List<Long>, List<Long>> rows = result.rows();
             if (!result.label().complete() && rows != null) {
                 checkCoverage(evidence, task, result, rows);
@@ -75,10 +70,15 @@ final class LabelsKeepTheContract {
                 && label.rankError() <= fallback.rankError()
                 && label.coverage() >= fallback.minCoverage()
                 && (label.complete() || fallback.minCoverage() < 1);
+        // In an overload a task stays on its fallback, and so decides as soon as the slide has closed.
+        long closeMs = result.windowEnd() * 1000
+                + history.schema.at(result.windowEnd()).latenessMs();
+        boolean mayDegrade = decidedAtMs >= dueMs - HEAD_START_MS
+                || (label.cause().startsWith("overload")
+                        && label.complete()
+                        && decidedAtMs >= closeMs - History.CLOCK_ERROR_MS);
         boolean underCeiling = label.delayed() == (decidedAtMs > dueMs)
-                && (label.degraded()
-                        ? withinFallback && !atDeclaredQuality && decidedAtMs >= dueMs - HEAD_START_MS
-                        : atDeclaredQuality);
+                && (label.degraded() ? withinFallback && !atDeclaredQuality && mayDegrade : atDeclaredQuality);
         boolean underManualClock = atDeclaredQuality && !label.degraded() && !label.delayed();
         return (underCeiling && decidedAtMs + History.CLOCK_ERROR_MS >= history.liveAskedMs)
                 || (underManualClock && result.windowEnd() * 1000 <= history.liveConfirmedMs);

@@ -5,14 +5,13 @@ import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdict;
 import io.surety.reference.Reading;
 import io.surety.simulation.history.Attempt;
+import io.surety.simulation.history.Changing;
 import io.surety.simulation.history.History;
 import io.surety.simulation.history.Sighting;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -33,7 +32,7 @@ final class LateReadingsAreRefused {
         Map<Long, Long> perSlide =
                 counted.stream().collect(Collectors.groupingBy(reading -> reading.second() + 1, Collectors.counting()));
         perSlide.forEach((slide, count) -> CHECK.require(
-                history.maxRate.possibleAt(slide).stream().anyMatch(rate -> rate == 0 || count <= rate),
+                history.maxRate.at(slide) == 0 || count <= history.maxRate.at(slide),
                 "slide %s holds %s readings under the max_rate %s",
                 slide,
                 count,
@@ -56,6 +55,7 @@ final class LateReadingsAreRefused {
             }
         }
         ShortSecondsAreHeld.check(history, counted);
+        OnlyShortSecondsAreHeld.check(history, counted);
     }
 
     /** Whether some attempt can have saved the reading. */
@@ -66,49 +66,46 @@ final class LateReadingsAreRefused {
                         && inTime(history, attempt));
     }
 
+    /** Whether a second was rightly held is for {@link OnlyShortSecondsAreHeld}. */
     private static boolean inTime(History history, Attempt attempt) {
         Outage outage = history.setup.stream().outage();
-        long latenessMs = outage != null
-                ? outage.latenessMs()
-                : latenesses(history, attempt).getMax();
-        return attempt.earliestClockMs() < attempt.slide() * 1000 + latenessMs
-                && attempt.reading().timeMs()
-                                - either(history, StreamSchema::aheadMs).getMax()
-                        <= attempt.latestClockMs();
+        long lateAtMs =
+                outage != null ? attempt.slide() * 1000 + outage.latenessMs() : dueAtMs(history, attempt.slide());
+        return attempt.earliestClockMs() < lateAtMs
+                && during(history, attempt)
+                        .anyMatch(schema -> attempt.reading().timeMs() - schema.aheadMs() <= attempt.latestClockMs());
     }
 
     private static boolean hasCause(History history, Attempt attempt, Verdict verdict, long readingsInSlide) {
+        long dueAtMs = dueAtMs(history, attempt.slide());
+        long maxRate = history.maxRate.at(attempt.slide());
         return switch (verdict) {
             case SAVED -> inTime(history, attempt);
             case DUPLICATE, CONFLICT -> true;
             case LATE ->
-                attempt.latestClockMs()
-                        >= attempt.slide() * 1000
-                                + latenesses(history, attempt).getMin()
-                                + (attempt.mayHaveCounted()
-                                        ? either(history, StreamSchema::rememberMs)
-                                                .getMin()
-                                        : 0);
+                attempt.mayHaveCounted()
+                        ? mayBeForgotten(history, dueAtMs, attempt.latestClockMs())
+                        : attempt.latestClockMs() >= dueAtMs;
             case FUTURE ->
-                attempt.reading().timeMs()
-                        > attempt.earliestClockMs()
-                                + either(history, StreamSchema::aheadMs).getMin();
-            case OVER_RATE ->
-                history.maxRate.possibleAt(attempt.slide()).stream()
-                        .anyMatch(rate -> rate > 0 && 5 * readingsInSlide >= 4 * rate);
+                during(history, attempt)
+                        .anyMatch(schema -> attempt.reading().timeMs() > attempt.earliestClockMs() + schema.aheadMs());
+            case OVER_RATE -> maxRate > 0 && 5 * readingsInSlide >= 4 * maxRate;
             case INVALID -> false;
         };
     }
 
-    private static LongSummaryStatistics latenesses(History history, Attempt attempt) {
-        return history.schema.possibleAt(attempt.slide()).stream()
-                .mapToLong(StreamSchema::latenessMs)
-                .summaryStatistics();
+    static long dueAtMs(History history, long slide) {
+        return slide * 1000 + history.schema.at(slide).latenessMs();
     }
 
-    private static LongSummaryStatistics either(History history, ToLongFunction<StreamSchema> field) {
-        return Stream.of(history.schema.before(), history.schema.after())
-                .mapToLong(field)
-                .summaryStatistics();
+    /** What was forgotten under the earlier remember stays so. */
+    private static boolean mayBeForgotten(History history, long closedAtMs, long clockMs) {
+        Changing<StreamSchema> schema = history.schema;
+        return closedAtMs + schema.before().rememberMs() <= Math.min(clockMs, schema.answeredMs())
+                || (clockMs >= schema.askedMs() && closedAtMs + schema.after().rememberMs() <= clockMs);
+    }
+
+    private static Stream<StreamSchema> during(History history, Attempt attempt) {
+        return history.schema.between(attempt.earliestClockMs(), attempt.latestClockMs());
     }
 }

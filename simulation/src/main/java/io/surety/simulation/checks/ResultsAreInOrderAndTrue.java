@@ -1,5 +1,6 @@
 package io.surety.simulation.checks;
 
+import io.surety.query.manifest.Contract;
 import io.surety.reference.Window;
 import io.surety.simulation.history.History;
 import io.surety.simulation.history.Session;
@@ -155,8 +156,8 @@ final class ResultsAreInOrderAndTrue {
     }
 
     private boolean mayLackInput(long slide) {
-        return evidence.history.contractOf(task).possibleAt(slide).stream()
-                .anyMatch(contract -> contract.rankError() > 0 || contract.fallback() != null);
+        Contract contract = evidence.history.contractOf(task).at(slide);
+        return contract.rankError() > 0 || contract.fallback() != null;
     }
 
     private void checkGlobalRow(Result result, @Nullable List<Long> row) {

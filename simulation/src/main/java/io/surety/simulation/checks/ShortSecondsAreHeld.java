@@ -16,8 +16,6 @@ import java.util.stream.LongStream;
 final class ShortSecondsAreHeld {
     private static final Check CHECK = new Check(ShortSecondsAreHeld.class);
 
-    private record Place(long slide, int partition) {}
-
     private ShortSecondsAreHeld() {}
 
     static void check(History history, Set<Reading> counted) {
@@ -29,19 +27,19 @@ final class ShortSecondsAreHeld {
         for (Attempt attempt : history.attempts) {
             if (attempt.verdict() == Verdict.LATE
                     && attempt.latestClockMs() < attempt.slide() * 1000 + outage.latenessMs()) {
-                refused.put(placeOf(history, attempt.reading(), attempt.slide()), attempt);
+                refused.put(Place.of(history, attempt.reading(), attempt.slide()), attempt);
             }
         }
         long first = history.firstResults.getOrDefault(history.setup.ledger().name(), Long.MAX_VALUE);
         refused.forEach((place, attempt) -> {
             Map<Long, Long> bySlide = new HashMap<>();
             counted.stream()
-                    .filter(reading -> placeOf(history, reading, place.slide).equals(place))
+                    .filter(reading -> Place.of(history, reading, place.slide()).equals(place))
                     .forEach(reading -> bySlide.merge(reading.second() + 1, 1L, Long::sum));
-            long[] before = LongStream.range(Math.max(first, place.slide - 60), place.slide)
+            long[] before = LongStream.range(Math.max(first, place.slide() - 60), place.slide())
                     .map(slide -> bySlide.getOrDefault(slide, 0L))
                     .toArray();
-            long count = bySlide.getOrDefault(place.slide, 0L);
+            long count = bySlide.getOrDefault(place.slide(), 0L);
             CHECK.require(
                     before.length < 10 || count >= leastByChance(before, outage),
                     "%s closed with %s readings after %s, and refused %s",
@@ -60,9 +58,5 @@ final class ShortSecondsAreHeld {
                 .average()
                 .orElseThrow();
         return outage.below() * (double) median - Math.max(3 * Math.sqrt((double) median), 11 * Math.sqrt(variance));
-    }
-
-    private static Place placeOf(History history, Reading reading, long slide) {
-        return new Place(slide, history.layout.partitionOf((Long) reading.key().getFirst(), slide));
     }
 }

@@ -23,8 +23,6 @@ import java.util.function.Consumer;
  * out may take effect later, and would undo a second change.
  */
 final class Operator {
-    /** A change takes effect within this many slides of the newest that may hold readings. */
-    private static final long NOTICE_SLIDES = 10;
 
     private final Calls calls;
     private final History history;
@@ -163,19 +161,16 @@ final class Operator {
     }
 
     private <T> void change(Manifest manifest, T before, T after, Consumer<Changing<T>> onChanged) {
-        long earliest = setup.schema().closedThrough(clock.earliestMs());
+        long askedMs = clock.earliestMs();
         apply("change " + before + " to " + after, manifest, reply -> {
-            long latest = StreamSchema.slideOf(clock.latestMs() + setup.schema().aheadMs()) + NOTICE_SLIDES;
-            Long from = reply.fromSlide();
-            onChanged.accept(
-                    from == null
-                            ? new Changing<>(before, after, earliest, latest)
-                            : new Changing<>(
-                                    before, after, Objects.requireNonNullElse(reply.earliestSlide(), from), from));
+            if (!before.equals(after)) {
+                long from = Objects.requireNonNull(reply.fromSlide(), "the reply to a change names no slide");
+                onChanged.accept(new Changing<>(before, after, from, askedMs, clock.latestMs()));
+            }
         });
     }
 
-    /** The reply names no slide if an earlier attempt had already made the change. */
+    /** The reply names no slide for a task that an earlier attempt had already added. */
     private void apply(String what, Manifest manifest, Consumer<Applied.Change> onApplied) {
         calls.tell(what);
         calls.insist(gateway -> gateway.apply(manifest, false), applied -> {

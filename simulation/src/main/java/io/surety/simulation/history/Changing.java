@@ -1,14 +1,27 @@
 package io.surety.simulation.history;
 
-import java.util.List;
+import java.util.stream.Stream;
 
-/** A setting that changes once, at a slide in [earliest, latest]. They differ if the reply that named it was lost, or a partition adopted it late. */
-public record Changing<T>(T before, T after, long earliest, long latest) {
+/**
+ * A setting that changes once.
+ *
+ * @param from the slide that the reply named
+ * @param askedMs the least that the stream's clock can have shown when the change was asked for
+ * @param answeredMs the most, when it was answered
+ */
+public record Changing<T>(T before, T after, long from, long askedMs, long answeredMs) {
     public static <T> Changing<T> never(T value) {
-        return new Changing<>(value, value, Long.MAX_VALUE, Long.MAX_VALUE);
+        return new Changing<>(value, value, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
     }
 
-    public List<T> possibleAt(long slide) {
-        return slide < earliest ? List.of(before) : slide >= latest ? List.of(after) : List.of(before, after);
+    public T at(long slide) {
+        return slide < from ? before : after;
+    }
+
+    /** For what changes during the call, and for every slide: the values that it can have had between two times. */
+    public Stream<T> between(long earliestMs, long latestMs) {
+        return latestMs < askedMs
+                ? Stream.of(before)
+                : earliestMs > answeredMs ? Stream.of(after) : Stream.of(before, after);
     }
 }

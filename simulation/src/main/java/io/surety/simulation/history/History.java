@@ -44,7 +44,7 @@ public final class History {
     public final Map<String, Changing<Contract>> contracts = new HashMap<>();
     public Changing<Long> maxRate;
 
-    /** Only its lateness waits for the slide. The rest may change for any reading. */
+    /** Only its lateness waits for the slide. The rest changes while the call is under way. */
     public Changing<StreamSchema> schema;
 
     public final Layout layout = new Layout();

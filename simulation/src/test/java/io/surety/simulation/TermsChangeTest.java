@@ -1,0 +1,226 @@
+package io.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.cluster.api.Applied;
+import io.surety.cluster.api.ClusterStatus;
+import io.surety.cluster.api.Gateway;
+import io.surety.cluster.api.ResultQuery;
+import io.surety.platform.sim.NetworkConditions;
+import io.surety.platform.sim.Simulation;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamRoute;
+import io.surety.protocol.Verdict;
+import io.surety.protocol.Verdicts;
+import io.surety.query.manifest.Manifest;
+import io.surety.query.manifest.StreamDefinition;
+import io.surety.sql.ManifestCompiler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Verdicts stay true while a stream's terms change and its clock moves. */
+class TermsChangeTest {
+    private static final long T_MS = 1_700_000_000_000L;
+    private static final String MANIFEST = """
+            streams:
+              readings:
+                {columns: {ts: TIMESTAMP, home: BIGINT, load: BIGINT}, time: ts, key: [home], ahead: 2s, %s}
+            tasks:
+              total:
+                sql: SELECT home, COUNT(*) AS n FROM TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' SECOND) GROUP BY window_end, home
+                contract: {quality: exact, ceiling: %s}
+            """;
+
+    private final SimulatedCluster cluster = new SimulatedCluster(1, 3);
+    private final Simulation simulation = cluster.simulation();
+
+    @Test
+    void aChangeThatIsSentAgainNamesItsSlideAgain() {
+        assertThat(apply("lateness: 1s", "2s").streams().getFirst().action()).isEqualTo("created");
+        simulation.runFor(5_000);
+        Applied first = apply("lateness: 1s, max_rate: 20", "3s");
+        simulation.runFor(20_000);
+
+        Applied again = apply("lateness: 1s, max_rate: 20", "3s");
+
+        assertThat(again.streams()).containsExactly(new Applied.Change("readings", "unchanged", fromSlide(first)));
+        assertThat(again.tasks())
+                .containsExactly(new Applied.Change(
+                        "total", "unchanged", first.tasks().getFirst().fromSlide()));
+    }
+
+    @Test
+    void aShorterLatenessHoldsFromTheNamedSlideAndTheWaitForEarlierOnesIsNoOverload() {
+        apply("lateness: 60s", "62s");
+        simulation.runFor(70_000);
+        long from = fromSlide(apply("lateness: 1s", "3s"));
+        simulation.runFor((from + 5) * 1000 - simulation.nowMs());
+
+        assertThat(verdictOf(0, (from - 1) * 1000, 1)).isEqualTo(Verdict.LATE);
+        assertThat(verdictOf(0, (from - 1) * 1000 - 1, 1)).isEqualTo(Verdict.SAVED);
+        simulation.runFor(70_000);
+        assertThat(Results.read(cluster, 0, "total", query(from + 10))
+                        .getFirst()
+                        .at("/quality/cause")
+                        .asString())
+                .startsWith("waited for its window to close");
+        assertThat(cluster.status(0).decisions())
+                .map(ClusterStatus.Decision::action)
+                .noneMatch(action -> action.contains("overload"));
+    }
+
+    @Test
+    void aSlideClosesOnceThoseOfALongerLatenessHave() {
+        apply("clock: manual, lateness: 1h", "2h");
+        advance(T_MS);
+        long from = fromSlide(apply("clock: manual, lateness: 2s", "2h"));
+        StreamDefinition stream = gateway(0).streams().streams().getFirst().definition();
+
+        long closeMs = gateway(0).streams().closesAtMs(stream, from + 100);
+
+        assertThat(closeMs).isEqualTo((from - 1 + 3_600) * 1000);
+        advance(closeMs);
+        assertThat(Results.read(cluster, 0, "total", query(from + 100))).hasSize(1);
+    }
+
+    @Test
+    void aChildAdmitsThatItsParentMayHaveSavedWhatIsForgotten() {
+        String stream = "clock: manual, lateness: 1s, remember: %s, partitions: %d";
+        apply(stream.formatted("10m", 1), "2s");
+        advance(T_MS);
+        assertThat(verdictOf(0, T_MS, 1)).isEqualTo(Verdict.SAVED);
+        apply(stream.formatted("5s", 1), "2s");
+        advance(T_MS + 200_000);
+        simulation.runFor(20_000);
+        apply(stream.formatted("10m", 2), "2s");
+        simulation.runFor(20_000);
+        advance(T_MS + 220_000);
+        simulation.runFor(5_000);
+
+        assertThat(simulation.await(send(0, route(), T_MS, 1)).runs())
+                .singleElement()
+                .matches(Verdicts.Run::forgotten);
+    }
+
+    @Test
+    void noResendIsToldFutureByAPartitionThatHasNotHeardOfTheTime() {
+        apply("clock: manual, lateness: 1s, partitions: 6", "2s");
+        advance(T_MS);
+        simulation.runFor(3_000);
+        StreamRoute route = route();
+        int controller = Integer.parseInt(
+                        Objects.requireNonNull(cluster.status(0).controller()).substring(1))
+                - 1;
+        int behind = (controller + 1) % 3;
+        simulation
+                .network()
+                .cut(
+                        cluster.machine(controller).address(),
+                        cluster.machine(behind).address());
+        var _ = gateway(controller).advanceClock("readings", T_MS + 3_000);
+        simulation.runFor(30);
+        List<CompletableFuture<Boolean>> toldFuture = new ArrayList<>();
+        for (int home = 0; home < 30; home++) {
+            var _ = send(controller, route, T_MS + 4_500, home);
+            toldFuture.add(isFuture(send(behind, route, T_MS + 4_500, home)));
+        }
+        simulation.runFor(1_000);
+        simulation.network().healAll();
+
+        assertThat(toldFuture).noneMatch(simulation::await);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {150, 400})
+    void aSendThatWaitedOutAShortPauseDoesNotCountAfterItsResendWasRefusedAsFuture(int pauseMs) {
+        apply("lateness: 5s, partitions: 1", "6s");
+        simulation.runFor(3_000);
+        StreamRoute route = route();
+        int paused = follower();
+        long wakesAtMs = simulation.nowMs() + pauseMs;
+        long timeMs = wakesAtMs + 2_000 - 20;
+
+        cluster.machine(paused).pause(pauseMs);
+        assertThat(simulation.await(send((paused + 1) % 3, route, timeMs, 1)).of(0))
+                .isEqualTo(Verdict.FUTURE);
+        simulation.runFor(wakesAtMs + 10 - simulation.nowMs());
+        var _ = send(paused, route, timeMs, 1);
+        simulation.runFor(3_000);
+
+        assertThat(verdictOf(paused, timeMs, 1)).isEqualTo(Verdict.SAVED);
+    }
+
+    @Test
+    void aSendThatIsHandedBackDoesNotCountAfterItsResendWasRefusedAsFuture() {
+        apply("lateness: 5s, partitions: 1", "6s");
+        simulation.runFor(3_000);
+        StreamRoute route = route();
+        int node = follower();
+        long timeMs = simulation.nowMs() + 2_150;
+
+        simulation.network().setConditions(new NetworkConditions(250_000, 250_000, 0, 0, 1));
+        var _ = send(node, route, timeMs, 1);
+        simulation.runFor(1);
+        simulation.network().setConditions(NetworkConditions.HEALTHY);
+        assertThat(simulation.await(send(leader(), route, timeMs, 1)).of(0)).isEqualTo(Verdict.FUTURE);
+        simulation.runFor(3_000);
+
+        assertThat(verdictOf(node, timeMs, 1)).isEqualTo(Verdict.SAVED);
+    }
+
+    private int leader() {
+        String id =
+                cluster.status(0).streams().getFirst().partitions().getFirst().leader();
+        return Integer.parseInt(Objects.requireNonNull(id).substring(1)) - 1;
+    }
+
+    private int follower() {
+        return (leader() + 2) % 3;
+    }
+
+    private static CompletableFuture<Boolean> isFuture(CompletableFuture<Verdicts> reply) {
+        return reply.handle((verdicts, _) -> verdicts != null && verdicts.of(0) == Verdict.FUTURE);
+    }
+
+    private Gateway gateway(int node) {
+        return cluster.gateway(node);
+    }
+
+    private Applied apply(String fields, String ceiling) {
+        Manifest manifest =
+                ManifestCompiler.compile(MANIFEST.formatted(fields, ceiling), new Manifest(List.of(), List.of()));
+        return simulation.await(gateway(0).apply(manifest, false));
+    }
+
+    private static long fromSlide(Applied applied) {
+        return Objects.requireNonNull(applied.streams().getFirst().fromSlide());
+    }
+
+    private void advance(long nowMs) {
+        simulation.await(gateway(0).advanceClock("readings", nowMs));
+    }
+
+    private StreamRoute route() {
+        return simulation.await(gateway(0).route("readings"));
+    }
+
+    private Verdict verdictOf(int node, long timeMs, long home) {
+        return simulation.await(send(node, route(), timeMs, home)).of(0);
+    }
+
+    private CompletableFuture<Verdicts> send(int node, StreamRoute route, long timeMs, long home) {
+        ReadingBatch batch = new ReadingBatch(route.schema(), 1);
+        batch.longs(0)[batch.addRow()] = timeMs;
+        batch.longs(1)[0] = home;
+        return gateway(node).ingest(route.id(), route.split(batch).getFirst().partition(), batch.encode());
+    }
+
+    private static ResultQuery query(long slide) {
+        return new ResultQuery(slide, slide, ResultQuery.Rows.ALL, Long.MAX_VALUE, 1, List.of(), false);
+    }
+}
