@@ -6,19 +6,23 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Which slides a log holds, and which segment serves each. */
 final class Coverage {
+    private static final Logger LOG = LoggerFactory.getLogger(Coverage.class);
+
     /** The slides (after, through], all intact as far as is known. Extents never overlap. */
     record Extent(long after, long through, Segment segment) {}
 
     private final NavigableMap<Long, Extent> byThrough = new TreeMap<>();
 
-    /** The extent that holds the slide following {@code after}, if one does. */
+    /** The extent that holds the slide following {@code after}, if one does, with its index loaded. */
     @Nullable
     Extent following(long after) {
         Map.Entry<Long, Extent> entry = byThrough.higherEntry(after);
-        return entry != null && entry.getValue().after <= after ? entry.getValue() : null;
+        return entry != null && entry.getValue().after <= after && load(entry.getValue()) ? entry.getValue() : null;
     }
 
     long heldThrough(long after) {
@@ -39,6 +43,9 @@ final class Coverage {
 
     long nextItem(long after) {
         for (Extent extent : past(after)) {
+            if (!load(extent)) {
+                return Math.max(after, extent.after) + 1;
+            }
             SegmentIndex index = extent.segment.index();
             int item = index.countThrough(Math.max(after, extent.after));
             if (item < index.count() && index.slide(item) <= extent.through) {
@@ -54,6 +61,11 @@ final class Coverage {
                 .headMap(lastKey == null ? slide : lastKey, true)
                 .descendingMap()
                 .values()) {
+            if (extent.after >= slide) {
+                continue;
+            } else if (!load(extent)) {
+                return Math.min(slide, extent.through);
+            }
             SegmentIndex index = extent.segment.index();
             int item = index.countThrough(Math.min(slide, extent.through)) - 1;
             if (item >= 0 && index.slide(item) > extent.after) {
@@ -61,6 +73,19 @@ final class Coverage {
             }
         }
         return Long.MIN_VALUE;
+    }
+
+    /**
+     * Makes a hole of a segment that has lost its index. The caller may have just seen its slides held, so it must be told
+     * of an item there, and find it missing, or it would take them for empty.
+     */
+    private boolean load(Extent extent) {
+        if (extent.segment.load()) {
+            return true;
+        }
+        LOG.warn("{} is damaged, and its slides are treated as missing", extent.segment.path());
+        remove(List.of(extent.segment));
+        return false;
     }
 
     /** Has a segment serve whichever slides of (after, through] are not held yet. */

@@ -22,15 +22,25 @@ final class Segment {
     private final OpenFiles files;
     private final Loop loop;
     private final SegmentIndex index;
+    private final LoadedIndexes loaded;
     private int sizeBytes;
+    private boolean sealed;
 
-    Segment(long sequence, String path, OpenFiles files, Loop loop, SegmentIndex index, int sizeBytes) {
+    Segment(
+            long sequence,
+            String path,
+            OpenFiles files,
+            Loop loop,
+            LoadedIndexes loaded,
+            SegmentFormat.Contents contents) {
         this.sequence = sequence;
         this.path = path;
         this.files = files;
         this.loop = loop;
-        this.index = index;
-        this.sizeBytes = sizeBytes;
+        this.loaded = loaded;
+        this.index = contents.index();
+        this.sizeBytes = contents.usableBytes();
+        this.sealed = contents.sealed();
     }
 
     /** Orders a log's segments by age. */
@@ -42,8 +52,25 @@ final class Segment {
         return path;
     }
 
+    /** Its items are there only after {@link #load}. */
     SegmentIndex index() {
         return index;
+    }
+
+    /** Brings the index's items to the heap, until another segment is loaded. False if the file has lost them. */
+    boolean load() {
+        if (!index.isLoaded()) {
+            var file = files.get(path);
+            try {
+                index.reload(SegmentFormat.inspect(path, file, index.after()).index());
+            } catch (UncheckedIOException e) {
+                LOG.warn("Cannot read {}: {}", path, e.getMessage());
+            }
+        }
+        if (sealed && index.isLoaded()) {
+            loaded.used(index);
+        }
+        return index.isLoaded();
     }
 
     int sizeBytes() {
@@ -94,6 +121,8 @@ final class Segment {
         byte[] footer = SegmentFormat.footer(index);
         write(footer, footer.length);
         index.trim();
+        sealed = true;
+        loaded.used(index);
     }
 
     /** Reads the items numbered [first, end), and returns the number of the first that is damaged, or else the end. */

@@ -15,7 +15,11 @@ final class SegmentFormat {
     private static final int FOOTER_PART = -2;
 
     /** What a file was found to hold. Whatever follows its {@code usableBytes} is torn or damaged. */
-    record Contents(SegmentIndex index, int usableBytes, boolean sealed) {}
+    record Contents(SegmentIndex index, int usableBytes, boolean sealed) {
+        static Contents empty(long after) {
+            return new Contents(new SegmentIndex(after), 0, false);
+        }
+    }
 
     private SegmentFormat() {}
 
@@ -35,7 +39,7 @@ final class SegmentFormat {
     static Contents inspect(String path, DiskFile file, long after) {
         int size = Math.toIntExact(file.size());
         if (size < HEADER_BYTES) {
-            return new Contents(new SegmentIndex(after), 0, false);
+            return Contents.empty(after);
         }
         // A damaged header costs nothing, since the records and the footer vouch for themselves.
         CheckedFile.unwrap(path, VERSION, read(file, 0, HEADER_BYTES).array());

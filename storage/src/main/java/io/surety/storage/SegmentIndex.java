@@ -15,6 +15,7 @@ final class SegmentIndex {
     private final IntArrayList lengths = new IntArrayList();
     private final BitSet damaged = new BitSet(0);
     private long through;
+    private int unloadedCount;
 
     SegmentIndex(long after) {
         this.after = after;
@@ -30,7 +31,36 @@ final class SegmentIndex {
     }
 
     int count() {
-        return slides.size();
+        return slides.size() + unloadedCount;
+    }
+
+    boolean isLoaded() {
+        return unloadedCount == 0;
+    }
+
+    /** Frees the items of a sealed segment, whose footer has them. None may be asked about until {@link #reload}. */
+    void unload() {
+        if (damaged.isEmpty()) {
+            unloadedCount = count();
+            slides.clear();
+            positions.clear();
+            lengths.clear();
+            trim();
+        }
+    }
+
+    /** Takes the items back from what the file now holds, unless that has lost some. */
+    void reload(SegmentIndex stored) {
+        if (stored.through == through && stored.count() == unloadedCount) {
+            slides.addAll(stored.slides);
+            positions.addAll(stored.positions);
+            lengths.addAll(stored.lengths);
+            unloadedCount = 0;
+        }
+    }
+
+    long heapBytes() {
+        return HeapSize.of(slides.elements()) + HeapSize.of(positions.elements()) + HeapSize.of(lengths.elements());
     }
 
     long slide(int item) {

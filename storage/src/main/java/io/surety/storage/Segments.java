@@ -24,12 +24,16 @@ final class Segments {
     /** Enough for the head of the log and a few holes that are being filled. */
     private static final int MAX_GROWING = 4;
 
+    /** So many full segments' indexes stay on the heap: those at both ends of a few windows. */
+    private static final int LOADED_INDEXES = 8;
+
     private record Found(long sequence, String path, SegmentFormat.Contents contents) {}
 
     private final String directory;
     private final Loop loop;
     private final SegmentLimits limits;
     private final OpenFiles files;
+    private final LoadedIndexes loaded;
     private final NavigableMap<Long, Segment> bySequence = new TreeMap<>();
     private final SequencedSet<Segment> growingByLastUse = new LinkedHashSet<>();
     private final Set<Segment> unforced = new LinkedHashSet<>();
@@ -41,6 +45,7 @@ final class Segments {
         this.loop = loop;
         this.limits = limits;
         this.files = new OpenFiles(disk);
+        this.loaded = new LoadedIndexes(LOADED_INDEXES * Math.min(limits.maxSlides(), Integer.MAX_VALUE));
         try {
             // All files are inspected first, so that a log from a newer release is refused untouched.
             inspect(disk.list(directory)).forEach(this::adopt);
@@ -58,7 +63,11 @@ final class Segments {
                 String path = directory + "/" + name;
                 long sequence = Long.parseLong(parts.group(1));
                 long after = Long.parseLong(parts.group(2));
-                found.add(new Found(sequence, path, SegmentFormat.inspect(path, files.get(path), after)));
+                SegmentFormat.Contents contents = SegmentFormat.inspect(path, files.get(path), after);
+                if (contents.sealed()) {
+                    loaded.used(contents.index());
+                }
+                found.add(new Found(sequence, path, contents));
             }
         }
         found.sort(Comparator.comparingLong(Found::sequence));
@@ -79,7 +88,7 @@ final class Segments {
             files.delete(found.path);
             return;
         }
-        Segment segment = new Segment(sequence, found.path, files, loop, found.contents.index(), usableBytes);
+        Segment segment = new Segment(sequence, found.path, files, loop, loaded, found.contents);
         bySequence.put(sequence, segment);
         if (!found.contents.sealed()) {
             // A killed process may have left this in the page cache alone.
@@ -113,7 +122,7 @@ final class Segments {
     private Segment start(long after) {
         long sequence = nextSequence++;
         String path = directory + "/" + sequence + "_" + after + ".slides";
-        return new Segment(sequence, path, files, loop, new SegmentIndex(after), 0);
+        return new Segment(sequence, path, files, loop, loaded, SegmentFormat.Contents.empty(after));
     }
 
     private void changed(Segment segment) {
@@ -159,9 +168,16 @@ final class Segments {
             bySequence.remove(segment.sequence());
             growingByLastUse.remove(segment);
             unforced.remove(segment);
+            loaded.forget(segment.index());
             files.delete(segment.path());
         }
         return dropped;
+    }
+
+    long indexBytes() {
+        return bySequence.values().stream()
+                .mapToLong(segment -> segment.index().heapBytes())
+                .sum();
     }
 
     long diskBytes() {

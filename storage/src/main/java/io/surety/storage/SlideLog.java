@@ -6,7 +6,6 @@ import io.surety.platform.Loop;
 import io.surety.storage.Coverage.Extent;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -72,12 +71,12 @@ public final class SlideLog implements AutoCloseable {
         return coverage.holeEnd(after);
     }
 
-    /** The first held slide past {@code after} that has a value, or Long.MAX_VALUE. Reads no file. */
+    /** The first held slide past {@code after} that has a value, or Long.MAX_VALUE. Reads no value. */
     public long nextItem(long after) {
         return coverage.nextItem(after);
     }
 
-    /** The last held slide at or before {@code slide} that has a value, or Long.MIN_VALUE. Reads no file. */
+    /** The last held slide at or before {@code slide} that has a value, or Long.MIN_VALUE. Reads no value. */
     public long previousItem(long slide) {
         return coverage.previousItem(slide);
     }
@@ -193,16 +192,21 @@ public final class SlideLog implements AutoCloseable {
         return loop.buffers();
     }
 
-    /** The size of the held values in (after, through]. Reads no file. */
+    /** The size of the held values in (after, through]. Reads none of them. */
     public long valueBytes(long after, long through) {
         long bytes = 0;
         for (long slide = nextItem(after); slide <= through; slide = nextItem(slide)) {
-            SegmentIndex index = Objects.requireNonNull(coverage.following(slide - 1))
-                    .segment()
-                    .index();
-            bytes += index.length(index.countThrough(slide) - 1);
+            Extent extent = coverage.following(slide - 1);
+            if (extent != null) {
+                SegmentIndex index = extent.segment().index();
+                bytes += index.length(index.countThrough(slide) - 1);
+            }
         }
         return bytes;
+    }
+
+    long indexBytes() {
+        return segments.indexBytes();
     }
 
     public long diskBytes() {

@@ -11,6 +11,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SlideLogTest {
+    private static final int MANY = 200_000;
+
     private final SingleMachine machine = new SingleMachine(1);
     private final SimulatedDisk disk = machine.diskFaults();
     private SlideLog log = open();
@@ -94,6 +96,42 @@ class SlideLogTest {
         log.append(values(0, 100, 1_000));
         forceAndReopen();
         assertThat(log.read(0, 100, Integer.MAX_VALUE).items()).hasSize(100);
+    }
+
+    @Test
+    void aLongLogKeepsFewOfItsIndexesOnTheHeap() {
+        fillWithManySealedFiles();
+        long bound = 16 * 12 * SegmentLimits.DEFAULT.maxSlides();
+        assertThat(log.indexBytes()).isLessThan(bound);
+        forceAndReopen();
+        assertThat(log.read(0, MANY, Integer.MAX_VALUE).items()).hasSize(MANY);
+        assertThat(log.previousItem(7)).isEqualTo(7);
+        assertThat(log.indexBytes()).isLessThan(bound);
+    }
+
+    @Test
+    void aFooterThatIsDamagedWhileItsIndexIsOffTheHeapCostsNothing() {
+        String oldest = fillWithManySealedFiles();
+        disk.flipByte(oldest, Math.toIntExact(machine.disk().open(oldest).size() - 20));
+        assertThat(log.read(0, MANY, Integer.MAX_VALUE).items()).hasSize(MANY);
+    }
+
+    @Test
+    void aFileThatLosesItsEndWhileItsIndexIsOffTheHeapBecomesAHoleAndNotEmptySlides() {
+        machine.disk().open(fillWithManySealedFiles()).truncate(100);
+        assertThat(log.nextItem(2_000)).isEqualTo(2_001);
+        assertThatThrownBy(() -> log.get(2_001)).isInstanceOf(MissingSlidesException.class);
+        assertThat(log.heldThrough(0)).isZero();
+        log.append(values(0, 5_000, 1));
+        assertThat(log.read(0, MANY, Integer.MAX_VALUE).items()).hasSize(MANY);
+    }
+
+    /** Returns the path of the oldest. */
+    private String fillWithManySealedFiles() {
+        log.append(values(0, MANY, 1));
+        machine.await(log.force());
+        machine.runFor(1_000);
+        return "log/0_0.slides";
     }
 
     @Test
