@@ -107,12 +107,21 @@ public final class HeapBudget {
     }
 
     /** Whether something new of this size can start, at the cost of lower priorities at most. */
-    public synchronized boolean admits(long bytes, int priority) {
+    public boolean admits(long bytes, int priority) {
+        return usedBeside(priority) + bytes <= share(ADMITS);
+    }
+
+    /** Like {@link #admits}, with nothing to spare. */
+    public boolean justFits(long bytes, int priority) {
+        return usedBeside(priority) + bytes <= limitBytes;
+    }
+
+    private synchronized long usedBeside(int priority) {
         long weaker = claims.stream()
                 .filter(claim -> claim.priority < priority)
                 .mapToLong(claim -> claim.bytes)
                 .sum();
-        return usedBytes() - weaker + bytes <= share(ADMITS);
+        return usedBytes() - weaker;
     }
 
     /**

@@ -13,11 +13,14 @@ import org.slf4j.LoggerFactory;
 /**
  * Charges operators' state to the node's budget. A task needs all its parts, so those on this node share one claim. When
  * that is evicted they all drop their state, which delays one task, where keeping it would end every replica's node.
- * They start again once there is room for more than they held. Any loop may call.
+ * They start again once there is room for what they held. Any loop may call.
  */
 public final class OperatorHeap {
     private static final Logger LOG = LoggerFactory.getLogger(OperatorHeap.class);
     private static final long RETRY_MS = 5_000;
+
+    /** State that only just fits may be stopped again at once, so each such start doubles the wait for the next, up to this. */
+    private static final long LONGEST_TIGHT_WAIT_MS = 600_000;
 
     /** State that starts again keeps its room for so long while it loads, or every stopped task would take the same. */
     private static final long RESERVED_MS = 60_000;
@@ -101,6 +104,8 @@ public final class OperatorHeap {
         long bytes;
         long reservedBytes;
         long reservedUntilMs;
+        long tightWaitMs = RETRY_MS;
+        long nextTightStartMs = Long.MIN_VALUE;
         int priority;
         volatile boolean stopped;
 
@@ -145,7 +150,7 @@ public final class OperatorHeap {
                 if (parts.isEmpty()) {
                     return;
                 }
-                if (bytes > 0 || !platform.heap().admits(neededBytes() + neededBytes() / 8, priority)) {
+                if (bytes > 0 || !mayStart()) {
                     retryLater();
                     return;
                 }
@@ -156,6 +161,18 @@ public final class OperatorHeap {
                 settle();
                 parts.forEach(part -> part.notify.run());
             }
+        }
+
+        boolean mayStart() {
+            long nowMs = platform.clock().monotonicMs();
+            if (platform.heap().admits(neededBytes() + neededBytes() / 8, priority)) {
+                return true;
+            } else if (nowMs < nextTightStartMs || !platform.heap().justFits(neededBytes(), priority)) {
+                return false;
+            }
+            tightWaitMs = Math.min(2 * tightWaitMs, LONGEST_TIGHT_WAIT_MS);
+            nextTightStartMs = nowMs + tightWaitMs;
+            return true;
         }
 
         long neededBytes() {

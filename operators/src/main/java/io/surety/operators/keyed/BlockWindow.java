@@ -228,6 +228,10 @@ final class BlockWindow {
             GroupedValues readings = select(entry.getKey(), block, groups, measured.get(index++));
             for (Accumulator accumulator : entry.getValue()) {
                 if (delta > 0) {
+                    long suddenBytes = accumulator.suddenBytes(readings);
+                    if (suddenBytes > 0) {
+                        beforeGrowth.accept(suddenBytes);
+                    }
                     accumulator.add(slide, readings);
                 } else {
                     accumulator.remove(slide, readings);

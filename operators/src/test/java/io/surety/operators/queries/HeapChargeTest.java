@@ -88,6 +88,17 @@ class HeapChargeTest {
         assertThat(operators.heapBytes()).isLessThan(1 << 20);
     }
 
+    @Test
+    void keyedOperatorsAskBeforeTheirTablesOfDistinctValuesDouble() {
+        QueryPlan plan =
+                Reading.plan("SELECT site, COUNT(DISTINCT load) AS n FROM " + HOP + " GROUP BY window_end, site");
+        KeyedOperators operators = operators(plan, blocks(1_000_000, SLIDES));
+        operators.growOnlyIf(bytes -> bytes < 6 << 20);
+
+        assertThatThrownBy(() -> run(operators, plan)).isInstanceOf(OutOfRoomException.class);
+        assertThat(operators.heapBytes()).isLessThan(6 << 20);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {2_000_000, 100_000_000, Long.MAX_VALUE})
     void aCountTreeKnowsItsSize(long values) {

@@ -31,6 +31,11 @@ public interface Accumulator {
         return 0;
     }
 
+    /** The most that adding these could take at one stroke, where that can be far more than their own size. */
+    default long suddenBytes(GroupedValues readings) {
+        return 0;
+    }
+
     default long heapBytes(int groupLimit) {
         return (long) bytesPerGroup() * groupLimit + growingBytes();
     }

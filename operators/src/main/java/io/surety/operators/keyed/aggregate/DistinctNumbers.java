@@ -1,5 +1,6 @@
 package io.surety.operators.keyed.aggregate;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -18,14 +19,38 @@ final class DistinctNumbers implements Aggregator {
         long bytes() {
             return BYTES_PER_TABLE + (long) BYTES_PER_SLOT * n;
         }
+
+        long bytesToGrowBy(int values) {
+            return (long) BYTES_PER_SLOT * Math.max(0, HashCommon.arraySize(size + values + 1, f) - n);
+        }
     }
 
     private @Nullable Table[] tables = {};
+    private int[] arriving = {};
     private long tableBytes;
 
     @Override
     public void grow(int groupLimit) {
         tables = Arrays.copyOf(tables, groupLimit);
+        arriving = new int[groupLimit];
+    }
+
+    /** Groups that report at one rate all double their tables in the same slide. */
+    @Override
+    public long suddenBytes(GroupedValues readings) {
+        int[] groups = readings.groups();
+        for (int i = 0; i < readings.size(); i++) {
+            arriving[groups[i]]++;
+        }
+        long bytes = 0;
+        for (int i = 0; i < readings.size(); i++) {
+            Table table = tables[groups[i]];
+            if (table != null && arriving[groups[i]] > 0) {
+                bytes += table.bytesToGrowBy(arriving[groups[i]]);
+            }
+            arriving[groups[i]] = 0;
+        }
+        return bytes;
     }
 
     @Override
@@ -65,7 +90,7 @@ final class DistinctNumbers implements Aggregator {
 
     @Override
     public int bytesPerGroup() {
-        return Integer.BYTES;
+        return 2 * Integer.BYTES;
     }
 
     @Override
