@@ -112,7 +112,7 @@ class SlideLogTest {
     @Test
     void aFooterThatIsDamagedWhileItsIndexIsOffTheHeapCostsNothing() {
         String oldest = fillWithManySealedFiles();
-        disk.flipByte(oldest, Math.toIntExact(machine.disk().open(oldest).size() - 20));
+        disk.flipByte(oldest, machine.disk().open(oldest).size() - 20);
         assertThat(log.read(0, MANY, Integer.MAX_VALUE).items()).hasSize(MANY);
     }
 
