@@ -30,6 +30,8 @@ public final class Guards {
     }
 
     /**
+     * Makes a guard for one piece of work.
+     *
      * @param ownerId of the task, or of the counts that tasks share
      * @param work for people, such as "the groups of TASK"
      */
