@@ -66,7 +66,8 @@ final class ResultAssembler {
         view.publish();
         // The next header may tell of a failure among rows that are not read here.
         long nextChange = Math.min(
-                rows.nextPossibleItem(), Objects.requireNonNull(headers.peek()).slide() + 1);
+                rows.nextPossibleChange(),
+                Objects.requireNonNull(headers.peek()).slide() + 1);
         return new ResultLines(task.name(), windowEnd, header, globals, view, nextChange);
     }
 

@@ -136,7 +136,7 @@ final class TaskGather {
         String failure = input.view().settle(windowEnd, input.globalsAt(windowEnd), null);
 
         // With no rows, nothing differs until some come. That makes idle years cheap.
-        through = input.view().hasNoInput() ? Math.clamp(input.nextPossibleItem() - 1, windowEnd, wanted) : windowEnd;
+        through = Math.clamp(input.nextPossibleChange() - 1, windowEnd, wanted);
         if (failure != null) {
             new FailedSlides(task.resultThrough(windowEnd - 1), through, failure).appendTo(failures);
         }

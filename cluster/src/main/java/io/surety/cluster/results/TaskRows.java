@@ -107,8 +107,14 @@ final class TaskRows {
                 : Globals.ofEmptyWindows(task.plan());
     }
 
-    /** The first slide, from the result that has been read, at which the globals or some rows may change. */
-    long nextPossibleItem() {
+    /**
+     * The first slide, from the result that has been settled, at which the outcome may differ. A query can use window_end,
+     * so while there is any input, that may be the very next.
+     */
+    long nextPossibleChange() {
+        if (!view.hasNoInput()) {
+            return rowsAt;
+        }
         return Stream.concat(Stream.of(globals), rows.values().stream())
                 .mapToLong(FeedCursor::nextPossibleItem)
                 .min()
