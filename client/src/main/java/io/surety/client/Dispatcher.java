@@ -1,5 +1,6 @@
 package io.surety.client;
 
+import io.surety.protocol.ScopedId;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.wire.Message;
@@ -31,6 +32,8 @@ final class Dispatcher {
 
     private List<Integer> routed = List.of();
     private long refreshedNs;
+    /** The node that was last asked for the route, until it has given one. */
+    private @Nullable NodeLink asked;
 
     Dispatcher(String stream, StreamRoute route, Outbox outbox, Nodes nodes, ClientOptions options) {
         this.stream = stream;
@@ -42,17 +45,16 @@ final class Dispatcher {
     }
 
     void dispatch() {
-        boolean busy = false;
         NodeLink slow = null;
         outbox.takeStirred().stream().map(lanes::get).filter(Objects::nonNull).forEach(active::add);
         active.removeIf(Lane::drained);
         for (Lane lane : active) {
             lane.dispatch();
-            busy |= lane.busy();
             slow = slow == null ? lane.slowNode() : slow;
         }
         // A node that is cut off from its peers still answers pings. Only the others can tell that it no longer leads.
-        if (busy && nodes.nowNs() - refreshedNs >= (slow == null ? ROUTINE_REFRESH_NS : URGENT_REFRESH_NS)) {
+        // An idle writer asks too, or it would know none of the nodes once they had all been replaced.
+        if (nodes.nowNs() - refreshedNs >= (slow == null ? ROUTINE_REFRESH_NS : URGENT_REFRESH_NS)) {
             refreshRoute(slow);
         }
     }
@@ -68,20 +70,23 @@ final class Dispatcher {
 
     private void refreshRoute(@Nullable NodeLink avoided) {
         refreshedNs = nodes.nowNs();
-        NodeLink node = nodes.best(avoided);
+        NodeLink node = avoided == null && asked != null ? nodes.after(asked) : nodes.best(avoided);
         if (node == null) {
             return;
         }
+        asked = node;
         node.request(new Message.FindRoute(stream), reply -> {
             // If the stream is gone or replaced, the replies to its batches will say so.
-            if (reply instanceof Message.Route(StreamRoute route) && route.id() == streamId) {
-                follow(route);
+            if (reply instanceof Message.Route(StreamRoute route) && nodes.follow(node, route)) {
+                asked = null;
+                if (ScopedId.local(route.id()) == ScopedId.local(streamId) && !nodes.lostClusterOf(streamId)) {
+                    follow(route);
+                }
             }
         });
     }
 
     private void follow(StreamRoute route) {
-        nodes.learn(route.nodes());
         List<Integer> numbers =
                 route.partitions().stream().map(StreamRoute.Target::number).toList();
         if (!numbers.equals(routed)) {

@@ -1,6 +1,7 @@
 package io.surety.client;
 
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.ScopedId;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.merge.MergedBatch;
@@ -37,7 +38,7 @@ final class Lane {
 
         int attempt;
 
-        /** Attempts that could still be judged: all but those that were turned away as overload. */
+        /** Attempts that could still be judged: all but those that were turned away unread. */
         int atLarge;
 
         Flight(MergedBatch batch, Message.Ingest request, long startedNs) {
@@ -80,6 +81,10 @@ final class Lane {
 
     void dispatch() {
         long nowNs = nodes.nowNs();
+        if (nodes.lostClusterOf(streamId)) {
+            failAll(new SuretyException(
+                    ErrorCode.NOT_FOUND, "the stream's cluster is gone: all its addresses now belong to another"));
+        }
         if (waitedNs() >= options.giveUpAfter().toNanos()) {
             failAll(SuretyException.unavailable("no verdict from partition " + partition + " in "
                     + options.giveUpAfter().toSeconds() + " s, so its readings may or may not be saved: "
@@ -170,15 +175,19 @@ final class Lane {
             flight.node = node;
             int attempt = ++flight.attempt;
             flight.atLarge++;
-            node.request(flight.request, reply -> receive(flight, attempt, reply));
+            node.request(flight.request, reply -> receive(flight, attempt, node, reply));
         }
     }
 
-    private void receive(Flight flight, int attempt, Message reply) {
+    private void receive(Flight flight, int attempt, NodeLink node, Message reply) {
         if (!flights.contains(flight)) {
             return;
         }
-        if (reply instanceof Message.Failure failure && failure.code() == ErrorCode.OVERLOADED) {
+        ErrorCode refusal = reply instanceof Message.Failure failure ? failure.code() : null;
+        if (refusal == ErrorCode.MISDIRECTED) {
+            node.noteForeignTo(ScopedId.mark(streamId));
+        }
+        if (refusal == ErrorCode.OVERLOADED || refusal == ErrorCode.MISDIRECTED) {
             flight.atLarge--;
         }
         if (reply instanceof Message.Judged judged && judged.verdicts().rows() == flight.batch.size()) {
@@ -201,7 +210,7 @@ final class Lane {
     }
 
     private void failed(Flight flight, SuretyException failure) {
-        if (!failure.code().retryable()) {
+        if (!failure.code().retryable() && failure.code() != ErrorCode.MISDIRECTED) {
             flights.remove(flight);
             outbox.fail(flight.batch, failure);
             return;

@@ -43,6 +43,7 @@ final class NodeLink {
     private long unansweredSinceNs = NEVER;
     private long brokenNs = NEVER;
     private long judgedNs = NEVER;
+    private long foreignTo = NEVER;
 
     NodeLink(String name, Executor loop, ClientOptions options, long nowNs) {
         this.name = name;
@@ -61,6 +62,10 @@ final class NodeLink {
         return InetSocketAddress.createUnresolved(parts.group(1), Integer.parseInt(parts.group(2)));
     }
 
+    String name() {
+        return name;
+    }
+
     /** False from when the node breaks its connection or falls silent until it is heard again. */
     boolean alive() {
         return brokenNs == NEVER && silentNs() < silenceNs;
@@ -69,6 +74,15 @@ final class NodeLink {
     /** When the node last returned verdicts, which shows that it was with the majority then. */
     long judgedNs() {
         return judgedNs;
+    }
+
+    /** Notes that the node is not of the cluster with this mark. That holds for as long as the connection does. */
+    void noteForeignTo(long mark) {
+        foreignTo = mark;
+    }
+
+    boolean isForeignTo(long mark) {
+        return foreignTo == mark;
     }
 
     /** Sends a request. The callback gets its reply, or a failure if the connection ends first. */
@@ -97,6 +111,7 @@ final class NodeLink {
             connection = null;
         }
         generation++;
+        foreignTo = NEVER;
         brokenNs = nowNs;
         unansweredSinceNs = NEVER;
         List<Consumer<Message>> unanswered = List.copyOf(requests.values());

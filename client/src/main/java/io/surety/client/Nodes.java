@@ -1,22 +1,32 @@
 package io.surety.client;
 
+import io.surety.protocol.ScopedId;
+import io.surety.protocol.StreamRoute;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** Every node that the client knows, and its clock. Owned by the client's loop. */
+/** The cluster that the client belongs to, the nodes by which it may reach it, and its clock. Owned by the client's loop. */
 final class Nodes {
-    private final Map<String, NodeLink> links = new LinkedHashMap<>();
+    private final SequencedMap<String, NodeLink> links = new LinkedHashMap<>();
+    /** Never forgotten: they may be the only way in, as a proxy's address is. */
+    private final List<String> seeds;
+
     private final Executor loop;
     private final ClientOptions options;
+    private long cluster = ScopedId.ANY_CLUSTER;
     private long nowNs;
 
     Nodes(List<String> seeds, Executor loop, ClientOptions options) {
         this.loop = loop;
         this.options = options;
+        this.seeds = List.copyOf(seeds);
         learn(seeds);
     }
 
@@ -30,7 +40,52 @@ final class Nodes {
         links.values().forEach(link -> link.tick(nowNs));
     }
 
-    void learn(Collection<String> addresses) {
+    /** Takes the nodes of a route, and says yes, unless it is another cluster's. The first route decides the cluster. */
+    boolean follow(NodeLink source, StreamRoute route) {
+        if (cluster != ScopedId.ANY_CLUSTER && cluster != ScopedId.mark(route.id())) {
+            source.noteForeignTo(cluster);
+            return false;
+        }
+        cluster = ScopedId.mark(route.id());
+        learn(route.nodes());
+        Set<String> members = Set.copyOf(route.nodes());
+        for (NodeLink link : List.copyOf(links.values())) {
+            if (members.contains(link.name())) {
+                continue;
+            }
+            // A route may be older than a node, so one that works is kept. It is asked last.
+            if (seeds.contains(link.name()) || usable(link)) {
+                links.putLast(link.name(), link);
+            } else {
+                links.remove(link.name());
+                link.close("it has left the cluster");
+            }
+        }
+        return true;
+    }
+
+    /** The same for a new writer, which may start on a cluster that has wholly taken the place of the client's. */
+    boolean followForNewWriter(NodeLink source, StreamRoute route) {
+        if (allForeign() && seeds.contains(source.name())) {
+            cluster = ScopedId.ANY_CLUSTER;
+        }
+        return follow(source, route);
+    }
+
+    /** Whether a stream's cluster has given way to others at every address. */
+    boolean lostClusterOf(long streamId) {
+        return !ScopedId.fits(streamId, cluster) || allForeign();
+    }
+
+    private boolean allForeign() {
+        return links.values().stream().allMatch(link -> link.isForeignTo(cluster));
+    }
+
+    private boolean usable(NodeLink link) {
+        return link.alive() && !link.isForeignTo(cluster);
+    }
+
+    private void learn(Collection<String> addresses) {
         addresses.forEach(address -> links.computeIfAbsent(address, _ -> new NodeLink(address, loop, options, nowNs)));
     }
 
@@ -38,7 +93,7 @@ final class Nodes {
     @Nullable
     NodeLink alive(String address) {
         NodeLink link = links.get(address);
-        return link != null && link.alive() ? link : null;
+        return link != null && usable(link) ? link : null;
     }
 
     /** The live node, other than one to avoid, that is likeliest to be with the majority. */
@@ -46,11 +101,19 @@ final class Nodes {
     NodeLink best(@Nullable NodeLink avoided) {
         NodeLink best = null;
         for (NodeLink link : links.values()) {
-            if (link != avoided && link.alive() && (best == null || link.judgedNs() > best.judgedNs())) {
+            if (link != avoided && usable(link) && (best == null || link.judgedNs() > best.judgedNs())) {
                 best = link;
             }
         }
         return best;
+    }
+
+    /** The live node that follows another, which may be that one itself. */
+    @Nullable
+    NodeLink after(NodeLink last) {
+        List<NodeLink> all = new ArrayList<>(links.values());
+        Collections.rotate(all, -1 - all.indexOf(last));
+        return all.stream().filter(this::usable).findFirst().orElse(null);
     }
 
     /** Each node in turn, alive or not. */

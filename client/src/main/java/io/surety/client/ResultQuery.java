@@ -19,10 +19,14 @@ record ResultQuery(
         String share,
         Credentials credentials) {
 
-    URI uri(URI node, @Nullable Long from) {
-        StringBuilder path = new StringBuilder("/v1/tasks/" + encode(task) + "/results?step=" + step);
+    /** As {@code from}: the task's first result. */
+    static final long FIRST = Long.MIN_VALUE;
+
+    URI uri(URI node, @Nullable String taskId, @Nullable Long from) {
+        StringBuilder path = new StringBuilder("/v1/tasks/" + encode(task) + "/results?progress=true&step=" + step);
         path.append("&rows=").append(rows.name().toLowerCase(Locale.ROOT));
-        path.append(from == null ? "" : "&from=" + from);
+        path.append(taskId == null ? "" : "&task_id=" + encode(taskId));
+        path.append(from == null ? "" : "&from=" + (from == FIRST ? "first" : from.toString()));
         path.append(until == Long.MAX_VALUE ? "" : "&until=" + until);
         path.append(skipEmpty ? "&empty=skip" : "");
         path.append(share.isEmpty() ? "" : "&share=" + share);

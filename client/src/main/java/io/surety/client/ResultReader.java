@@ -32,6 +32,8 @@ final class ResultReader implements Runnable {
     private static final long MOST_DOUBLINGS = 6;
     // The client depends on no JSON library. The pattern cannot match inside a string, where quotes are escaped.
     private static final Pattern WINDOW_END = Pattern.compile("\"window_end\":\\s*(-?\\d+)");
+    private static final Pattern PROGRESS =
+            Pattern.compile("\\{\"task_id\":\"(\\w+)\",\"from\":(?:(-?\\d+)|\"first\")");
 
     private final ResultQuery query;
     private final ResultSequence sequence;
@@ -65,16 +67,24 @@ final class ResultReader implements Runnable {
             }
             for (URI node = sequence.swapNode(null); !sequence.ended(); node = sequence.swapNode(node)) {
                 try {
+                    sequence.noteForeign(node, false);
                     resume(node);
                 } catch (IOException e) {
                     failed(HttpFailures.unreachable(node, e));
                 } catch (SuretyException e) {
-                    failed(e);
+                    failed(e.code() == ErrorCode.MISDIRECTED ? misdirected(node) : e);
                 }
             }
         } catch (InterruptedException | RuntimeException e) {
             sequence.end(new SuretyException(ErrorCode.INTERNAL, "the subscriber stopped: " + e));
         }
+    }
+
+    private SuretyException misdirected(URI node) {
+        return sequence.noteForeign(node, true)
+                ? new SuretyException(
+                        ErrorCode.NOT_FOUND, "the task's cluster is gone: all its addresses now belong to another")
+                : SuretyException.unavailable("the node at " + node + " now belongs to another cluster");
     }
 
     private void failed(SuretyException failure) throws InterruptedException {
@@ -103,8 +113,8 @@ final class ResultReader implements Runnable {
     }
 
     private void follow(URI node, @Nullable Long from) throws IOException, InterruptedException {
-        HttpURLConnection http =
-                (HttpURLConnection) query.uri(node, from).toURL().openConnection(Proxy.NO_PROXY);
+        HttpURLConnection http = (HttpURLConnection)
+                query.uri(node, sequence.taskId(), from).toURL().openConnection(Proxy.NO_PROXY);
         if (http instanceof HttpsURLConnection https) {
             query.credentials().tls().ifPresent(tls -> {
                 https.setSSLSocketFactory(tls.getSocketFactory());
@@ -131,11 +141,19 @@ final class ResultReader implements Runnable {
     /** Returns when the subscription is over or a result is overdue. A reply that is cut short throws. */
     private void readLines(BufferedReader lines) throws IOException, InterruptedException {
         boolean first = true;
-        long deadlineNs = System.nanoTime() + patience().toNanos();
+        boolean opened = false;
+        long deadlineNs = deadline();
         while (!sequence.ended()) {
             String json = lines.readLine();
             if (json == null) {
                 sequence.end(null);
+            } else if (takeProgress(json)) {
+                // The opening line only says where the connection starts.
+                if (!opened) {
+                    opened = true;
+                    continue;
+                }
+                deadlineNs = advanced();
             } else if (!json.isEmpty()) {
                 Matcher result = WINDOW_END.matcher(json);
                 if (!result.find()) {
@@ -147,18 +165,36 @@ final class ResultReader implements Runnable {
                 boolean isNew = !Objects.equals(sequence.last(), windowEnd);
                 sequence.offer(new Results.Line(windowEnd, json, whole, Instant.now()));
                 // The line that a connection goes on from shows no progress.
-                if (!first || isNew) {
-                    fruitlessWaits = 0;
-                    pauseMs = 0;
-                }
+                deadlineNs = !first || isNew ? advanced() : deadline();
                 first = false;
-                deadlineNs = System.nanoTime() + patience().toNanos();
             } else if (System.nanoTime() - deadlineNs > 0) {
                 fruitlessWaits++;
                 return;
             }
             sequence.noteServed();
         }
+    }
+
+    /** Says whether the line was one that tells where to resume. */
+    private boolean takeProgress(String json) {
+        Matcher progress = PROGRESS.matcher(json);
+        if (!progress.lookingAt()) {
+            return false;
+        }
+        sequence.reach(
+                progress.group(1), progress.group(2) == null ? ResultQuery.FIRST : Long.parseLong(progress.group(2)));
+        return true;
+    }
+
+    /** Notes that the connection has got further, and returns its new deadline. */
+    private long advanced() {
+        fruitlessWaits = 0;
+        pauseMs = 0;
+        return deadline();
+    }
+
+    private long deadline() {
+        return System.nanoTime() + patience().toNanos();
     }
 
     private Duration patience() {

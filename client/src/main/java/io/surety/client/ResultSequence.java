@@ -4,8 +4,11 @@ import io.surety.protocol.SuretyException;
 import java.math.BigInteger;
 import java.net.URI;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,9 @@ final class ResultSequence {
     private final ResultQuery query;
     private final ArrayDeque<URI> freeNodes;
     private final ArrayDeque<Results.Line> unread = new ArrayDeque<>();
+    private final Set<URI> nodes;
+    private final Set<URI> foreign = new HashSet<>();
+    private @Nullable String taskId;
     private @Nullable Long next;
     private @Nullable Long last;
     private long count;
@@ -25,8 +31,10 @@ final class ResultSequence {
     private boolean ended;
     private @Nullable SuretyException failure;
 
-    ResultSequence(ResultQuery query, @Nullable Long from, List<URI> nodes) {
+    ResultSequence(ResultQuery query, @Nullable String taskId, @Nullable Long from, List<URI> nodes) {
         this.query = query;
+        this.nodes = Set.copyOf(nodes);
+        this.taskId = taskId;
         this.next = from;
         this.freeNodes = new ArrayDeque<>();
         int stride = strideThrough(nodes.size());
@@ -52,7 +60,30 @@ final class ResultSequence {
         return freeNodes.remove();
     }
 
-    /** The window_end to resume from; null until the first result, if none was asked for. */
+    /** Notes whether a node was of another cluster when last asked, and says whether all of them were. */
+    synchronized boolean noteForeign(URI node, boolean isForeign) {
+        var _ = isForeign ? foreign.add(node) : foreign.remove(node);
+        return foreign.containsAll(nodes);
+    }
+
+    /** The task that is followed; null until a node has named it. */
+    synchronized @Nullable String taskId() {
+        return taskId;
+    }
+
+    /** Takes a connection's word that it has offered all that is wanted before {@code from}. The first decides the task. */
+    synchronized void reach(String ofTask, long from) {
+        taskId = Objects.requireNonNullElse(taskId, ofTask);
+        if (!taskId.equals(ofTask)) {
+            // It was opened before the task was known. The next request names it, and is told what became of it.
+            throw SuretyException.unavailable("two nodes have different tasks of the name " + query.task());
+        }
+        next = next == null ? from : Math.max(next, from);
+        ended |= next > query.until();
+        notifyAll();
+    }
+
+    /** The window_end to resume from; null until a node has said where it starts, if none was asked for. */
     synchronized @Nullable Long next() {
         return next;
     }

@@ -40,7 +40,7 @@ public final class Results implements AutoCloseable {
                 builder.skipEmpty,
                 builder.share,
                 builder.credentials);
-        sequence = new ResultSequence(query, builder.from, builder.nodes);
+        sequence = new ResultSequence(query, builder.taskId, builder.from, builder.nodes);
         int connections = Math.min(builder.connections, builder.nodes.size());
         for (int index = 0; index < connections; index++) {
             Thread.ofPlatform()
@@ -69,6 +69,11 @@ public final class Results implements AutoCloseable {
         return sequence.take();
     }
 
+    /** Tells the task from any other of its name, in any cluster. It is known once {@link #next} has given a line. */
+    public Optional<String> taskId() {
+        return Optional.ofNullable(sequence.taskId());
+    }
+
     /** Any thread may call it. The connections end within a few seconds. */
     @Override
     public void close() {
@@ -80,6 +85,7 @@ public final class Results implements AutoCloseable {
         private final List<URI> nodes;
         private final String task;
         private final Credentials credentials;
+        private @Nullable String taskId;
         private @Nullable Long from;
         private long until = Long.MAX_VALUE;
         private long limit = Long.MAX_VALUE;
@@ -100,6 +106,12 @@ public final class Results implements AutoCloseable {
 
         public Builder from(long windowEnd) {
             from = windowEnd;
+            return this;
+        }
+
+        /** Follows only the task that {@link Results#taskId} named, and no later one of its name. */
+        public Builder taskId(String id) {
+            taskId = id;
             return this;
         }
 

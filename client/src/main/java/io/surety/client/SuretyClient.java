@@ -1,6 +1,7 @@
 package io.surety.client;
 
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.ScopedId;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.wire.Message;
@@ -72,7 +73,7 @@ public final class SuretyClient implements AutoCloseable {
                     return dispatchers.getLast();
                 },
                 loop));
-        return new StreamWriter(route.id(), route.schema(), outbox, () -> onLoop(dispatcher::dispatch));
+        return new StreamWriter(ScopedId.local(route.id()), route.schema(), outbox, () -> onLoop(dispatcher::dispatch));
     }
 
     /** Stops at once. Sends with no verdict yet fail, with their outcome unknown: close the writers first. */
@@ -107,9 +108,14 @@ public final class SuretyClient implements AutoCloseable {
             found.completeExceptionally(SuretyException.unavailable(lastFailure.toString()));
             return;
         }
-        nodes.inTurn(turn).request(new Message.FindRoute(stream), reply -> {
+        NodeLink node = nodes.inTurn(turn);
+        node.request(new Message.FindRoute(stream), reply -> {
             if (reply instanceof Message.Route answer) {
-                found.complete(answer.route());
+                if (nodes.followForNewWriter(node, answer.route())) {
+                    found.complete(answer.route());
+                } else {
+                    lastFailure.replace(0, lastFailure.length(), node.name() + " now belongs to another cluster");
+                }
             } else if (reply instanceof Message.Failure failure
                     && failure.code().retryable()) {
                 lastFailure.replace(0, lastFailure.length(), failure.detail());

@@ -16,7 +16,7 @@ class ResultSequenceTest {
                 .toList();
         ResultQuery query = new ResultQuery(
                 "task", Long.MAX_VALUE, Long.MAX_VALUE, 1, Results.RowMode.ALL, List.of(), false, "", Credentials.NONE);
-        ResultSequence sequence = new ResultSequence(query, null, nodes);
+        ResultSequence sequence = new ResultSequence(query, null, null, nodes);
 
         assertThat(Stream.iterate(sequence.swapNode(null), sequence::swapNode).limit(11))
                 .map(nodes::indexOf)

@@ -102,6 +102,11 @@ public final class Node implements Gateway {
     }
 
     @Override
+    public long clusterId() {
+        return member == null ? 0 : formation.identity().clusterId();
+    }
+
+    @Override
     public StreamsView streams() {
         Member known = member;
         return known == null ? StreamsView.NONE : known.streams();

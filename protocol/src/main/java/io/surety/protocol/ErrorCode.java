@@ -17,6 +17,8 @@ public enum ErrorCode {
     STALE_TICKET(412),
     TOO_LARGE(413),
     UNSUPPORTED_MEDIA_TYPE(415),
+    /** The request is for another cluster than this node's. Nothing was done. */
+    MISDIRECTED(421),
     /** A task's query failed on its data, as an overflow or a division by zero does. */
     QUERY_FAILED(422),
     OVERLOADED(429),

@@ -20,6 +20,7 @@ import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.ScopedId;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
@@ -30,8 +31,10 @@ import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TopicMapping;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -43,6 +46,7 @@ import java.util.function.Supplier;
 /** A node with one stream and one task. Nodes that share a map of saved readings act as a cluster. */
 final class FakeGateway implements Gateway {
     static final int PARTITIONS = 3;
+    static final long TASK_ID = 8;
     static final StreamSchema SCHEMA = new StreamSchema(
             List.of(
                     new Column("ts", ColumnType.TIMESTAMP),
@@ -71,6 +75,12 @@ final class FakeGateway implements Gateway {
     volatile Supplier<CompletableFuture<Void>> beforeUpdate = () -> completedFuture(null);
     final AtomicInteger streamsVersion = new AtomicInteger(1);
     volatile long closedBeforeMs;
+    volatile long clusterId = 0x1234_5678_9ABC_DEF1L;
+    /** The routes to give in place of three equal partitions, any of which then takes any key. */
+    volatile List<StreamRoute.Target> targets;
+    /** Where the progress lines that open a subscription say that it is, in place of its start. */
+    volatile List<String> progress;
+
     volatile boolean wallClock = true;
     volatile long pausedMs;
     volatile List<String> nodes = List.of("127.0.0.1:0");
@@ -93,6 +103,11 @@ final class FakeGateway implements Gateway {
     FakeGateway(Map<List<Long>, Long> saved) {
         this.saved = saved;
         refusals.setStreams(Map.of(7L, "readings"));
+    }
+
+    @Override
+    public long clusterId() {
+        return clusterId;
     }
 
     @Override
@@ -139,8 +154,10 @@ final class FakeGateway implements Gateway {
         return stream.equals("readings")
                 ? beforeRoute
                         .get()
-                        .thenApply(_ ->
-                                StreamRoute.even(7, SCHEMA, Collections.nCopies(PARTITIONS, nodes.get(leader)), nodes))
+                        .thenApply(_ -> targets != null
+                                ? new StreamRoute(7, SCHEMA, targets, nodes)
+                                : StreamRoute.even(
+                                        7, SCHEMA, Collections.nCopies(PARTITIONS, nodes.get(leader)), nodes))
                 : failedFuture(new SuretyException(ErrorCode.NOT_FOUND, "no stream " + stream));
     }
 
@@ -153,7 +170,7 @@ final class FakeGateway implements Gateway {
     private Verdicts judge(int partition, ReadingBatch batch) {
         Verdicts.Builder verdicts = new Verdicts.Builder();
         for (int row = 0; row < batch.size(); row++) {
-            if (batch.partitionOf(row, PARTITIONS) != partition) {
+            if (targets == null && batch.partitionOf(row, PARTITIONS) != partition) {
                 throw new SuretyException(ErrorCode.BAD_REQUEST, "wrong partition");
             }
             long load = batch.longs(2)[row];
@@ -182,10 +199,17 @@ final class FakeGateway implements Gateway {
         }
         return completedFuture(new Subscription() {
             private long next = asked.from() == null ? 100 : asked.from();
+            private final Iterator<String> positions = Objects.requireNonNullElse(
+                            progress, List.of(Long.toString(next)))
+                    .iterator();
 
             @Override
             public CompletableFuture<byte[]> next() {
-                if (asked.until() != null && next > asked.until()) {
+                if (asked.tracking().progress() && positions.hasNext()) {
+                    String line = "{\"task_id\":\"%x\",\"from\":%s}\n"
+                            .formatted(ScopedId.of(clusterId, TASK_ID), positions.next());
+                    return completedFuture(line.getBytes(StandardCharsets.UTF_8));
+                } else if (asked.until() != null && next > asked.until()) {
                     return completedFuture(new byte[0]);
                 } else if (next > newest) {
                     return afterNewest;

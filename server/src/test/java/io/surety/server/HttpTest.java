@@ -337,7 +337,8 @@ class HttpTest {
                         2,
                         List.of("1", "a,b", "3"),
                         true,
-                        new HashRange(1L << 30, 1L << 31)));
+                        new HashRange(1L << 30, 1L << 31),
+                        new ResultQuery.Tracking(gateway.clusterId, null, false)));
     }
 
     @Test

@@ -12,16 +12,14 @@ final class Relay implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
     private volatile boolean frozen;
+    private volatile int targetPort;
 
-    Relay(int targetPort) throws IOException {
+    Relay(int firstTargetPort) throws IOException {
+        targetPort = firstTargetPort;
         Thread.startVirtualThread(() -> {
             try {
                 while (true) {
-                    Socket near = listener.accept();
-                    Socket far = new Socket(InetAddress.getLoopbackAddress(), targetPort);
-                    sockets.addAll(List.of(near, far));
-                    Thread.startVirtualThread(() -> copy(near, far));
-                    Thread.startVirtualThread(() -> copy(far, near));
+                    forward(listener.accept());
                 }
             } catch (IOException _) {
                 // Closed.
@@ -35,6 +33,21 @@ final class Relay implements AutoCloseable {
 
     void freeze() {
         frozen = true;
+    }
+
+    /** Gives this address to the node behind another relay. */
+    synchronized void passTo(Relay other) throws IOException {
+        targetPort = other.targetPort;
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+    }
+
+    private synchronized void forward(Socket near) throws IOException {
+        Socket far = new Socket(InetAddress.getLoopbackAddress(), targetPort);
+        sockets.addAll(List.of(near, far));
+        Thread.startVirtualThread(() -> copy(near, far));
+        Thread.startVirtualThread(() -> copy(far, near));
     }
 
     private void copy(Socket from, Socket to) {

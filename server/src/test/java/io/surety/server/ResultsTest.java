@@ -17,6 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class ResultsTest {
@@ -97,6 +99,22 @@ class ResultsTest {
             assertThat(readAll(results))
                     .extracting(Results.Line::windowEnd)
                     .isEqualTo(LongStream.rangeClosed(100, 1100).boxed().toList());
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"90, 90, 90", "90, 5000, 5000", "\"first\", \"first\", -9223372036854775808"})
+    void resumesWhereANodeSaidThatItHadGotTo(String opened, String reached, long resumed) throws Exception {
+        cluster.gateways.get(0).progress = List.of(opened, reached);
+        cluster.gateways.get(0).newest = 0;
+        cluster.gateways.get(0).afterNewest = CompletableFuture.failedFuture(SuretyException.unavailable("cut off"));
+        try (Results results = Results.of(cluster.urls(), "t").skipEmpty().open()) {
+            while (cluster.gateways.get(1).query == null) {
+                Thread.sleep(10);
+            }
+            assertThat(cluster.gateways.get(1).query.from()).isEqualTo(resumed);
+            assertThat(cluster.gateways.get(1).query.tracking().taskId()).isEqualTo(FakeGateway.TASK_ID);
+            assertThat(results.taskId()).isPresent();
         }
     }
 

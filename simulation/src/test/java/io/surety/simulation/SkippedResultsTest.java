@@ -1,10 +1,18 @@
 package io.surety.simulation;
 
 import static io.surety.cluster.api.ResultQuery.Rows.ALL;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.ResultQuery;
+import io.surety.cluster.api.Subscription;
+import io.surety.protocol.HashRange;
+import io.surety.protocol.ScopedId;
+import io.surety.query.Json;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
@@ -12,6 +20,7 @@ import tools.jackson.databind.JsonNode;
 /** What a subscriber is told that has empty results left out. */
 class SkippedResultsTest {
     private static final long START = 1_700_000_000;
+    private static final String COUNTS = "SELECT home, COUNT(*) AS n FROM HOP GROUP BY window_end, home";
 
     private final Homes homes = new Homes(1, 3);
 
@@ -34,6 +43,73 @@ class SkippedResultsTest {
         ResultQuery skipping = new ResultQuery(START + 1, START + 60, ALL, Long.MAX_VALUE, 1, List.of(), true);
         assertThat(withRows).hasSize(15);
         assertThat(Results.read(homes.cluster, 1, "t", skipping)).isEqualTo(withRows);
+    }
+
+    @Test
+    void progressLinesStartWithTheNewestResultAndGoOnThroughQuiet() {
+        homes.apply("", Homes.task("t", COUNTS, ""));
+        homes.run(10);
+        long newest = homes.status("t").newest();
+        Subscription quiet = subscribe(0, null, null);
+
+        assertThat(nextLine(quiet).get("from").asLong()).isEqualTo(newest);
+        for (long told = newest; told < newest + 20; ) {
+            long from = nextLine(quiet).get("from").asLong();
+            assertThat(from)
+                    .isGreaterThan(told)
+                    .isLessThanOrEqualTo(homes.status("t").newest() + 1);
+            told = from;
+        }
+
+        long alert = homes.send(homes.simulation.nowMs(), 0, 1, homes.loads);
+        JsonNode line = nextLine(quiet);
+        for (; line.has("from"); line = nextLine(quiet)) {
+            assertThat(line.get("from").asLong()).isLessThanOrEqualTo(alert);
+        }
+        assertThat(line.get("window_end").asLong()).isEqualTo(alert);
+    }
+
+    @Test
+    void aSubscriberThatCameBeforeAnyResultResumesFromTheFirst() {
+        homes.apply(", clock: manual, ahead: 1h", Homes.task("t", COUNTS, ""));
+        assertThat(nextLine(subscribe(0, null, null)).get("from").asString()).isEqualTo("first");
+        advanceClock(START);
+        long alert = homes.send(START * 1000, 0, 1, homes.loads);
+        homes.run(1);
+        advanceClock(START + 100);
+        homes.run(2);
+
+        Subscription resumed = subscribe(1, ResultQuery.FIRST, null);
+        JsonNode line = nextLine(resumed);
+        while (line.has("from")) {
+            line = nextLine(resumed);
+        }
+        assertThat(line.get("window_end").asLong()).isEqualTo(alert);
+    }
+
+    @Test
+    void aLaterTaskOfTheSameNameIsNotResumed() {
+        homes.apply("", Homes.task("t", COUNTS, ""));
+        String named = nextLine(subscribe(0, null, null)).get("task_id").asString();
+        long taskId = ScopedId.resolve(homes.cluster.gateway(1).clusterId(), Long.parseLong(named, 16));
+        assertThat(nextLine(subscribe(1, null, taskId)).get("task_id").asString())
+                .isEqualTo(named);
+
+        homes.simulation.await(homes.cluster.gateway(0).deleteTask("t"));
+        homes.apply("", Homes.task("t", COUNTS, ""));
+        assertThatThrownBy(() -> subscribe(1, null, taskId)).hasMessageContaining("another now has its name");
+    }
+
+    private Subscription subscribe(int node, Long from, Long taskId) {
+        Gateway gateway = homes.cluster.gateway(node);
+        ResultQuery.Tracking tracking = new ResultQuery.Tracking(gateway.clusterId(), taskId, true);
+        return homes.simulation.await(gateway.subscribe(
+                "t", new ResultQuery(from, null, ALL, Long.MAX_VALUE, 1, List.of(), true, HashRange.ALL, tracking)));
+    }
+
+    private JsonNode nextLine(Subscription subscription) {
+        byte[] lines = homes.simulation.await(subscription.next());
+        return Json.MAPPER.readTree(new String(lines, UTF_8).lines().findFirst().orElseThrow());
     }
 
     private void advanceClock(long second) {

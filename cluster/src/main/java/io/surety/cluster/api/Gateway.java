@@ -59,6 +59,9 @@ public interface Gateway {
         return ticket().thenCompose(ticket -> advanceClock(stream, nowMs, ticket));
     }
 
+    /** 0 until this node belongs to a cluster. It never changes after that. */
+    long clusterId();
+
     /** Costs next to nothing, and is always answered. */
     StreamsView streams();
 

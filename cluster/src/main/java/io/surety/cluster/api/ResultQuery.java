@@ -18,7 +18,35 @@ public record ResultQuery(
         long step,
         List<String> key,
         boolean skipEmpty,
-        HashRange share) {
+        HashRange share,
+        Tracking tracking) {
+    /** As {@code from}: the task's first result, from which steps then count. */
+    public static final long FIRST = Long.MIN_VALUE;
+
+    /**
+     * What a subscriber needs to go on at another node.
+     *
+     * @param clusterId that of the node, under which progress lines name the task
+     * @param taskId the task that the name must still stand for, or null for any
+     * @param progress whether to send the lines that say where to resume
+     */
+    public record Tracking(long clusterId, @Nullable Long taskId, boolean progress) {
+        public static final Tracking NONE = new Tracking(0, null, false);
+    }
+
+    /** A query for results alone. */
+    public ResultQuery(
+            @Nullable Long from,
+            @Nullable Long until,
+            Rows rows,
+            long limit,
+            long step,
+            List<String> key,
+            boolean skipEmpty,
+            HashRange share) {
+        this(from, until, rows, limit, step, key, skipEmpty, share, Tracking.NONE);
+    }
+
     /** A query for the rows of every partition. */
     public ResultQuery(
             @Nullable Long from,

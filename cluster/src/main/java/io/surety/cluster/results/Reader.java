@@ -38,6 +38,11 @@ final class Reader {
         this.sum = wantsChanges() && (query.step() > 1 || query.skipEmpty()) ? new NetChanges() : null;
     }
 
+    /** The first result that it has neither queued nor skipped. */
+    long next() {
+        return slides.next();
+    }
+
     /** The result that its view must publish next. */
     long wanted() {
         return buildsOnLastSent() && !inStep ? lastSent : slides.next();

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Hands one subscriber its lines, for as long as this node may serve. Runs on a subscriber loop. */
 final class ResultSubscription implements Subscription {
     private static final long RETRY_DELAY_MS = 25;
+    private static final long REVIEW_MS = 500;
 
     private final NodeServices services;
     private final Loop loop;
@@ -28,12 +29,14 @@ final class ResultSubscription implements Subscription {
     private final Consumer<ResultSubscription> onClose;
     private final UnsentLines.Queue queue;
     private final Nudge serve;
+    private final ProgressLines progress;
     private final CompletableFuture<Boolean> dropped = new CompletableFuture<>();
     private @Nullable Reader reader;
     private @Nullable CompletableFuture<byte[]> pending;
     private volatile @Nullable CompletableFuture<byte[]> latestReply;
     private volatile @Nullable SuretyException endCause;
     private boolean polling;
+    private boolean reviewing;
 
     /** {@code from} is as for {@link WantedSlides}. */
     ResultSubscription(
@@ -50,6 +53,7 @@ final class ResultSubscription implements Subscription {
         this.query = query;
         this.from = from;
         this.onClose = onClose;
+        this.progress = new ProgressLines(query, taskId, from);
         this.serve = new Nudge(loop, this::serve);
         this.queue = views.unsent().new Queue(() -> {
             boolean isWriting = pending == null;
@@ -135,6 +139,12 @@ final class ResultSubscription implements Subscription {
     }
 
     private void answer(CompletableFuture<byte[]> reply) {
+        long nowMs = services.links().platform().clock().monotonicMs();
+        byte[] opening = progress.opening(nowMs);
+        if (opening != null) {
+            send(reply, opening);
+            return;
+        }
         ControlState.StartedTask task = servedTask();
         if (task == null) {
             pollSoon();
@@ -145,15 +155,27 @@ final class ResultSubscription implements Subscription {
         }
         boolean waits = queue.isEmpty() && !reader.isDone();
         reader.setWaiting(waits);
-        SharedView view = reader.view();
-        if (waits && view == null) {
-            views.place(reader, task);
-        } else if (waits && view != null) {
-            view.wake();
-        } else {
-            pending = null;
-            reply.complete(queue.isEmpty() ? finish(reader) : queue.take());
+        if (!waits) {
+            send(reply, queue.isEmpty() ? finish(reader) : queue.take());
+            return;
         }
+        SharedView view = reader.view();
+        if (view == null) {
+            views.place(reader, task);
+        } else {
+            view.wake();
+        }
+        byte[] position = progress.after(reader.next(), nowMs);
+        if (position != null) {
+            reader.setWaiting(false);
+            send(reply, position);
+        }
+        reviewSoon();
+    }
+
+    private void send(CompletableFuture<byte[]> reply, byte[] lines) {
+        pending = null;
+        reply.complete(lines);
     }
 
     /** Null until the task has started, and while this node cannot know that it still exists. */
@@ -172,6 +194,17 @@ final class ResultSubscription implements Subscription {
         }
         onClose.accept(this);
         return new byte[0];
+    }
+
+    /** Nothing else wakes a subscription whose results are all skipped. */
+    private void reviewSoon() {
+        if (!reviewing) {
+            reviewing = true;
+            loop.schedule(REVIEW_MS, () -> {
+                reviewing = false;
+                serve();
+            });
+        }
     }
 
     private void pollSoon() {

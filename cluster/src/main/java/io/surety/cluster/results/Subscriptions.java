@@ -50,6 +50,11 @@ public final class Subscriptions {
     }
 
     public CompletableFuture<Subscription> start(TaskEntry task, ResultQuery query) {
+        Long followed = query.tracking().taskId();
+        if (followed != null && followed != task.id()) {
+            throw new SuretyException(
+                    ErrorCode.NOT_FOUND, "the task " + task.name() + " was deleted, and another now has its name");
+        }
         // Refuses a key or share that does not fit while the reply can still carry an error status.
         RowView.requireFit(task.plan(), query.key(), query.share());
         requireSeconds("from", query.from());
@@ -60,12 +65,12 @@ public final class Subscriptions {
                     .state()
                     .startedTask(task.id())
                     .ifPresent(started -> ResultSubscription.requireRetained(started, from));
-            return CompletableFuture.completedFuture(open(task, query, Math.max(from, Long.MIN_VALUE + 1)));
+            return CompletableFuture.completedFuture(open(task, query, from));
         }
         return Async.map(
                 loop, services.control().ask(ControlCalls.DECIDED, task.id(), ControlView.PATIENCE_MS), decided -> {
                     boolean hasResult = task.first() != null && decided > task.start();
-                    return open(task, query, hasResult ? task.resultThrough(decided) : Long.MIN_VALUE);
+                    return open(task, query, hasResult ? task.resultThrough(decided) : ResultQuery.FIRST);
                 });
     }
 

@@ -8,6 +8,8 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.surety.cluster.api.Gateway;
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.ScopedId;
+import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.MalformedBytesException;
@@ -144,12 +146,20 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
     private CompletableFuture<Message> answer(Message request) {
         return switch (request) {
             case Message.Ping _, Message.Hello _ -> CompletableFuture.completedFuture(new Message.Pong());
-            case Message.FindRoute find -> gateway.route(find.stream()).thenApply(Message.Route::new);
+            case Message.FindRoute find -> gateway.route(find.stream()).thenApply(this::scoped);
             case Message.Ingest ingest ->
-                gateway.ingest(ingest.streamId(), ingest.partition(), ingest.batch())
+                gateway.ingest(
+                                ScopedId.resolve(gateway.clusterId(), ingest.streamId()),
+                                ingest.partition(),
+                                ingest.batch())
                         .thenApply(Message.Judged::new);
             default -> throw new SuretyException(ErrorCode.BAD_REQUEST, "that message is a reply, not a request");
         };
+    }
+
+    private Message scoped(StreamRoute route) {
+        long id = ScopedId.of(gateway.clusterId(), route.id());
+        return new Message.Route(new StreamRoute(id, route.schema(), route.partitions(), route.nodes()));
     }
 
     private void reply(ChannelHandlerContext context, long requestId, Message message) {
@@ -159,7 +169,9 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
     }
 
     private Message failure(OptionalLong stream, SuretyException failure) {
-        stream.ifPresent(id -> gateway.refusals().countRequest(id, failure));
+        if (failure.code() != ErrorCode.MISDIRECTED) {
+            stream.ifPresent(id -> gateway.refusals().countRequest(ScopedId.local(id), failure));
+        }
         return new Message.Failure(failure.code(), failure.detail());
     }
 

@@ -10,10 +10,12 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.ResultQuery;
+import io.surety.protocol.ScopedId;
 import io.surety.protocol.SuretyException;
 import io.surety.server.access.Role;
 import io.surety.server.request.Merger;
 import io.surety.server.watch.MeteredGateway;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -32,6 +34,7 @@ public final class Endpoints {
     /** Further than any clock goes, and small enough to be added up and turned into milliseconds. */
     private static final long MAX_SECONDS = 1_000_000_000_000_000L;
 
+    private static final Pattern TASK_ID = Pattern.compile("\\p{XDigit}{1,16}");
     private static final Pattern READINGS_PATH = path("/v1/streams/NAME/readings");
 
     private final Gateway gateway;
@@ -67,7 +70,9 @@ public final class Endpoints {
                         "step",
                         "key",
                         "share",
-                        "empty"),
+                        "empty",
+                        "progress",
+                        "task_id"),
                 endpoint(POST, "/v1/streams/NAME/clock", control::advanceClock),
                 // Senders need it too, to find the binary port.
                 new Endpoint(
@@ -117,7 +122,9 @@ public final class Endpoints {
 
     private CompletableFuture<Reply> results(Request request) {
         Parameters parameters = request.parameters();
-        Long from = parameters.number("from", -MAX_SECONDS, MAX_SECONDS);
+        Long from = "first".equals(parameters.text("from"))
+                ? Long.valueOf(ResultQuery.FIRST)
+                : parameters.number("from", -MAX_SECONDS, MAX_SECONDS);
         Long until = parameters.number("until", -MAX_SECONDS, MAX_SECONDS);
         if (from != null && until != null && until < from) {
             throw Parameters.bad("until (" + until + ") is before from (" + from + ")");
@@ -131,8 +138,24 @@ public final class Endpoints {
                 Objects.requireNonNullElse(parameters.number("step", 1, MAX_SECONDS), 1L),
                 parameters.list("key"),
                 parameters.choice("empty", "keep", "skip").equals("skip"),
-                parameters.share("share"));
+                parameters.share("share"),
+                tracking(parameters));
         return gateway.subscribe(request.name(), query).thenApply(Reply.Lines::new);
+    }
+
+    private ResultQuery.Tracking tracking(Parameters parameters) {
+        String taskId = parameters.text("task_id");
+        if (taskId != null && !TASK_ID.matcher(taskId).matches()) {
+            throw Parameters.bad("task_id must be one that a progress line gave, not '" + taskId + "'");
+        }
+        long clusterId = gateway.clusterId();
+        if (clusterId == 0) {
+            throw SuretyException.unavailable("this node belongs to no cluster yet");
+        }
+        return new ResultQuery.Tracking(
+                clusterId,
+                taskId == null ? null : ScopedId.resolve(clusterId, HexFormat.fromHexDigitsToLong(taskId)),
+                parameters.flag("progress"));
     }
 
     private static Endpoint open(String path, Function<Request, CompletableFuture<Reply>> handler) {

@@ -131,6 +131,11 @@ public final class MeteredGateway implements Gateway {
     }
 
     @Override
+    public long clusterId() {
+        return node.clusterId();
+    }
+
+    @Override
     public StreamsView streams() {
         return node.streams();
     }
