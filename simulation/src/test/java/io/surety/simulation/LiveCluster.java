@@ -64,6 +64,9 @@ final class LiveCluster {
     /** While this is set, readings gather. They are then sent newest first. */
     boolean silent;
 
+    /** A partition whose homes send nothing at all, or -1. */
+    int deadPartition = -1;
+
     int plugsPerHome = 2;
 
     private final Deque<Runnable> backlog = new ArrayDeque<>();
@@ -273,6 +276,7 @@ final class LiveCluster {
                         .add(reading);
             }
         }
+        byPartition.remove(deadPartition);
         backlog.add(() -> byPartition.forEach((partition, readings) -> send(route, partition, readings)));
         while (!silent && !backlog.isEmpty()) {
             backlog.removeLast().run();

@@ -61,6 +61,21 @@ class OutageTest {
     }
 
     @Test
+    void aNodeThatRestartsInAHoldServesThoughResultsHaveGoneOnWithoutItsRows() {
+        live.streamField = "outage: {below: 0.95, lateness: 15m}\n    max_rate: 120";
+        live.start("outliers fallback: {rank_error: 0.45, min_coverage: 0.5}");
+        live.deadPartition = 0;
+        live.run(20);
+        assertThat(held()).isNotNull();
+        assertThat(live.status().tasks().getFirst().lagSeconds()).isLessThanOrEqualTo(1);
+
+        live.cluster.machine(2).kill();
+        live.cluster.restart(2);
+        live.run(15);
+        assertThat(live.cluster.status(2).reasons()).isEmpty();
+    }
+
+    @Test
     void aSplitThatIsAskedForInAHoldLosesNothing() {
         start();
         live.silent = true;

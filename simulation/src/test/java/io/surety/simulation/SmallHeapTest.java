@@ -12,6 +12,7 @@ import io.surety.protocol.Verdict;
 import io.surety.sql.ManifestCompiler;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +103,24 @@ class SmallHeapTest {
         live.run(10);
         assertThat(live.status().reasons()).isEmpty();
         assertThat(results("cheap", 1, 19)).hasSize(19);
+    }
+
+    @Test
+    void aStoppedTaskStartsAgainWhenNodesAreAdded() {
+        createMeters("");
+        addTask("medians", "SELECT region, MEDIAN(load) AS m FROM %s GROUP BY window_end, region");
+        for (int second = 0; second < 12; second++) {
+            advanceTo(second);
+            assertThat(send(second, 12_000, row -> row)).isEqualTo(12_000);
+        }
+        advanceTo(20);
+        live.run(20);
+        assertOnlyItWaits("medians");
+
+        IntStream.range(0, 6).forEach(_ -> live.cluster.addNode());
+        live.runUntil(
+                "the task goes on", 240, () -> live.status().tasks().stream().allMatch(task -> task.lagSeconds() <= 1));
+        assertThat(results("medians", 1, 12)).hasSize(12);
     }
 
     @Test

@@ -33,9 +33,10 @@ public final class Partitioning {
         long origin = draft.markOf(FeedId.blocks(streamId, 0)).floor();
         long rowsAfter = Math.max(origin, stream.timetable().dueThrough(draft.clockMs(stream)));
         for (TaskEntry task : keyedTasksOf(draft, streamId)) {
-            // Rows up to the safe mark are expected to exist already, and would never be made.
+            // Rows up to the safe mark are expected to exist already, and would never be made. The mark of a
+            // long slide can stand in the future, just before its next result.
             long safe = draft.markOf(FeedId.rows(task.id(), 0)).safe();
-            rowsAfter = safe > task.start() ? Math.max(rowsAfter, safe) : rowsAfter;
+            rowsAfter = safe > task.start() ? Math.max(rowsAfter, task.resultThrough(safe)) : rowsAfter;
         }
         List<PartitionEntry> partitions = new ArrayList<>(stream.partitions());
         List<Placement> placements = Placer.spread(draft, plan.children(), crowded);

@@ -15,6 +15,11 @@ public interface Hosted {
     /** Why it is not yet a full, current copy. */
     List<String> waitingFor();
 
+    /** Which of its operators are stopped for want of heap. Its data may be whole all the same. */
+    default List<String> shortages() {
+        return List.of();
+    }
+
     /** Safe on any loop. */
     default Weight weight() {
         return Weight.NONE;

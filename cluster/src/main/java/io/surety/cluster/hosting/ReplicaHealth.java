@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Says how this node's replicas stand, and what they cost. Used on the main loop. */
@@ -40,7 +41,7 @@ public final class ReplicaHealth {
         List<CompletableFuture<List<String>>> answers = new ArrayList<>();
         hosted.forEach((name, host) -> {
             if (!inTransit.contains(name)) {
-                answers.add(ask(main, name, host.loop(), host::waitingFor));
+                answers.add(ask(main, name, host.loop(), () -> troublesOf(host)));
             }
         });
         return answers;
@@ -59,7 +60,8 @@ public final class ReplicaHealth {
         List<CompletableFuture<Boolean>> noted = new ArrayList<>();
         hosted.forEach((name, host) -> noted.add(Async.map(
                 main,
-                ask(main, name, host.loop(), host::waitingFor),
+                // A shortage is cured by moving data off a node, and not by moving it to one that is short too.
+                ask(main, name, host.loop(), inTransit.contains(name) ? () -> troublesOf(host) : host::waitingFor),
                 reasons -> note(load, name, host.weight(), reasons, host.voters()))));
         if (control != null) {
             noted.add(Async.map(
@@ -73,6 +75,11 @@ public final class ReplicaHealth {
                             control.group().status().members())));
         }
         return Async.all(main, noted).thenApply(_ -> load);
+    }
+
+    private static List<String> troublesOf(Hosted host) {
+        return Stream.concat(host.waitingFor().stream(), host.shortages().stream())
+                .toList();
     }
 
     private static boolean note(NodeLoad load, String part, Weight weight, List<String> reasons, List<String> voters) {

@@ -256,6 +256,14 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
     }
 
     @Override
+    public List<String> shortages() {
+        return producers.values().stream()
+                .map(RowProducer::shortage)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    @Override
     public List<String> waitingFor() {
         String group = context.stream()
                 .partition(index)

@@ -217,19 +217,25 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
     }
 
     @Nullable
+    String shortage() {
+        return heap.isStopped() && !entry.pending() && !finished() ? heap.shortage() : null;
+    }
+
+    @Nullable
     String waitingFor() {
         if (entry.pending()) {
             return null;
         }
-        if (copier.copying() || guard.isStopped()) {
+        if (copier.copying() || guard.isStopped() || heap.isStopped()) {
             return rows.waitingFor();
-        }
-        if (heap.isStopped() && !finished()) {
-            return heap.shortage();
         }
         Mark decided = services.control().mark(FeedId.globals(task.id()));
         boolean behind = decided != null && run.position < decided.safe();
-        run.caughtUp |= finished() || (!behind && run.operators != null && run.position == run.globals.through());
+        boolean level = !behind && run.position == run.globals.through();
+        // Results that withhold rows go on through a hold, and leave this partition behind.
+        boolean held = run.position == partition.closedThrough()
+                && partition.group().status().waitingFor() == null;
+        run.caughtUp |= finished() || (run.operators != null && (level || held));
         return run.caughtUp ? rows.waitingFor() : "loading the window of " + task.name() + " at " + rows.id();
     }
 

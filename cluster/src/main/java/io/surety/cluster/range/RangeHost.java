@@ -172,6 +172,14 @@ public final class RangeHost implements Hosted, Feed.Owner {
     }
 
     @Override
+    public List<String> shortages() {
+        return windows.values().stream()
+                .map(WindowReplica::shortage)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    @Override
     public List<String> waitingFor() {
         return Stream.concat(
                         Stream.of(ring.waitingFor()), windows.values().stream().map(WindowReplica::waitingFor))

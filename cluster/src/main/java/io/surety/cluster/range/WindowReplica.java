@@ -59,10 +59,12 @@ final class WindowReplica {
 
     @Nullable
     String waitingFor() {
-        if (guard.isStopped()) {
-            return null;
-        }
-        return operator == null ? heap.shortage() : operator.waitingFor();
+        return operator == null || guard.isStopped() ? null : operator.waitingFor();
+    }
+
+    @Nullable
+    String shortage() {
+        return operator == null && !guard.isStopped() ? heap.shortage() : null;
     }
 
     void stop() {
