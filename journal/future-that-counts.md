@@ -12,7 +12,8 @@ In each case the sender gave up on one attempt, its resend was refused, and the 
 | waited for a loan while `ahead` fell | Its second entry had no horizon. | It keeps its stamp. |
 | was held up across two raises of `ahead`, or one under a clock that stood still | Only the last raise was remembered, by its time. | The stamp counts the changes that its node knew, and the least `ahead` since then applies. |
 
-A partition now remembers the slides for which it has said `future`. The earliest arrival binds only for those.
+A partition now remembers the slides for which it has said `future`. The earliest arrival binds only for those. Under a wall clock, a row that was in the future even at the latest possible arrival
+is refused, and not sent back: a dense file that runs into the future would have such a row at every try.
 
 **What did not work, on paper.**
 
@@ -24,6 +25,6 @@ A partition now remembers the slides for which it has said `future`. The earlies
 the resend is told `future`, and the first arrives at that same later time. The cluster gets the same bytes at the same times in both, so it does the same in both.
 Only the sender can tell them apart. The Java client and MQTT do, and call the outcome unknown; a sender over plain HTTP must do likewise. A pause of under 0.1 s counts as the network's delay.
 
-**Cost.** Under a manual clock, a batch with a `future` row costs a commit of the control group, and gets 503 while that has no majority. A node looks at its clock 25 times a second, and not 10. A batch takes 10 more bytes in the log.
+**Cost.** Under a manual clock, a batch with a `future` row costs a commit of the control group, and gets 503 while that has no majority. A node looks at its clock 25 times a second, and not 10. A batch takes 18 more bytes in the log.
 
 **Tests.** Three cases in `TermsChangeTest`, and three in `ChangingTermsTest`.

@@ -6,8 +6,11 @@ import io.surety.storage.block.BlockStore;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /**
@@ -25,7 +28,15 @@ final class Allowances {
         final Tally savedElsewhere = new Tally();
         boolean askedAll;
         boolean refusing;
+
+        /** With its place in the map. */
+        int heapBytes() {
+            return 184 + given.heapBytes() + received.heapBytes() + savedElsewhere.heapBytes();
+        }
     }
+
+    /** So many are kept however full the heap is, since the oldest held slides may need a loan to close. */
+    private static final int ALWAYS_ROOM_FOR = 1_024;
 
     private static final Account NO_DEALINGS = new Account();
 
@@ -34,9 +45,12 @@ final class Allowances {
     private final Tenure tenure;
     private final Holds holds;
     private final NavigableMap<Long, Account> accounts = new TreeMap<>();
+    private final Cutoffs cutoffs;
     private List<Terms> terms = List.of();
+    private long heapBytes;
 
-    Allowances(PartitionSpec spec, BlockStore store, Tenure tenure, Holds holds) {
+    Allowances(PartitionSpec spec, BlockStore store, Tenure tenure, Holds holds, Cutoffs cutoffs) {
+        this.cutoffs = cutoffs;
         this.holds = holds;
         this.tenure = tenure;
         this.spec = spec;
@@ -45,6 +59,10 @@ final class Allowances {
 
     List<Terms> terms() {
         return terms;
+    }
+
+    long heapBytes() {
+        return heapBytes;
     }
 
     void learn(List<Terms> known) {
@@ -97,14 +115,14 @@ final class Allowances {
         Account known = view(slide);
         boolean full = saved >= limit || (known.askedAll && saved + known.savedElsewhere.sum() >= limit - limit / 5);
         if (limit > 0 && full) {
-            account(slide).refusing = true;
+            change(slide, account -> account.refusing = true);
             return true;
         }
         return known.refusing;
     }
 
-    /** A slide that has closed here lends too, for as long as another partition may hold it. */
-    LoanReply lend(Command.Lend command) {
+    /** A slide that has closed here lends too, for as long as another partition may hold it. With no room for another account, it says nothing of the slide. */
+    LoanReply lend(Command.Lend command, BooleanSupplier hasRoom) {
         LoanRequest request = command.request();
         List<LoanReply.Statement> statements = new ArrayList<>();
         for (int i = 0; i < request.asks().size(); i++) {
@@ -114,14 +132,21 @@ final class Allowances {
                     && tenure.owns(slide)
                     && ask.limit() > 0
                     && ask.limit() == lowestLimit(slide)) {
-                Account account = account(slide);
-                account.received.merge(ask.credits());
                 long saved = holds.readingsIn(slide);
-                long keep = slide > store.closedThrough() ? command.keep().get(i) : 0;
-                long spare = allowance(slide) - Math.max(saved, keep);
-                account.given.raise(
-                        request.borrower(), Math.min(ask.total(), account.given.get(request.borrower()) + spare));
-                statements.add(new LoanReply.Statement(slide, saved, new Tally().merge(account.given)));
+                long keep = Math.max(
+                        saved, slide > store.closedThrough() ? command.keep().get(i) : 0);
+                boolean opens = !cutoffs.oldRules() && !accounts.containsKey(slide);
+                if (opens && ask.credits().sum() == 0 && allowance(slide) <= keep) {
+                    // With nothing to give, it needs no account.
+                    statements.add(new LoanReply.Statement(slide, saved, new Tally()));
+                } else if (!opens || accounts.size() < ALWAYS_ROOM_FOR || hasRoom.getAsBoolean()) {
+                    change(slide, account -> {
+                        account.received.merge(ask.credits());
+                        long most = account.given.get(request.borrower()) + allowance(slide) - keep;
+                        account.given.raise(request.borrower(), Math.min(ask.total(), most));
+                    });
+                    statements.add(new LoanReply.Statement(slide, saved, new Tally().merge(view(slide).given)));
+                }
             }
         }
         return new LoanReply(spec.partition(), statements);
@@ -130,16 +155,17 @@ final class Allowances {
     void receive(LoanReply reply) {
         for (LoanReply.Statement statement : reply.statements()) {
             if (statement.slide() > store.closedThrough()) {
-                Account account = account(statement.slide());
-                account.received.raise(reply.lender(), statement.given().get(spec.partition()));
-                account.savedElsewhere.raise(reply.lender(), statement.saved());
+                change(statement.slide(), account -> {
+                    account.received.raise(reply.lender(), statement.given().get(spec.partition()));
+                    account.savedElsewhere.raise(reply.lender(), statement.saved());
+                });
             }
         }
     }
 
     void askedAll(long slide) {
         if (slide > store.closedThrough()) {
-            account(slide).askedAll = true;
+            change(slide, account -> account.askedAll = true);
         }
     }
 
@@ -154,7 +180,9 @@ final class Allowances {
     }
 
     void forgetClosed() {
-        accounts.headMap(holds.countedAfter(), true).clear();
+        Map<Long, Account> closed = accounts.headMap(holds.countedAfter(), true);
+        closed.values().forEach(account -> heapBytes -= account.heapBytes());
+        closed.clear();
     }
 
     void write(ByteWriter out) {
@@ -171,13 +199,15 @@ final class Allowances {
     void restore(ByteReader in, int version) {
         terms = Formats.readTerms(in, version);
         accounts.clear();
+        heapBytes = 0;
         for (int left = in.getCount(in.remaining()); left > 0; left--) {
-            Account account = account(in.getSigned());
-            account.askedAll = in.getBoolean();
-            account.refusing = in.getBoolean();
-            account.given.merge(Tally.read(in));
-            account.received.merge(Tally.read(in));
-            account.savedElsewhere.merge(Tally.read(in));
+            change(in.getSigned(), account -> {
+                account.askedAll = in.getBoolean();
+                account.refusing = in.getBoolean();
+                account.given.merge(Tally.read(in));
+                account.received.merge(Tally.read(in));
+                account.savedElsewhere.merge(Tally.read(in));
+            });
         }
     }
 
@@ -185,7 +215,15 @@ final class Allowances {
         return accounts.getOrDefault(slide, NO_DEALINGS);
     }
 
-    private Account account(long slide) {
-        return accounts.computeIfAbsent(slide, _ -> new Account());
+    private void change(long slide, Consumer<Account> change) {
+        Account account = accounts.get(slide);
+        if (account == null) {
+            account = new Account();
+            accounts.put(slide, account);
+        } else {
+            heapBytes -= account.heapBytes();
+        }
+        change.accept(account);
+        heapBytes += account.heapBytes();
     }
 }

@@ -6,11 +6,15 @@ import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.block.BlockStore;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +36,13 @@ final class Borrower {
     private static final int FEW_LENDERS = 3;
     private static final int LAST_ROUNDS = 5;
     private static final int ROUND_TIMEOUT_MS = 250;
-    private static final int SLIDES_AHEAD = 2;
+    static final int SLIDES_AHEAD = 2;
+
+    /** Bounds a round's messages and entries, and the time that they keep a loop. */
+    static final int SLIDES_A_ROUND = 1_024;
+
+    /** Each reply tells of a slide's gifts again. */
+    private static final int SLIDES_OF_GIFTS = 4 * SLIDES_A_ROUND;
 
     private record Waiter(Map<Long, Long> rowsBySlide, int attempt, Runnable retry) {}
 
@@ -48,7 +58,7 @@ final class Borrower {
     private final NavigableMap<Long, Map<Integer, Tally>> gifts = new TreeMap<>();
 
     private final NavigableMap<Long, Long> askedAhead = new TreeMap<>();
-    private List<Waiter> waiters = new ArrayList<>();
+    private final Queue<Waiter> waiters = new ArrayDeque<>();
     private boolean busy;
     private int lenderOffset;
     private boolean stopped;
@@ -80,7 +90,10 @@ final class Borrower {
 
     /** If a slide has outgrown its share, the next ones probably will: asks for them before any row has to wait. */
     void borrowAhead(long slide) {
-        if (slide <= store.closedThrough() || store.rowsIn(slide) <= allowances.share(slide)) {
+        // The fence of a split allows for what is asked past the newest dealings, and no more.
+        if (slide <= store.closedThrough()
+                || slide > allowances.newestDealings()
+                || store.rowsIn(slide) <= allowances.share(slide)) {
             return;
         }
         // A slide that takes no readings yet may still have its limit changed.
@@ -126,9 +139,13 @@ final class Borrower {
     private void startRound() {
         busy = !waiters.isEmpty() && !stopped;
         if (busy) {
-            Round round = new Round(waiters);
-            waiters = new ArrayList<>();
-            round.start();
+            List<Waiter> served = new ArrayList<>();
+            Set<Long> slides = new HashSet<>();
+            while (!waiters.isEmpty() && slides.size() < SLIDES_A_ROUND) {
+                slides.addAll(waiters.element().rowsBySlide.keySet());
+                served.add(waiters.remove());
+            }
+            new Round(served).start();
         }
     }
 
@@ -190,6 +207,9 @@ final class Borrower {
                             .computeIfAbsent(receiver, _ -> new Tally())
                             .raise(reply.lender(), amount));
         }
+        while (gifts.size() > SLIDES_OF_GIFTS) {
+            gifts.pollFirstEntry();
+        }
         return reply;
     }
 
@@ -200,7 +220,7 @@ final class Borrower {
         }
     }
 
-    /** One request to each lender, for all the rows that were waiting when it began. */
+    /** One request to each lender, for the rows that were waiting when it began. */
     private final class Round {
         private final List<Waiter> served;
         private final Map<Long, Long> shortfalls = new TreeMap<>();

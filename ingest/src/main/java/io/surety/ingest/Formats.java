@@ -5,7 +5,6 @@ import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.MalformedBytesException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -33,17 +32,6 @@ final class Formats {
             items.add(readItem.apply(in));
         }
         return items;
-    }
-
-    static void writeMap(ByteWriter out, Map<Long, Long> map) {
-        out.putVarint(map.size());
-        map.forEach((key, value) -> out.putSigned(key).putSigned(value));
-    }
-
-    static void readMap(ByteReader in, Map<Long, Long> into) {
-        for (int left = in.getCount(in.remaining()); left > 0; left--) {
-            into.put(in.getSigned(), in.getSigned());
-        }
     }
 
     static void writeTerms(ByteWriter out, List<Terms> terms) {

@@ -13,13 +13,25 @@ final class FutureRefusals {
     /** The last slide of each run, by its first. */
     private final NavigableMap<Long, Long> runs = new TreeMap<>();
 
-    boolean mayInclude(long slide) {
+    private long unknownUpToMs = Long.MIN_VALUE;
+
+    /** A child does not know what its parent has refused until now. */
+    void inherit(long clockMs) {
+        unknownUpToMs = Math.max(unknownUpToMs, clockMs);
+    }
+
+    /** Whether a row of a slide may have been refused since a time. */
+    boolean mayInclude(long slide, long sinceMs) {
+        return (unknownUpToMs != Long.MIN_VALUE && sinceMs <= unknownUpToMs) || inRun(slide);
+    }
+
+    private boolean inRun(long slide) {
         Map.Entry<Long, Long> run = runs.floorEntry(slide);
         return run != null && slide <= run.getValue();
     }
 
     void add(long slide) {
-        if (!mayInclude(slide)) {
+        if (!inRun(slide)) {
             runs.put(slide, slide);
             if (runs.size() > MAX_RUNS) {
                 long last = runs.pollLastEntry().getValue();
@@ -35,13 +47,18 @@ final class FutureRefusals {
     }
 
     void write(ByteWriter out) {
-        Formats.writeMap(out, runs);
+        out.putSigned(unknownUpToMs).putVarint(runs.size());
+        runs.forEach((first, last) -> out.putSigned(first).putSigned(last));
     }
 
     void restore(ByteReader in, int version) {
         runs.clear();
+        unknownUpToMs = Long.MIN_VALUE;
         if (version >= Formats.SETTLED_TERMS) {
-            Formats.readMap(in, runs);
+            unknownUpToMs = in.getSigned();
+            for (int left = in.getCount(MAX_RUNS); left > 0; left--) {
+                runs.put(in.getSigned(), in.getSigned());
+            }
         }
     }
 }

@@ -58,8 +58,7 @@ final class Judge {
 
     private long lastSureTimeMs;
 
-    /** Whether the batch may date from before a split. A child does not know what its parent refused. */
-    private boolean predatesSplit;
+    private long arrivedMs;
 
     Judge(
             PartitionSpec spec,
@@ -99,12 +98,13 @@ final class Judge {
         this.clockMs = clockMs;
 
         boolean allValid = checks.allValid(batch);
-        futureAfterMs = clockMs + cutoffs.timing().aheadMs();
+        long refusedAtMs = Math.min(clockMs, command.stamp().arrivedByMs());
+        futureAfterMs = refusedAtMs + cutoffs.timing().aheadMs();
         arrivalMs = command.arrivalMs();
         Stamp stamp = command.stamp();
         lastTimeMs = cutoffs.lastTimeMs(stamp.sent(), clockMs);
         lastSureTimeMs = Math.min(lastTimeMs, cutoffs.lastTimeMs(stamp.arrived(), clockMs));
-        predatesSplit = StreamSchema.slideOf(stamp.arrived().clockMs()) <= tenure.after();
+        arrivedMs = stamp.arrived().clockMs();
         int[] ids = numbered.ids();
         // The leader's ids cannot be reused during this batch, but those that are found here can.
         boolean findsAll = numbered.hasManyStrangers();
@@ -133,11 +133,20 @@ final class Judge {
         }
         int[] unsaved = rows.toIntArray();
         long lastSlide = batch.size() == 0 ? Long.MIN_VALUE : StreamSchema.slideOf(timeOf(batch.size() - 1));
-        return new Ruling.Judged(unsaved, findings, numbered.select(unsaved, keys), clockMs, lastSlide);
+        return new Ruling.Judged(unsaved, findings, numbered.select(unsaved, keys), refusedAtMs, lastSlide);
     }
 
     long openReadings() {
         return openReadings;
+    }
+
+    boolean hasRoom() {
+        return openReadings + weightOfAccounts() < room.openReadings();
+    }
+
+    /** In open readings. */
+    private long weightOfAccounts() {
+        return cutoffs.oldRules() ? 0 : allowances.heapBytes() / Room.bytesPerOpenReading(schema);
     }
 
     void keepWithin(Room heapRoom) {
@@ -166,7 +175,7 @@ final class Judge {
             return Finding.ELSEWHERE;
         }
         if (timeMs > lastSureTimeMs
-                && (timeMs > lastTimeMs || predatesSplit || cutoffs.refusals().mayInclude(slide))) {
+                && (timeMs > lastTimeMs || cutoffs.refusals().mayInclude(slide, arrivedMs))) {
             return judgeEarlyRow(keys, row, knownId, slide);
         }
         Cursor cursor = cursorOf(slide);
@@ -182,10 +191,15 @@ final class Judge {
             if (allowances.refuses(slide)) {
                 return Finding.OVER_RATE;
             }
-            if (!cutoffs.oldRules()) {
-                loans.add(slide, arrivalMs);
+            if (cutoffs.oldRules()) {
+                return Finding.DEFERRED;
             }
-            return Finding.DEFERRED;
+            if (openReadings < cursor.mostOpenReadings) {
+                if (arrivalMs != Command.Ingest.AFTER_LOAN) {
+                    loans.add(slide, arrivalMs);
+                }
+                return Finding.DEFERRED;
+            }
         }
         if (heapRoomIn(cursor) <= 0) {
             if (openReadings >= cursor.mostOpenReadings) {
@@ -278,13 +292,12 @@ final class Judge {
     }
 
     private @Nullable Finding tooLate(long slide) {
-        boolean awaited = loans.contains(slide);
-        if (awaited && arrivalMs == Command.Ingest.AFTER_LOAN) {
+        if (arrivalMs == Command.Ingest.AFTER_LOAN && loans.mayInclude(slide)) {
             return null;
         }
         if (cutoffs.isLate(slide, clockMs)) {
             // A copy of a row may be among those that wait, and be saved yet.
-            return awaited ? Finding.ELSEWHERE : Finding.LATE;
+            return loans.mayInclude(slide) ? Finding.ELSEWHERE : Finding.LATE;
         }
         return cutoffs.timetable().isInDoubt(slide, clockMs) ? Finding.ELSEWHERE : null;
     }
@@ -294,7 +307,8 @@ final class Judge {
         cursor.slide = slide;
         cursor.readings = store.open(slide);
         cursor.tooLate = tooLate(slide);
-        cursor.mostOpenReadings = room.openReadings() - (holds.leavesReserve(slide) ? room.reserve() : 0);
+        cursor.mostOpenReadings =
+                room.openReadings() - weightOfAccounts() - (holds.leavesReserve(slide) ? room.reserve() : 0);
         cursor.room = allowances.isRefusing(slide) ? 0 : allowances.allowance(slide) - store.rowsIn(slide);
     }
 }

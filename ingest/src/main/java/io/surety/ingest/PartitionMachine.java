@@ -47,7 +47,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         tenure = new Tenure(spec);
         cutoffs = new Cutoffs(spec);
         holds = new Holds(store, cutoffs);
-        allowances = new Allowances(spec, store, tenure, holds);
+        allowances = new Allowances(spec, store, tenure, holds, cutoffs);
         judge = new Judge(spec, store, allowances, tenure, cutoffs, holds, loans);
         footprint = new Footprint(store);
         // By the time of a split, the lateness may be far shorter than the first one.
@@ -223,7 +223,9 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     }
 
     private void reportSize() {
-        listener.resized(footprint.bytes(judge.openReadings()), store.keys().weight());
+        listener.resized(
+                footprint.bytes(judge.openReadings()) + allowances.heapBytes(),
+                store.keys().weight());
     }
 
     private Object run(Command command, long endMs) {
@@ -233,14 +235,17 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
                 return judge.judge(ingest, clockMs);
             }
             case Command.Lend lend -> {
-                return allowances.lend(lend);
+                return allowances.lend(lend, judge::hasRoom);
             }
             case Command.Receive(LoanReply reply) -> allowances.receive(reply);
             case Command.AskedAll(List<Long> slides) -> slides.forEach(allowances::askedAll);
             case Command.Fence(long atLeast) -> {
-                return tenure.fence(Math.max(atLeast, newestInUse()));
+                return tenure.fence(Math.max(Math.max(atLeast, newestInUse()), newestAskedFor()));
             }
-            case Command.Inherit(long parentFence) -> tenure.inherit(parentFence);
+            case Command.Inherit(long parentFence) -> {
+                tenure.inherit(parentFence);
+                cutoffs.refusals().inherit(endMs);
+            }
             case Command.Import(Extract extract) -> takeIn(extract);
             case Command.Sync _ -> {
                 // Past the clock too, so that no terms are settled for a time before a partition had heard of them.
@@ -252,6 +257,13 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
 
     private long newestInUse() {
         return Math.max(Math.max(store.newestSlide(), cutoffs.newestLate()), allowances.newestDealings());
+    }
+
+    /** A loan for a slide past the fence would be lost to everyone, and one may be on its way for any up to this. */
+    private long newestAskedFor() {
+        return cutoffs.oldRules()
+                ? Long.MIN_VALUE
+                : Math.max(loans.newest(), allowances.newestDealings() + Borrower.SLIDES_AHEAD);
     }
 
     private void takeIn(Extract extract) {

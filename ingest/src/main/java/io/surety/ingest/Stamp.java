@@ -10,8 +10,10 @@ import io.surety.protocol.bytes.ByteWriter;
  * @param sent when a node sent it on. It saves no row that was in the future then.
  * @param arrived the earliest that it may have reached that node. It saves no row that was in the future then, if the
  *     partition has refused any of that slide.
+ * @param arrivedByMs the latest, or Long.MAX_VALUE. A row that it may not save is refused if it was in the future even then,
+ *     since a large batch that runs into the future would have such a row at every try.
  */
-public record Stamp(Known sent, Known arrived) {
+public record Stamp(Known sent, Known arrived, long arrivedByMs) {
     /**
      * What a node knew of a stream.
      *
@@ -32,14 +34,14 @@ public record Stamp(Known sent, Known arrived) {
 
     static Stamp of(long clockMs, int adopted) {
         Known known = new Known(clockMs, adopted);
-        return new Stamp(known, known);
+        return new Stamp(known, known, Long.MAX_VALUE);
     }
 
     public ByteWriter write(ByteWriter out) {
-        return arrived.write(sent.write(out));
+        return arrived.write(sent.write(out)).putLong(arrivedByMs);
     }
 
     public static Stamp read(ByteReader in) {
-        return new Stamp(Known.read(in), Known.read(in));
+        return new Stamp(Known.read(in), Known.read(in), in.getLong());
     }
 }

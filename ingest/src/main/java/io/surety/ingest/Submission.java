@@ -10,6 +10,7 @@ import io.surety.storage.MissingSlidesException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -39,6 +40,8 @@ final class Submission {
         }
     }
 
+    private record Deferred(ReadingBatch readings, int[] requestRows) {}
+
     private final Desk desk;
     private final PartitionMachine machine;
     private final Stamp stamp;
@@ -50,6 +53,9 @@ final class Submission {
     private IntUnaryOperator requestRow = row -> row;
 
     private int rounds;
+
+    /** Rows that wait for loans, and have yet to have their turn. */
+    private final Queue<Deferred> queued = new ArrayDeque<>();
 
     Submission(Desk desk, int rows, Stamp stamp, long arrivalMs, CompletableFuture<Receipt> reply) {
         this.desk = desk;
@@ -128,15 +134,38 @@ final class Submission {
             late.add(new LateRows(machine, desk.details, ruling.unsaved(), closed, reader::requestRowOf));
         }
         int[] deferred = reader.deferred();
+        List<Deferred> parts = inParts(ruling.unsaved(), deferred, reader::requestRowOf);
         judgeLateThen(() -> {
-            if (deferred.length == 0) {
-                finish();
+            if (!parts.isEmpty()) {
+                queued.addAll(parts.subList(1, parts.size()));
+                borrowFor(parts.getFirst());
+            } else if (!queued.isEmpty()) {
+                rounds = 0;
+                borrowFor(queued.remove());
             } else {
-                borrowFor(
-                        ruling.unsaved().select(deferred),
-                        Arrays.stream(deferred).map(reader::requestRowOf).toArray());
+                finish();
             }
         });
+    }
+
+    /** Each part has the rows of as many slides as one round may ask for, oldest first. */
+    private static List<Deferred> inParts(ReadingBatch batch, int[] rows, IntUnaryOperator requestRow) {
+        long[] timesMs = batch.longs(batch.schema().timeColumn());
+        long[] slides = Arrays.stream(rows)
+                .mapToLong(row -> StreamSchema.slideOf(timesMs[row]))
+                .sorted()
+                .distinct()
+                .toArray();
+        Map<Integer, IntArrayList> parts = new TreeMap<>();
+        for (int row : rows) {
+            int part = Arrays.binarySearch(slides, StreamSchema.slideOf(timesMs[row])) / Borrower.SLIDES_A_ROUND;
+            parts.computeIfAbsent(part, _ -> new IntArrayList()).add(row);
+        }
+        return parts.values().stream()
+                .map(part -> new Deferred(
+                        batch.select(part.toIntArray()),
+                        part.intStream().map(requestRow).toArray()))
+                .toList();
     }
 
     /** One slide at a time, so that reading many blocks does not hold up the loop. */
@@ -160,14 +189,15 @@ final class Submission {
         }
     }
 
-    private void borrowFor(ReadingBatch readings, int[] requestRows) {
+    private void borrowFor(Deferred deferred) {
+        ReadingBatch readings = deferred.readings;
         if (rounds == desk.borrower.maxRounds()) {
             fail(
                     ErrorCode.UNAVAILABLE,
                     "has used its share of max_rate, and cannot reach the partitions that have more");
             return;
         }
-        requestRow = row -> requestRows[row];
+        requestRow = row -> deferred.requestRows[row];
         Map<Long, Long> rowsBySlide = Arrays.stream(
                         readings.longs(readings.schema().timeColumn()))
                 .mapToObj(StreamSchema::slideOf)

@@ -2,12 +2,17 @@ package io.surety.ingest;
 
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
-import it.unimi.dsi.fastutil.ints.Int2LongAVLTreeMap;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import java.util.Arrays;
 
 /** A count for each partition. Counts only grow and merge by max, so news of them may be repeated or reordered. */
 final class Tally {
-    private final Int2LongMap counts = new Int2LongAVLTreeMap();
+    private static final int[] NO_PARTITIONS = {};
+    private static final long[] NO_COUNTS = {};
+
+    /** Ascending. Plain arrays, since a backfill keeps several tallies for each of its seconds. */
+    private int[] partitions = NO_PARTITIONS;
+
+    private long[] counts = NO_COUNTS;
     private long sum;
 
     interface Visitor {
@@ -15,17 +20,24 @@ final class Tally {
     }
 
     long get(int partition) {
-        return counts.get(partition);
+        int index = Arrays.binarySearch(partitions, partition);
+        return index < 0 ? 0 : counts[index];
     }
 
     long sum() {
         return sum;
     }
 
+    /** Beyond that of an empty one. */
+    int heapBytes() {
+        return counts.length == 0 ? 0 : 40 + (Integer.BYTES + Long.BYTES) * counts.length;
+    }
+
     void raise(int partition, long count) {
         long growth = count - get(partition);
         if (growth > 0) {
-            counts.put(partition, count);
+            int index = place(partition);
+            counts[index] = count;
             sum = Math.addExact(sum, growth);
         }
     }
@@ -36,11 +48,28 @@ final class Tally {
     }
 
     void forEach(Visitor visitor) {
-        counts.int2LongEntrySet().forEach(entry -> visitor.visit(entry.getIntKey(), entry.getLongValue()));
+        for (int index = 0; index < partitions.length; index++) {
+            visitor.visit(partitions[index], counts[index]);
+        }
+    }
+
+    private int place(int partition) {
+        int found = Arrays.binarySearch(partitions, partition);
+        if (found >= 0) {
+            return found;
+        }
+        int index = -found - 1;
+        int moved = partitions.length - index;
+        partitions = Arrays.copyOf(partitions, partitions.length + 1);
+        counts = Arrays.copyOf(counts, counts.length + 1);
+        System.arraycopy(partitions, index, partitions, index + 1, moved);
+        System.arraycopy(counts, index, counts, index + 1, moved);
+        partitions[index] = partition;
+        return index;
     }
 
     void write(ByteWriter out) {
-        out.putVarint(counts.size());
+        out.putVarint(counts.length);
         forEach((partition, count) -> out.putVarint(partition).putVarint(count));
     }
 

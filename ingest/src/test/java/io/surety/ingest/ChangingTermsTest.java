@@ -132,9 +132,13 @@ class ChangingTermsTest {
         ReadingBatch refused = readings(arrivedMs + 12_000, 1);
         assertThat(stream.send(refused).of(0)).isEqualTo(Verdict.FUTURE);
         stream.advance(5_000);
-        Stamp stamp = new Stamp(new Stamp.Known(stream.clockMs(), 0), new Stamp.Known(arrivedMs, 0));
+        Stamp stamp = new Stamp(new Stamp.Known(stream.clockMs(), 0), new Stamp.Known(arrivedMs, 0), Long.MAX_VALUE);
 
         assertThat(ingest(refused, stamp).elsewhere()).containsExactly(0);
+        assertThat(ingest(refused, new Stamp(stamp.sent(), stamp.arrived(), arrivedMs))
+                        .verdicts()
+                        .of(0))
+                .isEqualTo(Verdict.FUTURE);
         assertThat(ingest(readings(arrivedMs + 14_000, 1), stamp))
                 .isEqualTo(new Receipt(Verdicts.allSaved(1), List.of()));
         Replay.check(stream, 0);
@@ -148,7 +152,7 @@ class ChangingTermsTest {
         ByteWriter out = new ByteWriter();
         refusals.write(out);
 
-        assertThat(Arrays.stream(slides)).allMatch(refusals::mayInclude);
+        assertThat(Arrays.stream(slides)).allMatch(slide -> refusals.mayInclude(slide, 0));
         assertThat(out.toBytes().length).isLessThan(500);
     }
 

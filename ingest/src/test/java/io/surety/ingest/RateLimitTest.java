@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.Routing;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
@@ -13,7 +14,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RateLimitTest {
     private int nextPlug;
@@ -118,6 +122,52 @@ class RateLimitTest {
                     .count(Verdict.SAVED);
         }
         assertThat(saved).containsExactly(10, 50, 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFenceLiesPastEveryLoanThatIsOnItsWay(boolean askedAhead) {
+        TestStream stream = limited(1, 3, 2);
+        long slide = StreamSchema.slideOf(stream.clockMs());
+        int home = IntStream.range(0, 100)
+                .filter(each -> stream.specs.getFirst().keys().contains(Routing.hashOf(each)))
+                .findFirst()
+                .orElseThrow();
+        assertThat(stream.specs.getFirst().keys().shareOf(2)).isZero();
+        stream.loanDelayMs = 100;
+
+        var saved = stream.start(TestStream.plugs(new long[] {stream.clockMs(), home, 0, 0}));
+        if (askedAhead) {
+            stream.host.await(saved);
+        }
+        stream.host.simulation().runFor(10);
+
+        assertThat(stream.host.await(stream.partitions.getFirst().fence(Long.MIN_VALUE)))
+                .isGreaterThanOrEqualTo(askedAhead ? slide + 2 : slide);
+    }
+
+    @Test
+    void aBackfillBorrowsInPartsAndItsAccountsTakeRoom() {
+        TestStream stream = limited(1, 3, 3);
+        stream.limits.add(new Terms(0, 3, new Timing(5_000, 86_400_000, 60_000, null)));
+        stream.room = new Room(Integer.MAX_VALUE, 60_000);
+        int seconds = 4_000;
+
+        assertThat(stream.send(backfill(stream.clockMs(), seconds))).isEqualTo(Verdicts.allSaved(3 * seconds));
+        assertThat(stream.largestLoanRequestBytes).isLessThan(20 * Borrower.SLIDES_A_ROUND);
+
+        ReadingBatch more = backfill(stream.clockMs() + seconds * 1000L, seconds);
+        assertThatThrownBy(() -> stream.send(more)).hasMessageContaining("as the heap allows");
+        stream.advance(seconds * 1000L);
+        assertThat(stream.send(more).refused()).isZero();
+        IntStream.range(0, 3).forEach(partition -> Replay.check(stream, partition));
+    }
+
+    /** Three plugs of one home. */
+    private static ReadingBatch backfill(long fromMs, int seconds) {
+        return TestStream.plugs(IntStream.range(0, 3 * seconds)
+                .mapToObj(row -> new long[] {fromMs + row / 3 * 1000L, 7, row % 3, 0})
+                .toArray(long[][]::new));
     }
 
     /** Checks the slide at the moment of each refusal. Without faults, nothing may need sending twice. */

@@ -49,6 +49,7 @@ final class TestStream implements PartitionContext, Partition.Listener {
 
     int loanDelayMs;
     int loanRequests;
+    int largestLoanRequestBytes;
 
     TestStream(long seed, StreamSchema schema, int partitionCount) {
         host = new SingleMachine(seed);
@@ -139,6 +140,7 @@ final class TestStream implements PartitionContext, Partition.Listener {
     @Override
     public CompletableFuture<byte[]> borrow(int partition, byte[] request) {
         loanRequests++;
+        largestLoanRequestBytes = Math.max(largestLoanRequestBytes, request.length);
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
         for (int copies = fault() ? 0 : fault() ? 2 : 1; copies > 0; copies--) {
             boolean replyLost = fault();

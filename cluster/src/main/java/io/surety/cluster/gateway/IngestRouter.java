@@ -52,10 +52,13 @@ final class IngestRouter {
 
     CompletableFuture<Verdicts> ingest(StreamEntry stream, int number, byte[] batch) {
         Stalls.Moment beforeStall = stalls.beforeRecent();
-        Stalls.Moment arrival = stalls.earliestArrival();
-        Stamp stamp = new Stamp(
-                requireTimeAt(stream, beforeStall == null ? stalls.now() : beforeStall), knownAt(stream, arrival));
-        Delivery delivery = new Delivery(stream, links.platform().workerLoop(number), arrival, beforeStall != null);
+        Delivery delivery = new Delivery(
+                stream,
+                links.platform().workerLoop(number),
+                stalls.earliestArrival(),
+                stalls.now(),
+                beforeStall != null);
+        Stamp stamp = delivery.stamp(beforeStall == null ? stalls.now() : beforeStall);
         PartitionEntry addressed = stream.partition(number)
                 .filter(partition ->
                         ownsAllOpenSlides(stream, partition, stamp.sent().clockMs()))
@@ -114,18 +117,37 @@ final class IngestRouter {
     private final class Delivery {
         private final StreamEntry stream;
         private final Loop loop;
-        private final Stalls.Moment arrival;
-        private final Stalls.Moment began = stalls.now();
+        private final Stalls.Moment earliestArrival;
+        private final Stalls.Moment latestArrival;
         private final long deadlineMs = nowMs() + PATIENCE_MS;
 
         /** Its sender may have given up, so it gets no second round, which would judge by a later clock. */
         private final boolean heldUp;
 
-        Delivery(StreamEntry stream, Loop loop, Stalls.Moment arrival, boolean heldUp) {
-            this.arrival = arrival;
+        Delivery(
+                StreamEntry stream,
+                Loop loop,
+                Stalls.Moment earliestArrival,
+                Stalls.Moment latestArrival,
+                boolean heldUp) {
+            this.earliestArrival = earliestArrival;
+            this.latestArrival = latestArrival;
             this.stream = stream;
             this.loop = loop;
             this.heldUp = heldUp;
+        }
+
+        Stamp stamp(Stalls.Moment sentAt) {
+            Stamp.Known sent = requireTimeAt(stream, sentAt);
+            // A node often hears of a new time just after the batch that was sent for it.
+            if (nowMs() - earliestArrival.monotonicMs() < Stalls.LEAST_HITCH_MS) {
+                return new Stamp(sent, sent, Long.MAX_VALUE);
+            }
+            // This node's view of a manual clock may have been old, so it proves nothing about what was in the future.
+            long arrivedByMs = stream.definition().wallClock()
+                    ? requireTimeAt(stream, latestArrival).clockMs()
+                    : Long.MAX_VALUE;
+            return new Stamp(sent, knownAt(stream, earliestArrival), arrivedByMs);
         }
 
         CompletableFuture<Receipt> send(PartitionEntry partition, byte[] batch, Stamp stamp) {
@@ -203,14 +225,11 @@ final class IngestRouter {
         }
 
         private CompletableFuture<Verdicts> nextRound(ReadingBatch batch) {
-            Stamp.Known now = requireTimeAt(stream, stalls.now());
-            // A node often hears of a new time just after the batch that was sent for it.
-            Stamp stamp = new Stamp(
-                    now, nowMs() - arrival.monotonicMs() < Stalls.LEAST_HITCH_MS ? now : knownAt(stream, arrival));
+
             return heldUp || nowMs() > deadlineMs
                     ? Async.unavailable(
                             "a partition of " + stream.name() + " is being split or changed, or the batch was held up")
-                    : shareOut(batch, stamp).thenCompose(receipt -> settle(receipt, () -> batch));
+                    : shareOut(batch, stamp(stalls.now())).thenCompose(receipt -> settle(receipt, () -> batch));
         }
 
         /**
@@ -222,7 +241,7 @@ final class IngestRouter {
                 return CompletableFuture.completedFuture(verdicts);
             }
             CompletableFuture<Stalls.Moment> newest = stream.definition().wallClock()
-                    ? CompletableFuture.completedFuture(began)
+                    ? CompletableFuture.completedFuture(latestArrival)
                     : Async.call(links.platform().mainLoop(), control::refresh).thenApply(_ -> stalls.now());
             return Async.map(loop, newest, moment -> {
                 long lastMs = requireTimeAt(stream, moment).clockMs()
