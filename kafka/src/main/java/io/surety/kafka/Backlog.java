@@ -15,14 +15,19 @@ import org.jspecify.annotations.Nullable;
  * not used: after a rebalance they can cover records that the task was never given.
  */
 final class Backlog {
+    private static final long MAX_BYTES = 32 << 20;
+
     private final DeadLetters deadLetters;
+    private final Runnable requestCommit;
     private final ArrayDeque<Delivery> deliveries = new ArrayDeque<>();
     private final Map<TopicPartition, OffsetAndMetadata> finished = new HashMap<>();
     private long bytes;
+    private boolean anyReadingJudged;
     private @Nullable RuntimeException failure;
 
-    Backlog(DeadLetters deadLetters) {
+    Backlog(DeadLetters deadLetters, Runnable requestCommit) {
         this.deadLetters = deadLetters;
+        this.requestCommit = requestCommit;
     }
 
     void add(Delivery delivery) {
@@ -32,6 +37,14 @@ final class Backlog {
 
     boolean isEmpty() {
         return deliveries.isEmpty();
+    }
+
+    /**
+     * Waits a while for room for another delivery. Until the first verdicts there is room for one, since a manual clock
+     * may not be set, and a later record could win an identity from one that waits to be sent again.
+     */
+    boolean makeRoom(Duration patience) {
+        return shrinkTo(anyReadingJudged ? MAX_BYTES : 0, patience);
     }
 
     /** Drops what is finished, and waits a while until at most so many bytes are left. Returns whether they are. */
@@ -44,6 +57,10 @@ final class Backlog {
                 Delivery done = deliveries.remove();
                 bytes -= done.bytes();
                 done.ends().forEach((partition, end) -> finished.put(partition, new OffsetAndMetadata(end)));
+                anyReadingJudged |= done.hasReadings();
+                if (done.mustNotBeReplayed()) {
+                    requestCommit.run();
+                }
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

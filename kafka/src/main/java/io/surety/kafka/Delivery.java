@@ -1,5 +1,6 @@
 package io.surety.kafka;
 
+import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
@@ -8,8 +9,10 @@ import io.surety.protocol.Verdicts;
 import io.surety.server.text.Chunk;
 import io.surety.server.text.TextReader;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +20,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -32,6 +36,7 @@ final class Delivery {
     private static final int RECORD_BYTES = 512;
 
     private static final int MAX_REASONS = 10;
+    private static final Executor SOON = CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS);
 
     private final List<SinkRecord> records;
     private final ReadingBatch readings;
@@ -40,6 +45,9 @@ final class Delivery {
     private final Map<TopicPartition, Long> ends = new HashMap<>();
     /** By the record's index. */
     private final Map<Integer, List<String>> reasons = new TreeMap<>();
+
+    /** The records with a reading in the future, which is the one refusal that a replay may not repeat. */
+    private final BitSet early = new BitSet();
 
     /** For each reading, the index of its record and its row there. */
     private int[] recordOf = new int[0];
@@ -79,6 +87,15 @@ final class Delivery {
 
     void revoke(Collection<TopicPartition> partitions) {
         ends.keySet().removeAll(partitions);
+    }
+
+    boolean hasReadings() {
+        return readings.size() > 0;
+    }
+
+    /** Whether a reading that it refused could be saved, if the record were read again. */
+    boolean mustNotBeReplayed() {
+        return !early.isEmpty();
     }
 
     long bytes() {
@@ -124,6 +141,9 @@ final class Delivery {
             }
         } catch (SuretyException | IOException e) {
             refuse(index, "invalid: " + e.getMessage());
+        } catch (RuntimeException defect) {
+            // The same record would fail again at every restart, and hold up all that follow it.
+            refuse(index, "invalid: the value cannot be read: " + defect);
         }
     }
 
@@ -132,11 +152,15 @@ final class Delivery {
             try {
                 return verdicts.get(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
             } catch (ExecutionException e) {
-                if (!(e.getCause() instanceof SuretyException failure
-                        && failure.code().retryable())) {
+                if (e.getCause() instanceof SuretyException failure
+                        && failure.code().retryable()) {
+                    verdicts = sender.apply(readings);
+                } else if (e.getCause() instanceof SuretyException failure && failure.code() == ErrorCode.CONFLICT) {
+                    // The stream's manual clock has yet to be set.
+                    verdicts = CompletableFuture.completedFuture(readings).thenComposeAsync(sender, SOON);
+                } else {
                     throw new ConnectException("cannot send readings: " + e.getCause(), e.getCause());
                 }
-                verdicts = sender.apply(readings);
             }
         }
     }
@@ -144,9 +168,19 @@ final class Delivery {
     private List<Future<Void>> report(Verdicts judged, DeadLetters deadLetters) {
         for (Verdicts.Run run : judged.runs()) {
             for (int reading = run.first(); run.verdict().refused() && reading <= run.last(); reading++) {
-                refuse(recordOf[reading], rowOf[reading], run.verdict(), run.detail());
+                String detail = run.detail();
+                if (run.verdict() == Verdict.FUTURE) {
+                    early.set(recordOf[reading]);
+                    // The cluster gives one range of dates for a run of readings, which may be those of many records.
+                    detail += "; this row's time is "
+                            + Instant.ofEpochMilli(
+                                    readings.longs(readings.schema().timeColumn())[reading]);
+                }
+                refuse(recordOf[reading], rowOf[reading], run.verdict(), detail);
             }
         }
+        // Whoever has a revoked partition now will judge its records again, perhaps when their time has come.
+        reasons.keySet().removeIf(index -> early.get(index) && !ends.containsKey(partitionOf(records.get(index))));
         List<Future<Void>> started = new ArrayList<>();
         reasons.forEach((index, each) -> started.add(deadLetters.write(records.get(index), String.join("\n", each))));
         return started;

@@ -6,6 +6,7 @@ import io.surety.client.StreamWriter;
 import io.surety.client.SuretyClient;
 import io.surety.protocol.SuretyException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,6 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Sends records on without waiting for earlier ones' verdicts. Connect calls it from one thread. */
 public final class SuretySinkTask extends SinkTask {
-    private static final long MAX_BACKLOG_BYTES = 32 << 20;
     /** Short, since Connect gives a task five seconds to stop. */
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
@@ -49,7 +49,9 @@ public final class SuretySinkTask extends SinkTask {
         started = new Started(
                 settings,
                 settings.cluster(),
-                new Backlog(new DeadLetters(reporter, SuretySinkConnector.hasDeadLetterTopic(given))));
+                new Backlog(
+                        new DeadLetters(reporter, SuretySinkConnector.hasDeadLetterTopic(given)),
+                        context::requestCommit));
         // So that the first put comes, and shows a wrong name or token, even if the topics are idle.
         context.timeout(REVISIT_MS);
     }
@@ -64,10 +66,12 @@ public final class SuretySinkTask extends SinkTask {
         if (writer == null) {
             writer = connect(task);
         }
-        boolean room = task.backlog().shrinkTo(records.isEmpty() ? Long.MAX_VALUE : MAX_BACKLOG_BYTES, PATIENCE);
+        boolean room = records.isEmpty()
+                ? task.backlog().shrinkTo(Long.MAX_VALUE, PATIENCE)
+                : task.backlog().makeRoom(PATIENCE);
         task.backlog().throwAnyFailure();
         if (!room) {
-            throw new RetriableException("waiting for earlier readings' verdicts");
+            throw new RetriableException("waiting for earlier readings' verdicts, or for a manual clock to be set");
         }
         if (!records.isEmpty()) {
             task.backlog()
@@ -105,11 +109,7 @@ public final class SuretySinkTask extends SinkTask {
                 .withGiveUpAfter(Settings.NEVER);
         try {
             stop();
-            String address = JsonMapper.shared()
-                    .readTree(task.cluster().status())
-                    .at("/node/ingest")
-                    .asString();
-            client = SuretyClient.connect(List.of(address), options);
+            client = SuretyClient.connect(ingestAddresses(task.cluster()), options);
             return client.writer(task.settings().stream());
         } catch (SuretyException e) {
             throw e.code().retryable() ? new RetriableException(e.detail(), e) : new ConnectException(e.detail(), e);
@@ -117,5 +117,24 @@ public final class SuretySinkTask extends SinkTask {
             Thread.currentThread().interrupt();
             throw new ConnectException(e);
         }
+    }
+
+    /** Of each node that answers, whatever its status: one that is not ready for a restart may still save readings. */
+    private static List<String> ingestAddresses(ClusterApi cluster) throws InterruptedException {
+        List<String> addresses = new ArrayList<>();
+        SuretyException failure = SuretyException.unavailable("no node is named");
+        for (String url : cluster.urls()) {
+            try {
+                String view = cluster.at(List.of(url)).view();
+                addresses.add(
+                        JsonMapper.shared().readTree(view).at("/node/ingest").asString());
+            } catch (SuretyException e) {
+                failure = failure.code().retryable() ? e : failure;
+            }
+        }
+        if (addresses.isEmpty()) {
+            throw failure;
+        }
+        return addresses;
     }
 }

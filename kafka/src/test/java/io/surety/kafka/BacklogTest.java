@@ -16,12 +16,14 @@ import io.surety.server.text.TextReader;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -32,7 +34,10 @@ import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.data.Timestamp;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
+@Timeout(60)
 class BacklogTest {
     private static final StreamSchema SCHEMA = new StreamSchema(
             List.of(
@@ -50,14 +55,16 @@ class BacklogTest {
     private static final TopicPartition PARTITION = new TopicPartition("readings", 0);
     private static final String GOOD = "{\"ts\":1,\"home\":7,\"load\":2.5}";
 
-    private final List<ReadingBatch> batches = new ArrayList<>();
-    private final List<CompletableFuture<Verdicts>> sends = new ArrayList<>();
+    private final List<ReadingBatch> batches = new CopyOnWriteArrayList<>();
+    private final List<CompletableFuture<Verdicts>> sends = new CopyOnWriteArrayList<>();
     private final Map<Long, String> refused = new TreeMap<>();
     private final CompletableFuture<Void> deadLettersWritten = new CompletableFuture<>();
     /** How many of the next reports are done on return, as Connect's are if the producer turns them down. */
     private int dropped;
 
-    private Backlog backlog = new Backlog(new DeadLetters(this::report, true));
+    private int commitsRequested;
+
+    private Backlog backlog = new Backlog(new DeadLetters(this::report, true), () -> commitsRequested++);
     private long read;
 
     private Future<Void> report(SinkRecord record, Throwable reason) {
@@ -184,11 +191,97 @@ class BacklogTest {
 
     @Test
     void aRefusalThatIsOnlyLoggedIsDoneAtOnce() {
-        backlog = new Backlog(new DeadLetters(this::report, false));
+        backlog = new Backlog(new DeadLetters(this::report, false), () -> {});
         deadLettersWritten.complete(null);
         put("nonsense");
         sends.getLast().complete(Verdicts.allSaved(0));
         assertThat(committed()).isEqualTo(1);
+    }
+
+    @Test
+    void aRecordThatBreaksTheReaderCostsNoOther() {
+        put(
+                GOOD,
+                new AbstractList<String>() {
+                    @Override
+                    public String get(int index) {
+                        throw new IllegalStateException("a defect");
+                    }
+
+                    @Override
+                    public int size() {
+                        return 1;
+                    }
+                },
+                GOOD);
+        sends.getLast().complete(Verdicts.allSaved(2));
+        assertThat(committed()).isZero();
+        deadLettersWritten.complete(null);
+        assertThat(committed()).isEqualTo(3);
+        assertThat(refused).containsOnlyKeys(1L);
+        assertThat(refused.get(1L)).startsWith("invalid");
+    }
+
+    @Test
+    void recordsWaitInOrderForAManualClockToBeSet() throws InterruptedException {
+        put(GOOD);
+        sends.getLast().completeExceptionally(new SuretyException(ErrorCode.CONFLICT, "the clock has not started"));
+        assertThat(backlog.makeRoom(Duration.ZERO)).isFalse();
+        backlog.throwAnyFailure();
+        while (sends.size() < 2) {
+            Thread.sleep(10);
+        }
+        sends.getLast().complete(Verdicts.allSaved(1));
+        assertThat(backlog.makeRoom(Duration.ofMinutes(1))).isTrue();
+        assertThat(committed()).isEqualTo(1);
+        put(GOOD);
+        assertThat(backlog.makeRoom(Duration.ZERO)).isTrue();
+    }
+
+    private void refuseAsFuture(int readings) {
+        sends.getLast()
+                .complete(new Verdicts.Builder()
+                        .add(0, readings - 1, Verdict.FUTURE, "ahead")
+                        .build(readings));
+        assertThat(committed()).isZero();
+    }
+
+    @Test
+    void aFutureLetterShowsItsOwnTime() {
+        put(GOOD, GOOD.replace("\"ts\":1", "\"ts\":2"));
+        refuseAsFuture(2);
+        assertThat(refused.get(0L)).endsWith("1970-01-01T00:00:01Z");
+        assertThat(refused.get(1L)).endsWith("1970-01-01T00:00:02Z");
+    }
+
+    @Test
+    void aFutureLetterIsCommittedAtOnce() {
+        put(GOOD);
+        refuseAsFuture(1);
+        deadLettersWritten.complete(null);
+        assertThat(committed()).isEqualTo(1);
+        assertThat(commitsRequested).isEqualTo(1);
+    }
+
+    @Test
+    void aRecordThatAnotherTaskWillJudgeAgainIsNoFutureLetter() {
+        put(GOOD);
+        backlog.revoke(List.of(PARTITION));
+        refuseAsFuture(1);
+        assertThat(refused).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("a sink cannot write a dead letter and its offset in one step, nor read back its letters")
+    void aFutureLetterStaysTrueIfTheWorkerDiesBeforeItsCommit() {
+        put(GOOD);
+        refuseAsFuture(1);
+        backlog = new Backlog(new DeadLetters(this::report, true), () -> {});
+        read = 0;
+        put(GOOD);
+        assertThat(batches.getLast().size())
+                .as("readings that are judged again")
+                .isZero();
     }
 
     @Test

@@ -37,6 +37,9 @@ class MappedTopicsTest {
                   - {topic: named, when: "/sw:*/w", json: {home: "*", load: "/sw:*/w"}}
                   - {topic: "bare/{home}", csv: [load], time: arrival}
                   - {topic: "+/fields", csv: [home, _, ts, load]}
+                  - {topic: mixed, when: /v, json: {load: /v}}
+                  - {topic: mixed, when: /w, json: {load: /w}, time: arrival}
+                  - {topic: mixed, csv: [ts, home, load]}
                   - {topic: streams/readings/csv/old, csv: [ts, home, load]}
             """;
 
@@ -82,6 +85,9 @@ class MappedTopicsTest {
             pairs        | [[1, 3], [2, 4]]                                                   | 1/4=3000 2/4=4000
             named        | {"ts": 1, "sw:0": {"on": true}, "sw:1": {"w": 5}, "in:2": {"w": 6}} | 1/1=5000
             bare/8       | 41.5                                                               | 7/8=41500
+            flat         | {"ts": 1.0E1, "home": 2, "load": 1.5e1, "other": 1e999999999999}   | 10/2=15000
+            mixed        | [{"ts":1,"home":2,"v":1}, {"on":1}, {"home":3,"w":2}] {"ts":2,"home":2,"v":3} | 1/2=1000 2/2=3000 7/3=2000
+            mixed        | 1,2,3                                                              | 1/2=3000
             a/fields     | 2,x,1,3                                                            | 1/2=3000
             streams/readings/csv/old | 1,2,3                                                  | 1/2=3000
             """)
@@ -100,12 +106,23 @@ class MappedTopicsTest {
             nested/3    | {"ts": 1, "ENERGY": {"load": 1}}         | not_found: no stream takes
             list        | {"ts": 1}                                | invalid: row 1: column home: /plugs/*/id is missing
             named       | {"ts": 1, "sw:0": {"w": null}}           | not_found: no stream takes
+            named       | 1,2,3                                    | bad_request: the payload is not valid JSON
+            flat        | {"ts": 1, "home": 2, "load": 1e999999999999} | invalid: row 1: column load
             bare/8      | on                                       | invalid: row 1: column load: 'on'
             $SYS/fields | 2,x,1,3                                  | not_found: no stream takes
             """)
     void saysWhyItSavesNone(String topic, String payload, String reason) throws IOException {
         assertThat(publish(topic, payload)).startsWith(reason);
         assertThat(gateway.saved).isEmpty();
+    }
+
+    @Test
+    void rowsOfSeveralMappingsAreNumberedAsInThePayload() throws IOException {
+        assertThat(publish(
+                        "mixed",
+                        "{\"ts\":1,\"home\":2,\"v\":1} {\"home\":3,\"w\":\"x\"} {\"ts\":2,\"home\":2,\"v\":3}"))
+                .startsWith("invalid: row 2: column load")
+                .endsWith("(1 of 3 rows refused)");
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.surety.protocol.SuretyException;
 import io.surety.server.request.Failures;
 import io.surety.server.request.MemoryBudget;
 import io.surety.server.request.Merger;
+import io.surety.server.text.MessageRows;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -85,7 +86,7 @@ final class Delivery {
             throw new SuretyException(
                     ErrorCode.TOO_LARGE, "a message may have " + (Device.MAX_PACKET_BYTES >> 10) + " KiB at most");
         }
-        Topics.Rows rows;
+        MessageRows rows;
         try {
             rows = destination.read(message.payload(), MAX_ROWS + 1);
         } catch (IOException e) {
@@ -97,8 +98,8 @@ final class Delivery {
             throw new SuretyException(ErrorCode.TOO_LARGE, "a message may hold " + MAX_ROWS + " rows at most");
         }
         lease.take(Merger.bytesHeldBy(rows.chunk()));
-        Parcel parcel = new Parcel(publisher, destination.stream(), rows.chunk());
-        if (rows.needTime()) {
+        Parcel parcel = new Parcel(publisher, destination.stream(), rows);
+        if (parcel.stamped()) {
             parcel.stamp(arrivalMs(destination.stream().id(), view));
         }
         parcels.add(parcel);

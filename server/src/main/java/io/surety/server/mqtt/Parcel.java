@@ -10,7 +10,9 @@ import io.surety.server.request.Arrival;
 import io.surety.server.request.Failures;
 import io.surety.server.request.Merger;
 import io.surety.server.text.Chunk;
+import io.surety.server.text.MessageRows;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -34,17 +36,18 @@ final class Parcel {
     /** The readings that have no verdict yet, and the row of the message that each is. Null once there are none. */
     private @Nullable Chunk open;
 
+    private BitSet needTime = new BitSet(0);
     private int[] messageRows = new int[0];
     private int rowsInMessage;
-    private boolean stamped;
     private boolean streamIsGone;
     private @Nullable Refusal refusal;
 
-    Parcel(Publisher publisher, StreamsView.Stream stream, Chunk chunk) {
+    Parcel(Publisher publisher, StreamsView.Stream stream, MessageRows rows) {
         this.publisher = publisher;
         this.stream = stream;
-        open = chunk;
-        rowsInMessage = chunk.rows();
+        open = rows.chunk();
+        needTime = rows.needTime();
+        rowsInMessage = rows.chunk().rows();
         messageRows = IntStream.range(0, rowsInMessage).toArray();
     }
 
@@ -60,7 +63,7 @@ final class Parcel {
     }
 
     boolean stamped() {
-        return stamped;
+        return !needTime.isEmpty();
     }
 
     boolean streamIsGone() {
@@ -78,10 +81,14 @@ final class Parcel {
     }
 
     void stamp(long clockMs) {
-        ReadingBatch readings = Objects.requireNonNull(open).readings();
+        Chunk chunk = Objects.requireNonNull(open);
+        long[] timesMs = chunk.readings().longs(chunk.readings().schema().timeColumn());
         long timeMs = clockMs == StreamsView.UNKNOWN_CLOCK ? NO_TIME_MS : clockMs;
-        Arrays.fill(readings.longs(readings.schema().timeColumn()), 0, readings.size(), timeMs);
-        stamped = true;
+        for (int reading = 0; reading < chunk.readings().size(); reading++) {
+            if (needTime.get(messageRows[chunk.rowOfReading()[reading]])) {
+                timesMs[reading] = timeMs;
+            }
+        }
     }
 
     /** Completes on the visit's loop, and fails if the outcome is unknown. A later visit may then call it again. */
@@ -129,7 +136,9 @@ final class Parcel {
         /** No other node can have called a stamped row `future`, since it would have given it another time. */
         private void requireNoRowWasAhead(ReadingBatch readings) {
             Arrival arrival = visit.arrival();
-            if (!stamped && (attemptAtLarge || arrival.heldUp()) && arrival.anyRowWasAhead(stream.id(), readings)) {
+            if (needTime.cardinality() < rowsInMessage
+                    && (attemptAtLarge || arrival.heldUp())
+                    && arrival.anyRowWasAhead(stream.id(), readings)) {
                 mustBeSentAgain = true;
                 throw Arrival.sendAgain();
             }
@@ -138,7 +147,10 @@ final class Parcel {
         private void judged(Chunk chunk, Verdicts verdicts) {
             if (attemptAtLarge && verdicts.runs().stream().anyMatch(Verdicts.Run::doubtfulAfterResend)) {
                 giveUp(SuretyException.unavailable("an earlier attempt may count"));
-            } else if (!stamped && attemptAtLarge && verdicts.count(Verdict.DUPLICATE) > 0 && verdicts.refused() > 0) {
+            } else if (!stamped()
+                    && attemptAtLarge
+                    && verdicts.count(Verdict.DUPLICATE) > 0
+                    && verdicts.refused() > 0) {
                 // A refusal is reported with the counts, and only a device's own resend may find its rows duplicates.
                 giveUp(SuretyException.unavailable("an earlier attempt may have saved some rows"));
             } else {
@@ -147,17 +159,24 @@ final class Parcel {
         }
 
         private void settle(Chunk chunk, Verdicts verdicts) {
-            List<Verdicts.Run> lasting = verdicts.runs().stream()
-                    .filter(run -> !needsNewStamp(run.verdict()))
-                    .toList();
-            settled.scatter(new Verdicts(verdicts.rows(), lasting), messageRows);
-            if (lasting.size() == verdicts.runs().size()) {
+            BitSet missed = new BitSet(0);
+            for (Verdicts.Run run : verdicts.runs()) {
+                boolean ofTime = run.verdict() == Verdict.LATE || run.verdict() == Verdict.FUTURE;
+                for (int row = run.first(); row <= run.last(); row++) {
+                    if (ofTime && needTime.get(messageRows[row])) {
+                        missed.set(row);
+                    } else {
+                        settled.add(messageRows[row], run.verdict(), run.detail());
+                    }
+                }
+            }
+            if (missed.isEmpty()) {
                 Verdicts all = settled.build(rowsInMessage);
                 finish(all.refused() > 0 ? Refusal.of(stream.name(), all) : null);
                 return;
             }
             int[] again = IntStream.range(0, chunk.readings().size())
-                    .filter(reading -> needsNewStamp(verdicts.of(chunk.rowOfReading()[reading])))
+                    .filter(reading -> missed.get(chunk.rowOfReading()[reading]))
                     .toArray();
             messageRows = Arrays.stream(again)
                     .map(reading -> messageRows[chunk.rowOfReading()[reading]])
@@ -170,10 +189,6 @@ final class Parcel {
                     List.of());
             attemptAtLarge = false;
             retry(0, this::stampAgain, tooSlow());
-        }
-
-        private boolean needsNewStamp(Verdict verdict) {
-            return stamped && (verdict == Verdict.LATE || verdict == Verdict.FUTURE);
         }
 
         private void stampAgain() {

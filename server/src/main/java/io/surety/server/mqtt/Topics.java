@@ -5,8 +5,9 @@ import io.surety.cluster.api.StreamsView;
 import io.surety.protocol.SuretyException;
 import io.surety.server.request.Failures;
 import io.surety.server.request.Merger;
-import io.surety.server.text.Chunk;
 import io.surety.server.text.MappedMessages;
+import io.surety.server.text.MessageReader;
+import io.surety.server.text.MessageRows;
 import io.surety.server.text.TextReader;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -25,29 +26,12 @@ final class Topics {
             String[] levels,
             List<MappedMessages> mappings,
             TextReader.@Nullable Format ownFormat) {
-        /** Up to so many rows, by the first mapping that fits; null if none does. */
+        /** Up to so many rows; null if the message holds nothing for this stream. */
         @Nullable
-        Rows read(byte[] payload, int maxRows) throws IOException {
-            for (MappedMessages mapping : mappings) {
-                Chunk chunk = mapping.read(levels, payload, maxRows);
-                if (chunk != null) {
-                    return new Rows(chunk, mapping.arrivalTime());
-                }
-            }
-            return ownFormat == null
-                    ? null
-                    : new Rows(
-                            TextReader.ofMessage(
-                                            ownFormat,
-                                            payload,
-                                            stream.definition().schema())
-                                    .read(maxRows),
-                            false);
+        MessageRows read(byte[] payload, int maxRows) throws IOException {
+            return new MessageReader(stream.definition().schema(), mappings, ownFormat, levels).read(payload, maxRows);
         }
     }
-
-    /** @param needTime whether their time is still to be set */
-    record Rows(Chunk chunk, boolean needTime) {}
 
     private record Mapped(StreamsView.Stream stream, List<MappedMessages> mappings) {
         Mapped(StreamsView.Stream stream) {

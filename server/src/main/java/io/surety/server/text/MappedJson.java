@@ -12,18 +12,18 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonPointer;
+import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonReadFeature;
-import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Finds rows in a short JSON text by the pointers of a mapping. Thread-safe. */
 final class MappedJson {
     private static final Pattern INDEX_FIRST = Pattern.compile("/([0-9]+|\\*)(/.*)?", Pattern.DOTALL);
     private static final JsonMapper JSON = JsonMapper.builder()
-            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-            .disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .build();
@@ -80,8 +80,6 @@ final class MappedJson {
     private final List<Field> fields = new ArrayList<>();
     private final List<Path> conditions;
     private final @Nullable Path starred;
-
-    /** Otherwise each item of an array at the top is read as a message of its own. */
     private final boolean indexesTop;
 
     /** @param columns the stream's, with null for those that the payload does not fill */
@@ -109,7 +107,7 @@ final class MappedJson {
         List<JsonNode> documents = new ArrayList<>(1);
         try (JsonParser parser = JSON.createParser(text)) {
             while (parser.nextToken() != null) {
-                documents.add(JSON.readTree(parser));
+                documents.add(tree(parser));
             }
         } catch (JacksonException e) {
             throw new SuretyException(
@@ -118,34 +116,65 @@ final class MappedJson {
         return documents;
     }
 
-    /** Adds up to so many rows. Returns false if the mapping has conditions, and nothing meets them. */
-    boolean read(List<JsonNode> documents, RowBuilder rows, int maxRows) {
-        for (JsonNode document : documents) {
-            for (JsonNode item : document.isArray() && !indexesTop ? document : List.of(document)) {
-                readDocument(item, rows, maxRows);
+    /** Numbers stay as they were written, for the same rules as in any other text. The parser limits the depth. */
+    private static JsonNode tree(JsonParser parser) {
+        return switch (parser.currentToken()) {
+            case START_OBJECT -> {
+                ObjectNode members = JSON.createObjectNode();
+                for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+                    parser.nextToken();
+                    members.set(name, tree(parser));
+                }
+                yield members;
             }
-        }
-        return conditions.isEmpty() || rows.rows() > 0;
+            case START_ARRAY -> {
+                ArrayNode items = JSON.createArrayNode();
+                while (parser.nextToken() != JsonToken.END_ARRAY) {
+                    items.add(tree(parser));
+                }
+                yield items;
+            }
+            case VALUE_NULL -> JSON.nullNode();
+            case VALUE_TRUE, VALUE_FALSE -> JSON.booleanNode(parser.getBooleanValue());
+            default -> JSON.stringNode(parser.getString());
+        };
     }
 
-    private void readDocument(JsonNode document, RowBuilder rows, int maxRows) {
+    /** Otherwise each item of an array at the top is read as a message of its own. */
+    boolean readsWholeArrays() {
+        return indexesTop;
+    }
+
+    boolean hasConditions() {
+        return !conditions.isEmpty();
+    }
+
+    boolean fits(JsonNode document) {
+        return conditions.isEmpty() || rowsOf(document).findAny().isPresent();
+    }
+
+    /** Adds up to so many rows. */
+    void read(JsonNode document, RowBuilder rows, int maxRows) {
+        rowsOf(document).limit(maxRows).forEach(each -> {
+            rows.begin(rows.rows() + 1L);
+            fields.forEach(field -> fill(rows, field, document, each));
+            rows.end();
+        });
+    }
+
+    /** What the star stands for in each row. */
+    private Stream<String> rowsOf(JsonNode document) {
         List<String> each = starred == null ? List.of("") : starred.each(document);
         if (each == null) {
             // The row is read all the same, to be refused for what it lacks.
             each = conditions.contains(starred) ? List.of() : List.of("0");
         }
-        for (String one : each) {
-            if (rows.rows() < maxRows && conditions.stream().noneMatch(path -> isAbsent(path.find(document, one)))) {
-                rows.begin(rows.rows() + 1L);
-                fields.forEach(field -> fill(rows, field, document, one));
-                rows.end();
-            }
-        }
+        return each.stream().filter(one -> conditions.stream().noneMatch(path -> isAbsent(path.find(document, one))));
     }
 
     private static void fill(RowBuilder rows, Field field, JsonNode document, String each) {
         JsonNode value = field.path == null ? JSON.stringNode(each) : field.path.find(document, each);
-        if (value.isNumber() || value.isString()) {
+        if (value.isString()) {
             char[] text = value.asString().toCharArray();
             int from = RowBuilder.skipSpaces(text, 0, text.length);
             rows.set(field.column, text, from, RowBuilder.trimSpaces(text, from, text.length));

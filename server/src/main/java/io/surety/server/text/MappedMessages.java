@@ -58,18 +58,34 @@ public final class MappedMessages {
     }
 
     /** Whether the caller must set the time of the rows that are read. */
-    public boolean arrivalTime() {
+    boolean arrivalTime() {
         return mapping.arrivalTime();
     }
 
-    /** Up to so many rows of a message whose topic matches, or null if it does not meet the mapping's conditions. */
-    public @Nullable Chunk read(String[] topic, byte[] payload, int maxRows) throws IOException {
+    boolean readsCsv() {
+        return !mapping.csv().isEmpty();
+    }
+
+    MappedJson json() {
+        return json;
+    }
+
+    Chunk readCsv(String[] topic, byte[] payload, int maxRows) throws IOException {
+        return TextReader.ofMessage(TextReader.Format.CSV, payload, schema, options(topic))
+                .read(maxRows);
+    }
+
+    RowBuilder newRows(String[] topic) {
+        return new RowBuilder(schema, options(topic), 0);
+    }
+
+    private TextOptions options(String[] topic) {
         Map<String, String> constants = new HashMap<>(mapping.set());
         levelOfColumn.forEach((column, level) -> constants.put(column, topic[level]));
         if (mapping.arrivalTime()) {
             constants.put(schema.columns().get(schema.timeColumn()).name(), Instant.EPOCH.toString());
         }
-        TextOptions options = new TextOptions(
+        return new TextOptions(
                 StandardCharsets.UTF_8,
                 mapping.csv(),
                 null,
@@ -81,11 +97,5 @@ public final class MappedMessages {
                 constants,
                 false,
                 false);
-        if (!mapping.csv().isEmpty()) {
-            return TextReader.ofMessage(TextReader.Format.CSV, payload, schema, options)
-                    .read(maxRows);
-        }
-        RowBuilder rows = new RowBuilder(schema, options, 0);
-        return json.read(MappedJson.parse(payload), rows, maxRows) ? rows.takeChunk() : null;
     }
 }

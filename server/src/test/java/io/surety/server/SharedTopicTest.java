@@ -1,0 +1,108 @@
+package io.surety.server;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.handler.codec.mqtt.MqttVersion;
+import io.surety.cluster.api.Gateway;
+import io.surety.cluster.api.StreamsView;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamRoute;
+import io.surety.protocol.Verdicts;
+import io.surety.query.manifest.Manifest;
+import io.surety.server.access.Access;
+import io.surety.sql.ManifestCompiler;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Streams that map one topic. Stream N takes the member N, and its clock shows N seconds. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SharedTopicTest {
+    private record View(long version, List<Stream> streams) implements StreamsView {
+        @Override
+        public long clockMs(long streamId) {
+            return 1000 * streamId;
+        }
+
+        @Override
+        public long clockBeforePauseMs(long streamId) {
+            return clockMs(streamId);
+        }
+    }
+
+    private final Map<Long, Long> timeSavedByStream = new ConcurrentHashMap<>();
+    private volatile View view = viewOf(1, 1, 2, 3, 4);
+    private volatile Runnable onSave = () -> {};
+
+    private static View viewOf(long version, long... ids) {
+        return new View(
+                version, LongStream.of(ids).mapToObj(SharedTopicTest::stream).toList());
+    }
+
+    private static StreamsView.Stream stream(long id) {
+        String manifest = """
+                streams:
+                  s%d:
+                    columns: {ts: TIMESTAMP, home: BIGINT, load: "DECIMAL(9,3)"}
+                    time: ts
+                    key: [home]
+                    lateness: 5s
+                    mqtt: [{topic: "tele/{home}", when: /m%<d, json: {load: /m%<d}, time: arrival}]
+                """.formatted(id);
+        return new StreamsView.Stream(
+                id,
+                ManifestCompiler.compile(manifest, new Manifest(List.of(), List.of()))
+                        .streams()
+                        .getFirst());
+    }
+
+    private Verdicts save(long streamId, byte[] batch) {
+        timeSavedByStream.put(
+                streamId, ReadingBatch.decode(FakeGateway.SCHEMA, batch).longs(0)[0]);
+        onSave.run();
+        return Verdicts.allSaved(1);
+    }
+
+    private void publish(String payload) throws IOException {
+        FakeGateway rest = new FakeGateway();
+        Gateway gateway = (Gateway) Proxy.newProxyInstance(
+                Gateway.class.getClassLoader(),
+                new Class<?>[] {Gateway.class},
+                (_, method, arguments) -> switch (method.getName()) {
+                    case "streams" -> view;
+                    case "route" ->
+                        completedFuture(StreamRoute.even(
+                                Long.parseLong(((String) arguments[0]).substring(1)),
+                                FakeGateway.SCHEMA,
+                                rest.nodes,
+                                rest.nodes));
+                    case "ingest" -> completedFuture(save((Long) arguments[0], (byte[]) arguments[2]));
+                    default -> method.invoke(rest, arguments);
+                });
+        try (Server server = Server.start(gateway, Access.OPEN, "127.0.0.1", 0, 0, 0);
+                MqttClient client = new MqttClient(server.mqttPort(), MqttVersion.MQTT_5, "a")) {
+            client.publish(1, "tele/17", payload);
+            assertThat(client.readAck().reasonCode()).isZero();
+        }
+    }
+
+    @Test
+    void deletingOneStreamCostsNoOtherItsReading() throws IOException {
+        View withoutFirst = viewOf(2, 2, 3, 4);
+        onSave = () -> view = withoutFirst;
+        publish("{\"m1\": 1, \"m2\": 1, \"m3\": 1, \"m4\": 1}");
+        assertThat(timeSavedByStream).containsKeys(2L, 3L, 4L);
+    }
+
+    @Test
+    void eachStreamStampsByItsOwnClock() throws IOException {
+        publish("{\"m2\": 1, \"m4\": 1}");
+        assertThat(timeSavedByStream).isEqualTo(Map.of(2L, 2000L, 4L, 4000L));
+    }
+}
