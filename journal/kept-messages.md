@@ -66,3 +66,4 @@ all groups share one write-ahead log. A message took 72 bytes, so the first spac
 The first simulation test read everything back after power cuts, emptied disks and old disks, and passed 150 seeds. It also passed with the copying of pages taken out,
 since a reader fetches a missing page from a peer. It now counts each page's copies after every fault, and fails 5 of 6 seeds without the copying.
 It still passes 100 seeds if a snapshot does not wait for its pages to be forced: that needs a power cut between two writes that end in the wrong order.
+So `KeptMachineTest` takes one replica alone, with a slow disk and no peer to ask, and cuts its power the moment that a snapshot is ready. It fails without the wait.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodes;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.surety.client.ClientOptions;
@@ -140,6 +141,22 @@ class AccessTest {
             assertThat(sender.readAck().reasonCode()).isZero();
             mqtt(Role.INGEST).close();
             assertThat(sender.readDisconnect()).isEqualTo(MqttReasonCodes.Disconnect.SESSION_TAKEN_OVER);
+        }
+    }
+
+    @Test
+    void onlyAnAdministratorSeesThePayloadsOfForeignTopics() throws Exception {
+        try (MqttClient sender = mqtt(Role.INGEST)) {
+            sender.publish(0, MqttQoS.AT_MOST_ONCE, "bridge/info", "network key".getBytes(UTF_8));
+            sender.publish(0, MqttQoS.AT_MOST_ONCE, "streams/readings/csv", "a bad reading".getBytes(UTF_8));
+            ClusterApi admin = new ClusterApi(urls, as(Role.ADMIN));
+            while (admin.get("/v1/refused").lines().count() < 2) {
+                Thread.sleep(10);
+            }
+            assertThat(admin.get("/v1/refused")).contains("network key", "\"payload\":\"a bad reading");
+            assertThat(new ClusterApi(urls, as(Role.READ)).get("/v1/refused"))
+                    .contains("bridge/info", "\"payload_bytes\":11", "\"payload\":\"a bad reading")
+                    .doesNotContain("network key");
         }
     }
 

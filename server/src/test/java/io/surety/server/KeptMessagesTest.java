@@ -11,7 +11,9 @@ import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.surety.query.Json;
+import io.surety.query.manifest.Manifest;
 import io.surety.server.access.Access;
+import io.surety.sql.ManifestCompiler;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -19,12 +21,14 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What becomes of an MQTT 3.1.1 message that is not saved. */
@@ -159,6 +163,68 @@ class KeptMessagesTest {
         client.publish(3, CSV, GOOD);
         assertThat(List.of(nextAnswer(), nextAnswer())).containsExactly("PUBACK 2", "PUBACK 3");
         assertThat(counted()).contains("overloaded 1");
+    }
+
+    /** Publishes to a topic that no stream takes, and says whether the message can be pushed out. */
+    private boolean givesWay(String payload, long strictBytesHeld) throws IOException {
+        gateway.mappings = ManifestCompiler.compile("""
+                        streams:
+                          readings:
+                            columns: {ts: TIMESTAMP, home: BIGINT, load: "DECIMAL(9,3)"}
+                            time: ts
+                            key: [home]
+                            lateness: 5s
+                            mqtt: [{topic: "tele/{home}/SENSOR", when: /Power, json: {ts: /Time, load: /Power}}]
+                        """, new Manifest(List.of(), List.of()))
+                .streams()
+                .getFirst()
+                .mqtt();
+        gateway.streamsVersion.incrementAndGet();
+        AtomicBoolean displacing = new AtomicBoolean();
+        gateway.kept.hasRoom = space -> {
+            displacing.set(space.displacing());
+            return completedFuture(space.displacing() || strictBytesHeld < space.maxBytes());
+        };
+        client.publish(1, "mistyped", payload);
+        assertThat(nextAnswer()).isEqualTo("PUBACK 1");
+        return displacing.get();
+    }
+
+    @Test
+    void aReadingOnAMistypedTopicDoesNotGiveWayToStatuses() throws IOException {
+        assertThat(givesWay(GOOD, 200 << 20)).isFalse();
+        assertThat(givesWay("{\"ts\": 1, \"home\": 17, \"load\": 2}", 200 << 20))
+                .isFalse();
+        assertThat(givesWay("{\"Time\": 1, \"Power\": 2}", 0)).isFalse();
+        assertThat(givesWay("{\"Time\": 1, \"Uptime\": 2}", 0)).isTrue();
+        assertThat(givesWay("online", 0)).isTrue();
+    }
+
+    @Test
+    void whatOnlyLooksLikeAMappedReadingBlocksNoDevice() throws IOException {
+        assertThat(givesWay("{\"Time\": 1, \"Power\": 2}", Long.MAX_VALUE)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("a reading that no stream could read cannot be told from a status")
+    void aReadingForAStreamThatIsNotYetDeclaredDoesNotGiveWay() throws IOException {
+        assertThat(givesWay("{\"at\": 1, \"litres\": 2}", 0)).isFalse();
+    }
+
+    @Test
+    void aClientThatHasFilledTheSpaceBlocksNoOther() throws Exception {
+        gateway.kept.hasRoom = space -> completedFuture(space.displacing() || space.maxBytes() > 256 << 20);
+        String large = "x".repeat(40_000);
+        client.publish(1, CSV, large);
+        assertThat(nextAnswer()).isEqualTo("PUBACK 1");
+        client.publish(2, CSV, large);
+        client.publish(3, CSV, GOOD);
+        assertThat(nextAnswer()).isEqualTo("PUBACK 3");
+        client.close();
+        client = new MqttClient(server.mqttPort(), MqttVersion.MQTT_3_1_1, "another");
+        client.publish(1, CSV, large);
+        assertThat(nextAnswer()).isEqualTo("PUBACK 1");
+        assertThat(kept()).map(line -> line.get("client_id").asString()).containsExactly("plug", "another");
     }
 
     @Test

@@ -22,7 +22,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.eclipse.paho.client.mqttv3.MqttClient;
+import org.eclipse.paho.client.mqttv3.MqttConnectOptions;
 import org.eclipse.paho.client.mqttv3.MqttException;
+import org.eclipse.paho.client.mqttv3.MqttTopic;
 import org.eclipse.paho.client.mqttv3.persist.MemoryPersistence;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -65,7 +67,9 @@ class DevicesTest {
 
     private static MqttClient connect(int port, String id) throws MqttException {
         MqttClient client = new MqttClient("tcp://127.0.0.1:" + port, id, new MemoryPersistence());
-        client.connect();
+        MqttConnectOptions options = new MqttConnectOptions();
+        options.setMaxInflight(10_000);
+        client.connect(options);
         return client;
     }
 
@@ -195,8 +199,25 @@ class DevicesTest {
             assertThat(keptFrom("bridge", 0))
                     .filteredOn(kept -> kept.get("topic").asString().startsWith("$SYS"))
                     .hasSize(1);
+            requireABurstToCrossTheBridge(port);
         } finally {
             broker.destroyForcibly();
+        }
+    }
+
+    /** By default, Mosquitto drops what it has acknowledged once 1,000 messages wait for the bridge. */
+    private static void requireABurstToCrossTheBridge(int port) throws Exception {
+        int before = keptFrom("bridge", 0).size();
+        try (MqttClient client = connect(port, "local")) {
+            MqttTopic lamp = client.getTopic("zigbee2mqtt/lamp");
+            for (int message = 1; message < 3_000; message++) {
+                lamp.publish("{}".getBytes(UTF_8), 1, false);
+            }
+            publish(client, 1, lamp.getName(), "{}");
+            client.disconnect();
+        }
+        while (keptFrom("bridge", 0).size() < before + 3_000) {
+            Thread.sleep(100);
         }
     }
 

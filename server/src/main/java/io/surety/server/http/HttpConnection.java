@@ -115,8 +115,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 .filter(each -> each.methods().contains(head.method()))
                 .findFirst()
                 .orElse(null);
+        Role role = null;
         if (endpoint == null || !endpoint.roles().isEmpty()) {
-            Role role = port.access.roleOf(Authorization.token(head.headers()));
+            role = port.access.roleOf(Authorization.token(head.headers()));
             if (endpoint != null) {
                 role.require(endpoint.roles());
             }
@@ -141,7 +142,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 : "";
         Parameters parameters = new Parameters(uri.rawQuery(), endpoint.parameters());
         arriving = new Arriving(
-                endpoint, new Request(head, name, parameters, new Body(head, endpoint.maxBodyBytes(), port.budget)));
+                endpoint,
+                new Request(head, name, parameters, new Body(head, endpoint.maxBodyBytes(), port.budget), role));
         if (HttpUtil.is100ContinueExpected(head)) {
             var _ = channel.writeAndFlush(
                     new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));

@@ -1,6 +1,7 @@
 package io.surety.server.http;
 
 import io.surety.cluster.api.Gateway;
+import io.surety.server.access.Role;
 import io.surety.server.kept.KeptLines;
 import io.surety.server.request.MemoryBudget;
 import java.math.BigDecimal;
@@ -28,8 +29,8 @@ final class RefusedCalls {
         long afterMs = request.parameters().text("after") == null ? 0 : timeMs(request, "after");
         return gateway.kept()
                 .newestMs()
-                .thenApply(newestMs ->
-                        new Reply.Lines(new KeptLines(gateway.kept(), worker, budget.lease(), afterMs, newestMs)));
+                .thenApply(newestMs -> new Reply.Lines(new KeptLines(
+                        gateway.kept(), worker, budget.lease(), afterMs, newestMs, request.role() == Role.ADMIN)));
     }
 
     /** The time is required, or messages that came after the caller's last look would go unseen. */

@@ -13,16 +13,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /** Gathers one space's refused messages from all connections, and has the cluster keep one batch at a time. Thread-safe. */
-public final class Keeper {
-    /** For messages that their senders let go of because they are kept. */
-    public static final KeptBatches.Space ACKNOWLEDGED = new KeptBatches.Space(false, 256 << 20);
-
-    /** For messages that are not readings, or were sent with no acknowledgement wanted. They can block no device. */
-    public static final KeptBatches.Space OTHERS = new KeptBatches.Space(true, 64 << 20);
-
+final class Keeper {
     private static final int MAX_WAITING_BYTES = 8 << 20;
     private static final int MESSAGE_OVERHEAD_BYTES = 256;
     private static final int BATCH_BYTES = 512 << 10;
@@ -33,7 +27,7 @@ public final class Keeper {
     private static final long PATIENCE_NS = Duration.ofSeconds(3).toNanos();
 
     private record Waiting(
-            KeptMessage message, MemoryBudget.Lease lease, long deadlineNs, CompletableFuture<Void> kept) {}
+            KeptMessage message, MemoryBudget.Lease lease, long deadlineNs, CompletableFuture<Boolean> kept) {}
 
     private final KeptBatches cluster;
     private final KeptBatches.Space space;
@@ -42,15 +36,15 @@ public final class Keeper {
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
     private boolean sending;
 
-    public Keeper(Gateway gateway, KeptBatches.Space space, ScheduledExecutorService loop) {
+    Keeper(Gateway gateway, KeptBatches.Space space, ScheduledExecutorService loop) {
         this.cluster = gateway.kept();
         this.space = space;
         this.loop = loop;
         this.budget = new MemoryBudget(gateway.heap(), MAX_WAITING_BYTES);
     }
 
-    /** Completes once the message is on two machines. After a failure it may be kept or not. */
-    public synchronized CompletableFuture<Void> keep(KeptMessage message) {
+    /** True once the message is on two machines, and false if there is no room. After a failure it may be kept or not. */
+    synchronized CompletableFuture<Boolean> keep(KeptMessage message) {
         MemoryBudget.Lease lease = budget.lease();
         if (!lease.tryTake((long) MESSAGE_OVERHEAD_BYTES + message.bytes())) {
             return CompletableFuture.failedFuture(
@@ -91,27 +85,22 @@ public final class Keeper {
                                 var _ = loop.schedule(() -> send(batch, packed), RETRY_MS, TimeUnit.MILLISECONDS);
                                 return;
                             }
-                            finish(batch, thrown != null ? Failures.explain(thrown) : kept ? null : full());
+                            if (thrown == null) {
+                                finish(batch, each -> each.complete(kept));
+                            } else {
+                                SuretyException failure = Failures.explain(thrown);
+                                finish(batch, each -> each.completeExceptionally(failure));
+                            }
                             long tookMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
                             var _ = loop.schedule(this::sendNext, INTERVAL_MS - tookMs, TimeUnit.MILLISECONDS);
                         },
                         loop);
     }
 
-    private static void finish(List<Waiting> batch, @Nullable SuretyException failure) {
+    private static void finish(List<Waiting> batch, Consumer<CompletableFuture<Boolean>> outcome) {
         for (Waiting message : batch) {
             message.lease.release();
-            if (failure == null) {
-                message.kept.complete(null);
-            } else {
-                message.kept.completeExceptionally(failure);
-            }
+            outcome.accept(message.kept);
         }
-    }
-
-    private static SuretyException full() {
-        return new SuretyException(
-                ErrorCode.OVERLOADED,
-                "there is no room to keep a refused message; read GET /v1/refused, then make room with DELETE /v1/refused");
     }
 }

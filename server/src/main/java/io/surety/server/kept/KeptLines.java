@@ -17,17 +17,25 @@ public final class KeptLines implements Subscription {
     private final Executor worker;
     private final MemoryBudget.Lease lease;
     private final long throughMs;
+    private final boolean showForeign;
     private final ArrayDeque<KeptBatches.Batch> fetched = new ArrayDeque<>();
     private long afterMs;
     private boolean closed;
 
     /** @param throughMs from {@link KeptBatches#newestMs} */
-    public KeptLines(KeptBatches cluster, Executor worker, MemoryBudget.Lease lease, long afterMs, long throughMs) {
+    public KeptLines(
+            KeptBatches cluster,
+            Executor worker,
+            MemoryBudget.Lease lease,
+            long afterMs,
+            long throughMs,
+            boolean showForeign) {
         this.cluster = cluster;
         this.worker = worker;
         this.lease = lease;
         this.afterMs = afterMs;
         this.throughMs = throughMs;
+        this.showForeign = showForeign;
     }
 
     @Override
@@ -50,7 +58,7 @@ public final class KeptLines implements Subscription {
             KeptBatches.Batch batch = fetched.remove();
             afterMs = batch.keptAtMs();
             for (KeptMessage message : KeptMessage.unpack(batch.content())) {
-                lines.writeBytes(Json.MAPPER.writeValueAsBytes(message.document(batch.keptAtMs())));
+                lines.writeBytes(Json.MAPPER.writeValueAsBytes(message.document(batch.keptAtMs(), showForeign)));
                 lines.write('\n');
             }
         }

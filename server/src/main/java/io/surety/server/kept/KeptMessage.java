@@ -27,6 +27,9 @@ import tools.jackson.databind.node.ObjectNode;
  * @param rejection a JSON object
  */
 public record KeptMessage(String topic, String clientId, byte[] payload, int payloadBytes, byte[] rejection) {
+    /** How the detail starts if no stream wants a message. Stored messages have it. */
+    public static final String NO_STREAM_TAKES_IT = "no stream takes this message";
+
     private static final int FORMAT_VERSION = 1;
 
     int bytes() {
@@ -72,20 +75,25 @@ public record KeptMessage(String topic, String clientId, byte[] payload, int pay
         return messages;
     }
 
-    ObjectNode document(long keptAtMs) {
-        String text = new String(payload, UTF_8);
+    /** @param showForeign whether to show a payload that no stream wants, which may hold a device's settings and keys */
+    ObjectNode document(long keptAtMs, boolean showForeign) {
+        ObjectNode reason = (ObjectNode) Json.MAPPER.readTree(rejection);
+        byte[] shown = showForeign || !reason.path("detail").asString("").startsWith(NO_STREAM_TAKES_IT)
+                ? payload
+                : new byte[0];
+        String text = new String(shown, UTF_8);
         ObjectNode document = Json.MAPPER
                 .createObjectNode()
                 .put("received_at", BigDecimal.valueOf(keptAtMs, 3))
                 .put("topic", topic)
                 .put("client_id", clientId)
                 .put("payload", text);
-        if (!Arrays.equals(text.getBytes(UTF_8), payload)) {
-            document.put("payload_base64", payload);
+        if (!Arrays.equals(text.getBytes(UTF_8), shown)) {
+            document.put("payload_base64", shown);
         }
-        if (payloadBytes > payload.length) {
+        if (payloadBytes > shown.length) {
             document.put("payload_bytes", payloadBytes);
         }
-        return document.setAll((ObjectNode) Json.MAPPER.readTree(rejection));
+        return document.setAll(reason);
     }
 }

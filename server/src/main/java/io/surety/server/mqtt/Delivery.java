@@ -3,6 +3,7 @@ package io.surety.server.mqtt;
 import io.surety.cluster.api.StreamsView;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
+import io.surety.server.kept.KeptMessage;
 import io.surety.server.request.Failures;
 import io.surety.server.request.MemoryBudget;
 import io.surety.server.request.Merger;
@@ -136,7 +137,7 @@ final class Delivery {
                 new SuretyException(
                         ErrorCode.NOT_FOUND,
                         stream.isEmpty()
-                                ? "no stream takes this message: its topic is not streams/NAME/csv or"
+                                ? KeptMessage.NO_STREAM_TAKES_IT + ": its topic is not streams/NAME/csv or"
                                         + " streams/NAME/ndjson, and no stream's mqtt mapping fits it"
                                 : "there is no stream " + stream));
     }

@@ -9,7 +9,7 @@ import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
 import io.surety.server.access.Role;
-import io.surety.server.kept.Keeper;
+import io.surety.server.kept.Keeping;
 import io.surety.server.kept.KeptMessage;
 import io.surety.server.request.Arrival;
 import io.surety.server.request.Failures;
@@ -104,8 +104,7 @@ final class Inbox {
             return CompletableFuture.completedFuture(new Outcome(refusals, false));
         }
         CompletableFuture<Void> kept = CompletableFuture.allOf(refusals.stream()
-                .map(refusal ->
-                        keep(acknowledged && !refusal.stray() ? port.acknowledged : port.others, message, refusal))
+                .map(refusal -> keep(message, refusal, acknowledged ? worthOf(message, refusal) : Keeping.Worth.LITTLE))
                 .toArray(CompletableFuture<?>[]::new));
         if (!acknowledged) {
             return CompletableFuture.completedFuture(new Outcome(refusals, false));
@@ -122,10 +121,19 @@ final class Inbox {
         });
     }
 
-    private CompletableFuture<Void> keep(Keeper keeper, Message message, Refusal refusal) {
+    private Keeping.Worth worthOf(Message message, Refusal refusal) {
+        return refusal.stray()
+                ? port.publisher.topicsOf(port.publisher.gateway.streams()).worthOfStray(message.payload())
+                : Keeping.Worth.READING;
+    }
+
+    private CompletableFuture<Void> keep(Message message, Refusal refusal, Keeping.Worth worth) {
         byte[] rejection = Json.MAPPER.writeValueAsBytes(refusal.document());
-        return keeper.keep(new KeptMessage(
-                        message.topic(), client.id, message.payload(), message.payloadBytes(), rejection))
+        return port.keeping
+                .keep(
+                        new KeptMessage(
+                                message.topic(), client.id, message.payload(), message.payloadBytes(), rejection),
+                        worth)
                 .whenComplete((_, thrown) -> {
                     if (thrown != null) {
                         port.refusals.countRequest(refusal.stream(), Failures.explain(thrown));

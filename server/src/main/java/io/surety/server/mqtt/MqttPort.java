@@ -11,7 +11,7 @@ import io.netty.handler.flush.FlushConsolidationHandler;
 import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.Refusals;
 import io.surety.server.access.Access;
-import io.surety.server.kept.Keeper;
+import io.surety.server.kept.Keeping;
 import io.surety.server.request.MemoryBudget;
 import io.surety.server.request.Merger;
 import java.util.concurrent.ScheduledExecutorService;
@@ -27,8 +27,7 @@ public final class MqttPort {
     final MemoryBudget budget;
     final Publisher publisher;
     final Refusals refusals;
-    final Keeper acknowledged;
-    final Keeper others;
+    final Keeping keeping;
     final Devices devices = new Devices();
     final Resends resends = new Resends(Runtime.getRuntime().maxMemory() / 64);
 
@@ -39,8 +38,7 @@ public final class MqttPort {
         this.budget = budget;
         this.publisher = new Publisher(gateway, merger);
         this.refusals = gateway.refusals();
-        this.acknowledged = new Keeper(gateway, Keeper.ACKNOWLEDGED, keeping);
-        this.others = new Keeper(gateway, Keeper.OTHERS, keeping);
+        this.keeping = new Keeping(gateway, keeping);
     }
 
     public void serve(ChannelPipeline pipeline) {

@@ -3,6 +3,7 @@ package io.surety.server.mqtt;
 import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.StreamsView;
 import io.surety.protocol.SuretyException;
+import io.surety.server.kept.Keeping;
 import io.surety.server.request.Failures;
 import io.surety.server.request.Merger;
 import io.surety.server.text.MappedMessages;
@@ -10,6 +11,7 @@ import io.surety.server.text.MessageReader;
 import io.surety.server.text.MessageRows;
 import io.surety.server.text.TextReader;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Which streams each topic leads to, for one version of the catalog. Thread-safe. */
 final class Topics {
+    private static final int SAMPLE_ROWS = 10;
 
     /** A stream that a message's topic leads to. */
     record Destination(
@@ -31,6 +34,15 @@ final class Topics {
         MessageRows read(byte[] payload, int maxRows) throws IOException {
             return new MessageReader(stream.definition().schema(), mappings, ownFormat, levels).read(payload, maxRows);
         }
+
+        private boolean findsAReading(byte[] payload) {
+            try {
+                MessageRows rows = read(payload, SAMPLE_ROWS);
+                return rows != null && rows.chunk().readings().size() > 0;
+            } catch (IOException | RuntimeException _) {
+                return false;
+            }
+        }
     }
 
     private record Mapped(StreamsView.Stream stream, List<MappedMessages> mappings) {
@@ -41,6 +53,18 @@ final class Topics {
                             .map(mapping -> new MappedMessages(
                                     mapping, stream.definition().schema()))
                             .toList());
+        }
+
+        boolean readsAsItsOwn(byte[] payload) {
+            return Arrays.stream(TextReader.Format.values())
+                    .anyMatch(
+                            format -> new Destination(stream, new String[0], List.of(), format).findsAReading(payload));
+        }
+
+        boolean readsByAMapping(byte[] payload) {
+            return mappings.stream()
+                    .anyMatch(mapping -> new Destination(stream, mapping.someTopic(), List.of(mapping), null)
+                            .findsAReading(payload));
         }
 
         Destination destination(String[] levels, TextReader.@Nullable Format ownFormat) {
@@ -91,6 +115,16 @@ final class Topics {
                 .map(stream -> stream.destination(levels, null))
                 .filter(destination -> !destination.mappings.isEmpty())
                 .toList();
+    }
+
+    /** Judges a message that no stream takes by whether one would have, had its topic been spelt otherwise. */
+    Keeping.Worth worthOfStray(byte[] payload) {
+        if (streams.values().stream().anyMatch(stream -> stream.readsAsItsOwn(payload))) {
+            return Keeping.Worth.READING;
+        }
+        return streams.values().stream().anyMatch(stream -> stream.readsByAMapping(payload))
+                ? Keeping.Worth.MAYBE_A_READING
+                : Keeping.Worth.LITTLE;
     }
 
     private static TextReader.@Nullable Format ownFormat(String[] levels) {

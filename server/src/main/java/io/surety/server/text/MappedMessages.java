@@ -57,6 +57,11 @@ public final class MappedMessages {
         return topic.length == filter.size();
     }
 
+    /** The levels of a topic that gives a valid value to each column that the topic fills. */
+    public String[] someTopic() {
+        return filter.stream().map(_ -> "0").toArray(String[]::new);
+    }
+
     /** Whether the caller must set the time of the rows that are read. */
     boolean arrivalTime() {
         return mapping.arrivalTime();

@@ -1,0 +1,50 @@
+package io.surety.cluster.kept;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.cluster.api.KeptBatches.Space;
+import io.surety.cluster.load.BackgroundPace;
+import io.surety.cluster.net.Async;
+import io.surety.platform.Loop;
+import io.surety.platform.Platform;
+import io.surety.platform.sim.SimulatedMachine;
+import io.surety.platform.sim.Simulation;
+import org.junit.jupiter.api.Test;
+
+class KeptMachineTest {
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedMachine machine = simulation.machine("a");
+    private Loop loop;
+
+    private KeptMachine boot() {
+        Platform platform = machine.boot();
+        loop = platform.mainLoop();
+        return new KeptMachine(
+                loop,
+                new PageFiles(platform.disk(), loop),
+                new BackgroundPace(platform.clock(), 1),
+                _ -> Async.unavailable("there is no other copy"));
+    }
+
+    /** The log that a snapshot covers may be deleted at once, and the snapshot only names its pages. */
+    @Test
+    void thePagesOfASnapshotOutliveAPowerCut() {
+        KeptMachine before = boot();
+        machine.disk().slowForces(1_000, 1_000);
+        byte[] content = new byte[PagedSpace.PAGE_BYTES];
+        simulation.random().nextBytes(content);
+        byte[] snapshot = simulation.await(Async.call(loop, () -> {
+            before.apply(1, KeptMachine.keep(1, new KeptCalls.Keep(new Space(false, 1 << 30), content)));
+            return before.snapshot();
+        }));
+        machine.powerLoss();
+
+        KeptMachine after = boot();
+        assertThat(simulation.await(Async.call(loop, () -> {
+                    after.restore(snapshot);
+                    return after.read(0, after.newestMs());
+                })))
+                .singleElement()
+                .satisfies(batch -> assertThat(batch.content()).isEqualTo(content));
+    }
+}
