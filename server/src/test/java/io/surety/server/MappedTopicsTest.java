@@ -37,6 +37,7 @@ class MappedTopicsTest {
                   - {topic: named, when: "/sw:*/w", json: {home: "*", load: "/sw:*/w"}}
                   - {topic: "bare/{home}", csv: [load], time: arrival}
                   - {topic: "+/fields", csv: [home, _, ts, load]}
+                  - {topic: "+/+/ndjson/{home}"}
                   - {topic: mixed, when: /v, json: {load: /v}}
                   - {topic: mixed, when: /w, json: {load: /w}, time: arrival}
                   - {topic: mixed, csv: [ts, home, load]}
@@ -88,6 +89,7 @@ class MappedTopicsTest {
             flat         | {"ts": 1.0E1, "home": 2, "load": 1.5e1, "other": 1e999999999999}   | 10/2=15000
             mixed        | [{"ts":1,"home":2,"v":1}, {"on":1}, {"home":3,"w":2}] {"ts":2,"home":2,"v":3} | 1/2=1000 2/2=3000 7/3=2000
             mixed        | 1,2,3                                                              | 1/2=3000
+            streams/readings/ndjson/9 | {"ts": 1, "home": 2, "load": 3}                       | 1/2=3000
             a/fields     | 2,x,1,3                                                            | 1/2=3000
             streams/readings/csv/old | 1,2,3                                                  | 1/2=3000
             """)

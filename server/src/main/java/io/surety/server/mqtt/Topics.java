@@ -75,6 +75,7 @@ final class Topics {
                             ? mappings
                             : mappings.stream()
                                     .filter(mapping -> mapping.matches(levels))
+                                    .filter(mapping -> ownFormat == null || mapping.namesFirstLevel())
                                     .toList(),
                     ownFormat);
         }
@@ -103,7 +104,7 @@ final class Topics {
         return named != null && named.stream.id() == stream.id();
     }
 
-    /** A topic that names a stream leads to no other. */
+    /** A topic that names a stream leads to no other, and is mapped only by a filter that starts with `streams`. */
     List<Destination> destinationsOf(String topic) {
         String[] levels = topic.split("/", -1);
         TextReader.Format format = ownFormat(levels);

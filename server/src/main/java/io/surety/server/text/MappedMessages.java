@@ -45,7 +45,7 @@ public final class MappedMessages {
     public boolean matches(String[] topic) {
         for (int level = 0; level < filter.size(); level++) {
             String wanted = filter.get(level);
-            boolean wild = wanted.equals("+") || wanted.equals("#");
+            boolean wild = isWild(wanted);
             if (wild && level == 0 && topic[0].startsWith("$")) {
                 return false;
             } else if (wanted.equals("#")) {
@@ -55,6 +55,14 @@ public final class MappedMessages {
             }
         }
         return topic.length == filter.size();
+    }
+
+    public boolean namesFirstLevel() {
+        return !isWild(filter.getFirst());
+    }
+
+    private static boolean isWild(String level) {
+        return level.equals("+") || level.equals("#");
     }
 
     /** The levels of a topic that gives a valid value to each column that the topic fills. */
