@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 class SinkTaskTest {
     @Test
     void connectsToANodeWhoseStatusIsNot200() throws Exception {
-        InetAddress loopback = InetAddress.getByName("127.0.0.1");
+        InetAddress loopback = InetAddress.getLoopbackAddress();
         HttpServer http = HttpServer.create(new InetSocketAddress(loopback, 0), 0);
         SuretySinkTask task = new SuretySinkTask();
         ExecutorService connect = Executors.newSingleThreadExecutor();
