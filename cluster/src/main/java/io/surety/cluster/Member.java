@@ -7,7 +7,6 @@ import io.surety.cluster.api.Refusals;
 import io.surety.cluster.api.StreamsView;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.StreamEntry;
-import io.surety.cluster.control.ControlCalls;
 import io.surety.cluster.control.ControlReplica;
 import io.surety.cluster.control.ControlView;
 import io.surety.cluster.control.NodeReport;
@@ -91,7 +90,7 @@ final class Member {
                 control.map().streams().stream().collect(Collectors.toMap(StreamEntry::id, StreamEntry::name))));
         control.onChange(this::followController);
         Gathers.host(services);
-        links.consensus().onWanted(this::answerFor);
+        formation.onChange(_ -> placeControlReplica());
         placeControlReplica();
         control.start(address);
         links.consensus().setWarm(false);
@@ -178,22 +177,16 @@ final class Member {
         }
     }
 
-    /** An old disk may not know that this node holds the control group, which cannot say so until it hears from it. */
-    private void answerFor(String group) {
-        if (group.equals(ControlCalls.GROUP) && !services.control().joined()) {
-            placeControlReplica(true);
-        }
-    }
-
+    /**
+     * Only the newest list that this node has heard of counts. Were it to open a replica whenever one was asked for, a node
+     * that had missed the group's move could raise a second group among its former hosts.
+     */
     private void placeControlReplica() {
-        placeControlReplica(services.control().controllers().contains(address.id()));
-    }
-
-    private void placeControlReplica(boolean wanted) {
+        boolean wanted = services.control().controllers().contains(address.id());
         if (wanted && controlReplica == null) {
             controlReplica = new ControlReplica(
                     services.links(), formation.identity(), services.feeds(), replica -> new Roots(services, replica));
-        } else if (!wanted && controlReplica != null) {
+        } else if (!wanted && controlReplica != null && services.control().joined()) {
             controlReplica.delete();
             controlReplica = null;
         }

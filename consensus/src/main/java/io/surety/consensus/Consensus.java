@@ -1,6 +1,5 @@
 package io.surety.consensus;
 
-import io.surety.consensus.model.Message;
 import io.surety.consensus.replica.Host;
 import io.surety.consensus.replica.LeaderWatch;
 import io.surety.consensus.replica.Mail;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,9 +36,9 @@ public final class Consensus {
     private final LeaderWatch watch;
     private final Map<String, StoredGroup> unopened;
     private final Map<String, Replica<?>> replicas = new TreeMap<>();
+    private final Map<String, Set<String>> excused = new TreeMap<>();
     private Set<String> lost = Set.of();
     private boolean mayLead = true;
-    private Consumer<String> onWanted = _ -> {};
     private boolean warm = true;
     private LongSupplier roundTripMs = () -> 0;
 
@@ -61,7 +59,8 @@ public final class Consensus {
                 new WriteAheadLog(platform, segmentBytes, unopened),
                 snapshots,
                 snapshotAfterBytes,
-                node -> lost.contains(node),
+                (group, node) -> lost.contains(node)
+                        || excused.getOrDefault(group, Set.of()).contains(node),
                 () -> mayLead,
                 () -> warm,
                 () -> roundTripMs.getAsLong(),
@@ -82,8 +81,6 @@ public final class Consensus {
             Replica<?> replica = replicas.get(letter.group());
             if (replica != null && !replica.isDeleted()) {
                 replica.receive(from, letter.message());
-            } else if (letter.message() instanceof Message.Probe || letter.message() instanceof Message.VoteRequest) {
-                onWanted.accept(letter.group());
             }
         }
     }
@@ -103,11 +100,6 @@ public final class Consensus {
         return replica;
     }
 
-    /** The listener is told of each group that is not open here, whenever another node's replica asks for its word or vote. */
-    public void onWanted(Consumer<String> listener) {
-        onWanted = listener;
-    }
-
     /** Deletes what is stored for groups that are not open. */
     public void deleteUnopened() {
         unopened.keySet().forEach(host::deleteStored);
@@ -117,6 +109,23 @@ public final class Consensus {
     /** Nodes that the operator has declared lost for good. A restarted replica no longer waits for their word. */
     public void setLost(Set<String> nodes) {
         lost = Set.copyOf(nodes);
+    }
+
+    /** The same for one group, until the next call: it may have to decide whether those nodes are lost. */
+    public void setExcused(String group, Set<String> nodes) {
+        excused.put(group, Set.copyOf(nodes));
+    }
+
+    /** Has every starting replica forget its peers' words and ask anew. False if one has already acted on them. */
+    public boolean askAgain() {
+        return replicas.values().stream().allMatch(Replica::askAgain);
+    }
+
+    public List<Voters> voters() {
+        return replicas.values().stream()
+                .filter(replica -> !replica.isDeleted())
+                .map(Replica::voters)
+                .toList();
     }
 
     /** While false, this node's replicas give up leadership and do not seek it. They still follow and vote. */

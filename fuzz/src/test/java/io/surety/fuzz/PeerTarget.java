@@ -7,6 +7,7 @@ import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import io.surety.cluster.api.FileSizes;
 import io.surety.cluster.net.Codec;
+import io.surety.cluster.net.Envelope;
 import io.surety.cluster.net.Messenger;
 import io.surety.cluster.net.Method;
 import io.surety.consensus.model.Entry;
@@ -129,8 +130,9 @@ final class PeerTarget {
     }
 
     private static Stream<byte[]> mailIn(byte[] message) {
-        return message[1] == Messenger.Kind.CONSENSUS.ordinal()
-                ? Stream.of(Arrays.copyOfRange(message, ENVELOPE_BYTES, message.length))
+        ByteReader in = new ByteReader(message, 1, message.length - 1);
+        return Envelope.read(in).kind() == Messenger.Kind.CONSENSUS
+                ? Stream.of(in.getRaw(in.remaining()))
                 : Stream.empty();
     }
 

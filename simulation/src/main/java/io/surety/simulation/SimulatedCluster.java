@@ -74,7 +74,7 @@ public final class SimulatedCluster {
 
     public int addNode(String zone) {
         String id = "n" + (addresses.size() + 1);
-        addresses.add(new NodeAddress(id, "http://" + id + ":7400", id + ":7401", id + ":7402", zone));
+        addresses.add(addressOn(id, id, zone));
         gateways.add(boot(addresses.size() - 1));
         return addresses.size() - 1;
     }
@@ -82,6 +82,12 @@ public final class SimulatedCluster {
     /** Starts a new process on a machine that is down. */
     public void restart(int node) {
         gateways.set(node, boot(node));
+    }
+
+    /** Gives a node a new machine, which is down and has an empty disk. Whatever runs on the last one goes on. */
+    public void moveToSpare(int node) {
+        String host = id(node) + "-" + simulation.machines().size();
+        addresses.set(node, addressOn(host, id(node), addresses.get(node).zone()));
     }
 
     public ClusterStatus status(int node) {
@@ -102,6 +108,10 @@ public final class SimulatedCluster {
                 simulation.requireNoHalt();
             }
         }
+    }
+
+    private static NodeAddress addressOn(String host, String id, String zone) {
+        return new NodeAddress(id, "http://" + host + ":7400", host + ":7401", host + ":7402", zone);
     }
 
     private Gateway boot(int node) {

@@ -93,7 +93,7 @@ class LostNodeTest {
 
     /** The other voter has not restarted, so it asks for no word, but only for a vote. */
     @Test
-    void aVoterWhoseDiskDoesNotKnowOfTheControlGroupOpensItWhenAskedToVote() {
+    void aVoterWhoseDiskDoesNotKnowOfTheControlGroupLearnsOfItFromItsPeers() {
         start(4, 1);
         SimulatedDisk.Copy backup = cluster.machine(3).disk().copy();
         lose(2);
@@ -133,6 +133,33 @@ class LostNodeTest {
         assertThat(cluster.status(1).serving()).isFalse();
         cluster.restart(3);
 
+        assertRecovers();
+    }
+
+    /** The first still takes the founders for the control group, and the other two have deleted their copies of it. */
+    @Test
+    void formerControllersDoNotRaiseASecondClusterWithOneThatMissedTheMove() {
+        start(3, 1);
+        cluster.machine(0).kill();
+        IntStream.range(0, 3).forEach(_ -> cluster.addNode());
+        await(
+                "all have joined",
+                () -> running().allMatch(node -> cluster.status(node).serving()));
+        for (int founder = 0; founder < 3; founder++) {
+            cluster.simulation().await(cluster.gateway(3).drainNode(cluster.id(founder), true));
+        }
+        live.runUntil(
+                "the founders hold nothing",
+                400,
+                () -> live.stateOf(1).equals("drained") && live.stateOf(2).equals("drained"));
+        live.run(5);
+
+        IntStream.range(0, 6).forEach(node -> cluster.machine(node).powerLoss());
+        IntStream.range(0, 3).forEach(cluster::restart);
+        cluster.simulation().runFor(30_000);
+
+        assertThat(running().mapToObj(cluster::status)).allMatch(status -> status.controller() == null);
+        IntStream.range(3, 6).forEach(cluster::restart);
         assertRecovers();
     }
 

@@ -23,10 +23,12 @@ class RecoveryTest {
     @Test
     void aNodeThatWasDownLearnsFromItsPeersWhomNotToWaitFor() {
         SimulatedCluster cluster = new SimulatedCluster(1, 5);
+        SimulatedDisk.Copy beforeTheRemoval = cluster.machine(2).disk().copy();
         cluster.machine(1).kill();
-        cluster.machine(2).kill();
         cluster.simulation().runFor(2_000);
-        var _ = cluster.gateway(0).removeNode(cluster.id(1));
+        cluster.simulation().await(cluster.gateway(0).removeNode(cluster.id(1)));
+        cluster.machine(2).kill();
+        cluster.machine(2).disk().restore(beforeTheRemoval);
         cluster.simulation().runFor(10_000);
 
         cluster.restart(2);

@@ -1,5 +1,6 @@
 package io.surety.simulation;
 
+import io.surety.cluster.net.Envelope;
 import io.surety.cluster.net.Messenger;
 import io.surety.platform.Network;
 import io.surety.platform.Platform;
@@ -107,7 +108,7 @@ final class TrafficMeter {
     private String causeOf(byte[] message) {
         return switch (KINDS[message[1]]) {
             case ASK_IDENTITY, IDENTITY -> "forming";
-            case PING, PONG -> "pings";
+            case PING, PONG, NOT_THE_HOLDER -> "pings";
             case CONSENSUS -> "raft";
             case ENQUIRY -> "enquiries";
             case REQUEST -> {
@@ -125,12 +126,11 @@ final class TrafficMeter {
         };
     }
 
-    /** Skips the version, the kind, the cluster's id and both nodes' ids. */
+    /** Skips the version and the envelope. */
     private static ByteReader bodyOf(byte[] message) {
         ByteReader in = new ByteReader(message);
-        in.skip(2 + Long.BYTES);
-        in.getString();
-        in.getString();
+        in.skip(1);
+        var _ = Envelope.read(in);
         return in;
     }
 

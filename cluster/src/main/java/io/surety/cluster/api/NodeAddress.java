@@ -1,5 +1,8 @@
 package io.surety.cluster.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -11,8 +14,17 @@ import java.util.stream.Stream;
  * @param ingest host:port of the binary protocol
  * @param peer host:port for other nodes
  * @param zone empty if it declares none
+ * @param generation of the last process that the controller admitted under this id; 0 outside the list of members
  */
-public record NodeAddress(String id, String url, String ingest, String peer, String zone) {
+public record NodeAddress(
+        String id,
+        String url,
+        String ingest,
+        String peer,
+        String zone,
+
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        long generation) {
     private static final int MAX_NODES_NAMED = 5;
 
     public NodeAddress {
@@ -20,12 +32,20 @@ public record NodeAddress(String id, String url, String ingest, String peer, Str
         zone = Objects.requireNonNullElse(zone, "");
     }
 
+    public NodeAddress(String id, String url, String ingest, String peer, String zone) {
+        this(id, url, ingest, peer, zone, 0);
+    }
+
     public NodeAddress(String id, String url, String ingest, String peer) {
         this(id, url, ingest, peer, "");
     }
 
     public NodeAddress inZone(String newZone) {
-        return new NodeAddress(id, url, ingest, peer, newZone);
+        return new NodeAddress(id, url, ingest, peer, newZone, generation);
+    }
+
+    public NodeAddress withGeneration(long newGeneration) {
+        return new NodeAddress(id, url, ingest, peer, zone, newGeneration);
     }
 
     /** What fails together: its zone, or else this node alone. */

@@ -4,12 +4,16 @@ import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.net.Identity;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
+import java.util.List;
 
 /** What operators do to nodes, as changes to a {@link Draft}. A refusal throws, and the draft is dropped. */
 public final class NodeEdits {
+    /** One copy alone must never pass for a majority, so a part with fewer than this can never be rebuilt. */
+    public static final int FEWEST_COPIES = 2;
+
     private NodeEdits() {}
 
-    /** Adds a node, or takes its new address. */
+    /** Adds a node, or takes its new process. */
     public static void admit(Draft draft, NodeAddress node) {
         if (draft.has(node)) {
             return;
@@ -19,6 +23,9 @@ public final class NodeEdits {
             throw new SuretyException(
                     ErrorCode.CONFLICT,
                     "node " + node.id() + " was removed; start it under a new id, with an empty directory");
+        }
+        if (map.node(node.id()).map(NodeAddress::generation).orElse(0L) > node.generation()) {
+            throw SuretyException.unavailable("a later process has joined as node " + node.id());
         }
         if (!map.singleMachine()
                 && map.nodes().stream()
@@ -33,6 +40,41 @@ public final class NodeEdits {
             draft.record("added node " + node.id(), "it asked to join");
         }
         draft.put(node);
+    }
+
+    /** Takes how many nodes had been removed when the groups were seen to outlive this one. */
+    public static void remove(Draft draft, String id, int removedBefore) {
+        ClusterMap map = draft.map();
+        if (map.node(id).isEmpty()) {
+            return;
+        }
+        requireCopiesWithout(map, id);
+        if (map.removed().size() != removedBefore) {
+            throw new SuretyException(
+                    ErrorCode.CONFLICT, "node " + id + " was not removed, since another just has been; ask again");
+        }
+        draft.removeNode(id);
+        draft.record("removed node " + id, "requested");
+    }
+
+    public static void requireCopiesWithout(ClusterMap map, String id) {
+        for (Part part : Part.allOf(map)) {
+            List<String> hosts = part.placement().hosts();
+            long left = hosts.stream()
+                    .filter(node -> !node.equals(id) && !map.removed().contains(node))
+                    .count();
+            if (hosts.contains(id) && left < FEWEST_COPIES) {
+                throw wouldStrand(id, part.title());
+            }
+        }
+    }
+
+    public static SuretyException wouldStrand(String id, String part) {
+        return new SuretyException(
+                ErrorCode.CONFLICT,
+                "node " + id + " was not removed, since " + part + " could never be rebuilt without it; start " + id
+                        + " again, on any machine, with an empty directory and --seeds if its own is lost."
+                        + " It can be removed once `surety status --wait` returns");
     }
 
     public static void drain(Draft draft, String id, boolean drain) {

@@ -32,6 +32,9 @@ public final class ControlCalls {
     /** Whether a node is to give up all that it holds. */
     public record Drain(String node, boolean drain, Request request) {}
 
+    /** A node to remove, and how many had been removed when that was found safe. */
+    public record Remove(String node, int removedBefore) {}
+
     /** The last measurement of one value range. */
     public record RangeLoad(long countsId, int range, ClusterStatus.RangeLoad load) {}
 
@@ -52,7 +55,8 @@ public final class ControlCalls {
     public static final Method<NodeAddress, Long> JOIN = edit("join", Codec.json(NodeAddress.class));
     public static final Method<Boolean, Long> BARRIER = edit("barrier", Codec.BOOLEAN);
     public static final Method<Boolean, Long> PLACE_KEPT = edit("place-kept", Codec.BOOLEAN);
-    public static final Method<String, Long> REMOVE_NODE = edit("remove-node", Codec.STRING);
+    public static final Method<String, Long> CHECK_REMOVAL = edit("check-removal", Codec.STRING);
+    public static final Method<Remove, Long> REMOVE_NODE = edit("remove-node", Codec.json(Remove.class));
     public static final Method<Drain, Long> DRAIN = edit("drain", Codec.json(Drain.class));
     public static final Method<Delete, Long> DELETE_TASK = edit("delete-task", Codec.json(Delete.class));
     public static final Method<Delete, Long> DELETE_STREAM = edit("delete-stream", Codec.json(Delete.class));
@@ -83,10 +87,6 @@ public final class ControlCalls {
     /** Asked of any node: replies once it acts on the given version. */
     static final Method<Long, Boolean> CATCH_UP =
             new Method<>("control.catch-up", Network.Lane.URGENT, Codec.LONG, Codec.BOOLEAN);
-
-    /** Told to every node, since the control group may itself be waiting for the lost one. */
-    static final Method<String, Boolean> DECLARE_LOST =
-            new Method<>("control.declare-lost", Network.Lane.URGENT, Codec.STRING, Codec.BOOLEAN);
 
     private ControlCalls() {}
 

@@ -4,6 +4,7 @@ import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.Draft;
 import io.surety.cluster.catalog.KeptEntry;
+import io.surety.cluster.catalog.NodeEdits;
 import io.surety.cluster.catalog.Partitioning;
 import io.surety.cluster.catalog.UserEdits;
 import io.surety.cluster.feed.Feed;
@@ -147,7 +148,13 @@ public final class ControlReplica {
         office.serve(ControlCalls.BARRIER, _ -> controller().barrier());
         office.serve(ControlCalls.PLACE_KEPT, _ -> controller().edit(KeptEntry::create));
         office.serve(ControlCalls.JOIN, node -> controller().join(node));
-        office.serve(ControlCalls.REMOVE_NODE, node -> controller().removeNode(node));
+        office.serve(
+                ControlCalls.CHECK_REMOVAL,
+                node -> controller().editMembers(draft -> NodeEdits.requireCopiesWithout(draft.map(), node)));
+        office.serve(
+                ControlCalls.REMOVE_NODE,
+                order -> controller()
+                        .editMembers(draft -> NodeEdits.remove(draft, order.node(), order.removedBefore())));
         office.serve(
                 ControlCalls.DRAIN,
                 order -> controller()

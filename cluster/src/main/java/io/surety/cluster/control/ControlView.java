@@ -9,15 +9,14 @@ import io.surety.cluster.feed.Mark;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.CatalogLease;
 import io.surety.cluster.net.Formation;
-import io.surety.cluster.net.Identity;
+import io.surety.cluster.net.Generation;
 import io.surety.cluster.net.Links;
 import io.surety.cluster.net.Method;
 import io.surety.cluster.net.Waiters;
 import io.surety.platform.Loop;
-import io.surety.protocol.ErrorCode;
-import io.surety.protocol.SuretyException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -37,6 +36,7 @@ public final class ControlView implements FeedDirectory {
     private static final long PEEK_PERIOD_MS = 1_000;
     private static final long PEEK_GAP_PER_NODE_MS = 50;
     private static final long JOIN_GAP_PER_NODE_MS = 3;
+    private static final long JOIN_POLL_MS = 20;
 
     private final Links links;
     private final Loop loop;
@@ -46,11 +46,11 @@ public final class ControlView implements FeedDirectory {
     private final CatalogLease lease;
     private final StateTree tree;
     private final Uplink uplink;
+    private final Removals removals;
     private final List<Runnable> listeners = new ArrayList<>();
     private long heardAtMs;
     private boolean catchingUp;
     private volatile ControlState state;
-    private volatile List<String> controllers;
     private volatile long joinVersion = Long.MAX_VALUE;
     private volatile String joinObstacle = "waiting for the controller";
 
@@ -64,7 +64,6 @@ public final class ControlView implements FeedDirectory {
         this.lease = links.peers().catalogLease();
         this.state = ControlState.founding(formation.identity());
         this.tree = new StateTree(links, state);
-        this.controllers = formation.identity().controllers();
         this.uplink = new Uplink(
                 links,
                 this::toAsk,
@@ -72,10 +71,7 @@ public final class ControlView implements FeedDirectory {
         lease.onAnswer(this::compareWith);
         links.rpc().serve(ControlCalls.CATCH_UP, version -> reached(version).thenApply(_ -> true));
         links.rpc().serve(ControlCalls.PEEK, version -> CompletableFuture.completedFuture(state.since(version)));
-        links.rpc().serve(ControlCalls.DECLARE_LOST, node -> {
-            Identity identity = formation.identity();
-            return formation.update(identity.with(identity.nodes(), identity.controllers(), List.of(node)));
-        });
+        this.removals = new Removals(links, formation, this);
     }
 
     /** The listener runs on the main loop, at every new state from the one that this run joined at. */
@@ -100,7 +96,7 @@ public final class ControlView implements FeedDirectory {
 
     /** The nodes that host the control group, as last heard. */
     public List<String> controllers() {
-        return controllers;
+        return joined() ? map().control().hosts() : formation.identity().controllers();
     }
 
     /** Whether the state is at least as new as anything that an earlier run of this node can have seen. */
@@ -114,7 +110,12 @@ public final class ControlView implements FeedDirectory {
     }
 
     public @Nullable String waitingFor() {
-        return joined() ? null : joinObstacle;
+        if (formation.identity().removed().contains(links.self())) {
+            return "removed from its cluster for good; start it under a new id, with an empty directory";
+        }
+        return joined()
+                ? null
+                : Objects.requireNonNullElse(links.peers().generation().refusal(), joinObstacle);
     }
 
     @Override
@@ -129,13 +130,12 @@ public final class ControlView implements FeedDirectory {
 
     @Override
     public boolean taskWasDeleted(FeedId feed) {
-        return (feed.kind() == FeedId.Kind.GLOBALS || feed.kind() == FeedId.Kind.RESULTS)
-                && map().taskWasDeleted(feed.owner());
+        return ofControlGroup(feed) && map().taskWasDeleted(feed.owner());
     }
 
     @Override
-    public boolean nodeWasRemoved(String node) {
-        return formation.identity().removed().contains(node);
+    public boolean isGivenUp(FeedId feed, String node) {
+        return formation.identity().removed().contains(node) || (ofControlGroup(feed) && removals.isExcused(node));
     }
 
     @Override
@@ -187,39 +187,36 @@ public final class ControlView implements FeedDirectory {
                 loop, () -> waiters.await(PATIENCE_MS, what, () -> joined() && test.test(state) ? state : null));
     }
 
-    /** Tells every reachable node that one will never return, and then the controller. Called on the main loop. */
+    /** Called on the main loop. */
     public CompletableFuture<ControlState> removeNode(String id) {
-        Identity identity = formation.identity();
-        List<String> others = identity.nodes().stream()
-                .map(NodeAddress::id)
-                .filter(node -> !node.equals(id))
-                .toList();
-        if (!identity.removed().contains(id)) {
-            if (others.size() == identity.nodes().size()) {
-                throw new SuretyException(ErrorCode.NOT_FOUND, "there is no node " + id);
-            }
-            if (links.peers().reachable(id)) {
-                throw new SuretyException(ErrorCode.CONFLICT, "node " + id + " is running; stop it before removing it");
-            }
-            // Only the majority may give a node up, or the two sides of a partition could each remove the other.
-            links.peers().requireMajority();
-        }
-        return Async.then(
-                loop,
-                links.relay().askAll(others, PATIENCE_MS, ControlCalls.DECLARE_LOST, id),
-                _ -> edit(ControlCalls.REMOVE_NODE, id));
+        return removals.remove(id);
     }
 
     public CompletableFuture<ControlState> reached(long version) {
         return await("the controller's state", current -> current.version() >= version);
     }
 
+    private static boolean ofControlGroup(FeedId feed) {
+        return feed.kind() == FeedId.Kind.GLOBALS || feed.kind() == FeedId.Kind.RESULTS;
+    }
+
     private void join(NodeAddress self) {
+        Generation generation = links.peers().generation();
+        if (!generation.store() || !mayTakeOver(self)) {
+            loop.schedule(JOIN_POLL_MS, () -> join(self));
+            return;
+        }
         long gapMs = joinGapMs();
+        long asking = generation.value();
         Async.when(
                 loop,
-                ask(ControlCalls.JOIN, self, PATIENCE_MS),
+                ask(ControlCalls.JOIN, self.withGeneration(asking), PATIENCE_MS),
                 version -> {
+                    if (generation.value() != asking) {
+                        join(self);
+                        return;
+                    }
+                    generation.join();
                     joinVersion = version;
                     changed();
                 },
@@ -230,6 +227,23 @@ public final class ControlView implements FeedDirectory {
                     joinObstacle = "waiting for the controller: " + refusal.detail();
                     loop.schedule(refusal.code().retryable() ? Math.max(50, gapMs) : PATIENCE_MS, () -> join(self));
                 });
+    }
+
+    /**
+     * The process at this node's last address may still be running beyond a cut. Both would count towards a majority, so
+     * this one waits until the other cannot have one.
+     */
+    private boolean mayTakeOver(NodeAddress self) {
+        List<NodeAddress> nodes = formation.identity().nodes();
+        if (nodes.stream()
+                .noneMatch(node -> node.id().equals(self.id()) && !node.peer().equals(self.peer()))) {
+            return true;
+        }
+        long accepting = nodes.stream()
+                .filter(node -> !node.id().equals(self.id()) && links.peers().reachable(node.id()))
+                .count();
+        joinObstacle = "at a new address, and waits to be accepted by half of all nodes";
+        return 2 * accepting >= nodes.size();
     }
 
     /** When all nodes start at once, this spreads their attempts. */
@@ -247,11 +261,11 @@ public final class ControlView implements FeedDirectory {
     }
 
     /** Until this run has joined, its state may be older or newer than what its disk remembered. */
-    private List<String> toAsk() {
+    List<String> toAsk() {
         List<String> replicas = map().control().replicas();
         return joined()
                 ? replicas
-                : Stream.concat(controllers.stream(), replicas.stream())
+                : Stream.concat(controllers().stream(), replicas.stream())
                         .distinct()
                         .toList();
     }
@@ -262,7 +276,7 @@ public final class ControlView implements FeedDirectory {
         if (links.platform().clock().monotonicMs() - heardAtMs > PATIENCE_MS) {
             NodeAddress node = nodes.get(links.platform().random().nextInt(nodes.size()));
             loop.when(links.rpc().call(node.id(), ControlCalls.PEEK, state.version()), this::adopt, Async::expected);
-            // The election may need this node's vote, while its old-disk guard waits for a node that has been removed.
+            // The election may need this node's vote, while its disk is too old to know that, or who has been removed.
             formation.consult(node.id(), node.peer());
         }
         // While the control group is down all nodes do this, and each look opens a link and fetches the members.
@@ -305,8 +319,11 @@ public final class ControlView implements FeedDirectory {
     private void changed() {
         if (joined()) {
             ClusterMap map = map();
-            controllers = map.control().hosts();
-            loop.when(formation.update(formation.identity().with(map.nodes(), controllers, map.removed())), _ -> {});
+            loop.when(
+                    formation.update(formation
+                            .identity()
+                            .at(state.version(), map.nodes(), map.control().hosts(), map.removed())),
+                    _ -> {});
             lease.hold(state.version(), map.history().version(), true);
             listeners.forEach(Runnable::run);
             waiters.wake();

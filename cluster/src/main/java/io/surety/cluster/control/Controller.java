@@ -171,15 +171,6 @@ final class Controller {
         return barriers.add(_ -> {}, replica.state().map().nodes().size());
     }
 
-    CompletableFuture<Long> removeNode(String id) {
-        return editMembers(draft -> {
-            if (draft.map().node(id).isPresent()) {
-                draft.removeNode(id);
-                draft.record("removed node " + id, "requested");
-            }
-        });
-    }
-
     ControlCalls.Report report() {
         return new ControlCalls.Report(
                 links.self(),

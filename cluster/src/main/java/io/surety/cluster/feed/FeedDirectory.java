@@ -14,8 +14,8 @@ public interface FeedDirectory {
     /** Whether these are the globals or results of a task that is gone for good. Known even before this node has joined. */
     boolean taskWasDeleted(FeedId feed);
 
-    /** Whether a node was declared lost for good. Known even before this node has joined. */
-    boolean nodeWasRemoved(String node);
+    /** Whether a node is not to be waited for, since it was declared lost for good. Known even before this node has joined. */
+    boolean isGivenUp(FeedId feed, String node);
 
     /** Null for a feed that does not exist. */
     @Nullable

@@ -127,7 +127,7 @@ final class Skip {
      */
     private boolean mayLearnFloor(List<Stock> stocks) {
         return peers.size() > 1
-                && peers.stream().noneMatch(directory::nodeWasRemoved)
+                && peers.stream().noneMatch(node -> directory.isGivenUp(feed.id(), node))
                 && stocks.stream().skip(1).noneMatch(stock -> Boolean.TRUE.equals(stock.skipping));
     }
 

@@ -61,7 +61,7 @@ public final class Formation {
         this.waiters = new Waiters(platform.mainLoop());
         messenger.handle(Messenger.Kind.ASK_IDENTITY, this::answer);
         messenger.handle(Messenger.Kind.IDENTITY, this::onAnswer);
-        messenger.onInvitation(ping -> acceptInvitation(Pings.senderAddress(ping)));
+        messenger.onInvitation(this::acceptInvitation);
     }
 
     /** The listener hears of the first identity, and of every change to it. */
@@ -70,6 +70,7 @@ public final class Formation {
     }
 
     public void start() {
+        messenger.listen();
         byte[] stored = CheckedFile.read(platform.disk(), FILE, FORMAT_VERSION);
         if (stored != null) {
             ByteReader in = new ByteReader(stored);
@@ -81,7 +82,6 @@ public final class Formation {
             encoded = in.getRaw(in.remaining());
             announce(CODEC.decode(encoded));
         }
-        messenger.listen();
         // Nodes that were given one list of seeds start at different places in it.
         nextSeed = seeds.indexOf(messenger.self().peer());
         askAround();
@@ -128,7 +128,7 @@ public final class Formation {
         });
     }
 
-    /** Asks a node of this cluster who the members are, and who has been removed, for when no controller can say. */
+    /** Asks a node of this cluster who the members and controllers are, and who has been removed, for when no controller can say. */
     public void consult(String node, String address) {
         consulted.add(node);
         ask(address);
@@ -218,7 +218,7 @@ public final class Formation {
         } else if (formed && consulted.remove(from)) {
             Identity theirs = CODEC.read(answer);
             if (theirs.clusterId() == identity().clusterId()) {
-                platform.mainLoop().when(update(identity().including(theirs.nodes(), theirs.removed())), _ -> {});
+                platform.mainLoop().when(update(identity().including(theirs)), _ -> {});
             }
         }
         waiters.wake();

@@ -1,5 +1,7 @@
 package io.surety.cluster.net;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.surety.cluster.api.NodeAddress;
 import java.util.List;
 import java.util.Set;
@@ -12,6 +14,7 @@ import java.util.stream.Stream;
  * @param founders the nodes that formed the cluster
  * @param nodes the members as last heard
  * @param controllers the control group's replicas as last heard
+ * @param version of the control state that named those replicas; 0 if they are the founders, or it was not stored
  * @param removed nodes that were declared lost for good
  */
 public record Identity(
@@ -20,32 +23,48 @@ public record Identity(
         List<NodeAddress> founders,
         List<NodeAddress> nodes,
         List<String> controllers,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) long version,
         List<String> removed) {
     public static final int REPLICAS = 3;
 
     public static Identity founding(long clusterId, boolean singleMachine, List<NodeAddress> founders) {
-        return new Identity(clusterId, singleMachine, founders, founders, firstControllers(founders), List.of());
+        return new Identity(clusterId, singleMachine, founders, founders, firstControllers(founders), 0, List.of());
     }
 
     public List<String> foundingControllers() {
         return firstControllers(founders);
     }
 
-    /** Removals are never forgotten, even when the membership that is passed is older than they are. */
-    public Identity with(List<NodeAddress> newNodes, List<String> newControllers, List<String> newlyRemoved) {
-        List<String> gone = Stream.concat(removed.stream(), newlyRemoved.stream())
-                .distinct()
-                .toList();
-        List<NodeAddress> members =
-                newNodes.stream().filter(node -> !gone.contains(node.id())).toList();
-        return new Identity(clusterId, singleMachine, founders, members, newControllers, gone);
+    /** Takes a committed state's lists. If nothing else has changed the version stays, so that it is seldom written. */
+    public Identity at(
+            long stateVersion, List<NodeAddress> newNodes, List<String> newControllers, List<String> newlyRemoved) {
+        return version > 0 && equals(with(newNodes, newControllers, version, newlyRemoved))
+                ? this
+                : with(newNodes, newControllers, stateVersion, newlyRemoved);
     }
 
     /** Adds what another node knows of the members, which may be older or newer. */
     public Identity including(List<NodeAddress> otherNodes, List<String> otherRemoved) {
         Set<String> known = nodes.stream().map(NodeAddress::id).collect(Collectors.toSet());
         Stream<NodeAddress> unknown = otherNodes.stream().filter(node -> !known.contains(node.id()));
-        return with(Stream.concat(nodes.stream(), unknown).toList(), controllers, otherRemoved);
+        return with(Stream.concat(nodes.stream(), unknown).toList(), controllers, version, otherRemoved);
+    }
+
+    /** The same, and takes the other's controllers if it heard of them later. */
+    public Identity including(Identity other) {
+        Identity later = other.version > version ? other : this;
+        return with(nodes, later.controllers, later.version, List.of()).including(other.nodes, other.removed);
+    }
+
+    /** Removals are never forgotten, even when the membership that is passed is older than they are. */
+    private Identity with(
+            List<NodeAddress> newNodes, List<String> newControllers, long newVersion, List<String> newlyRemoved) {
+        List<String> gone = Stream.concat(removed.stream(), newlyRemoved.stream())
+                .distinct()
+                .toList();
+        List<NodeAddress> members =
+                newNodes.stream().filter(node -> !gone.contains(node.id())).toList();
+        return new Identity(clusterId, singleMachine, founders, members, newControllers, newVersion, gone);
     }
 
     private static List<String> firstControllers(List<NodeAddress> founders) {

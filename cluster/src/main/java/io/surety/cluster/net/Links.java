@@ -31,6 +31,7 @@ public record Links(
                 fileSizes.logSegmentBytes(),
                 fileSizes.snapshotAfterBytes());
         messenger.handle(Messenger.Kind.CONSENSUS, consensus::receive);
+        messenger.generation().beforeRaising(consensus::askAgain);
         messenger.onGone(consensus::suspect);
         Consumer<Identity> follow = identity -> {
             peers.setMembers(identity.nodes());

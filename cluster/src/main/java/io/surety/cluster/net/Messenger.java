@@ -9,15 +9,20 @@ import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.MalformedBytesException;
-import java.util.HashMap;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Addresses messages by node id, and drops those meant for another node or cluster. Used on the main loop. */
+/**
+ * Addresses messages by node id. It drops those meant for another node or cluster, and those from a process that does
+ * not {@link Holders hold} its id. Used on the main loop.
+ */
 public final class Messenger {
     private static final Logger LOG = LoggerFactory.getLogger(Messenger.class);
 
@@ -35,7 +40,9 @@ public final class Messenger {
         CONSENSUS,
         REQUEST,
         REPLY,
-        ENQUIRY
+        ENQUIRY,
+        /** Answers the ping of a process that does not hold its id. */
+        NOT_THE_HOLDER
     }
 
     /** Takes the messages of one kind. */
@@ -43,85 +50,99 @@ public final class Messenger {
         void handle(String from, ByteReader message);
     }
 
-    private static final Kind[] KINDS = Kind.values();
-
     private final Network network;
     private final Clock clock;
     private final NodeAddress self;
     private final Map<Kind, Handler> handlers = new TreeMap<>();
-    private final Map<String, String> addresses = new HashMap<>();
+    private final GenerationFile generations;
+    private final Generation generation;
+    private final Holders holders;
     private @Nullable Identity identity;
-    private Consumer<ByteReader> onInvitation = _ -> {};
+    private Consumer<String> onInvitation = _ -> {};
+    private Consumer<String> onContest = _ -> {};
     private long nextVersionWarningMs = Long.MIN_VALUE;
 
     public Messenger(Platform platform, NodeAddress self) {
         this.network = platform.network();
         this.clock = platform.clock();
         this.self = self;
+        this.generations = new GenerationFile(platform);
+        this.generation = new Generation(platform, self.id(), generations);
+        this.holders = new Holders(clock, generations);
     }
 
     public NodeAddress self() {
         return self;
     }
 
+    Generation generation() {
+        return generation;
+    }
+
+    /** Called before anything is sent. */
     public void listen() {
+        generations.read().forEach(this::hearOf);
         network.listen(this::receive);
     }
 
     /** The listener hears of nodes whose process seems to have ended. */
     void onGone(Consumer<String> listener) {
-        network.onRefused(refused -> addresses.forEach((node, address) -> {
-            if (address.equals(refused)) {
-                listener.accept(node);
-            }
-        }));
+        network.onRefused(refused -> holders.at(refused).forEach(listener));
     }
 
     public void handle(Kind kind, Handler handler) {
         handlers.put(kind, handler);
     }
 
-    /** Takes the pings that reach this node while it has no identity: their sender counts it as a member. */
-    void onInvitation(Consumer<ByteReader> listener) {
+    /** Takes the address of each node that pings this one while it has no identity: that node counts it as a member. */
+    void onInvitation(Consumer<String> listener) {
         onInvitation = listener;
     }
 
+    /** Takes each id that a second process claims. Unless its holder is heard from soon, the other takes over. */
+    void onContest(Consumer<String> listener) {
+        onContest = listener;
+    }
+
     void identify(Identity current) {
-        Map<String, String> listed = new HashMap<>();
-        if (identity != null) {
-            identity.nodes().forEach(node -> listed.put(node.id(), node.peer()));
-        }
         identity = current;
         for (NodeAddress node : current.nodes()) {
-            // A node's own pings are fresher than the membership, unless that has just moved it.
-            boolean moved = !node.peer().equals(listed.getOrDefault(node.id(), node.peer()));
-            if (moved || !addresses.containsKey(node.id())) {
-                addresses.put(node.id(), node.peer());
+            holders.list(node);
+            if (node.id().equals(self.id())) {
+                generation.hearOf(node.generation(), node.peer());
             }
+        }
+        if (current.controllers().contains(self.id())) {
+            current.controllers().forEach(holders::store);
         }
     }
 
     @Nullable
     String addressOf(String node) {
-        return addresses.get(node);
-    }
-
-    void learn(String node, String address) {
-        addresses.put(node, address);
+        return holders.addressOf(node);
     }
 
     public void send(String node, Network.Lane lane, Kind kind, Consumer<ByteWriter> body) {
-        String address = addresses.get(node);
+        String address = holders.addressOf(node);
         if (address != null) {
             sendTo(address, node, lane, kind, body);
         }
     }
 
     void sendTo(String address, String node, Network.Lane lane, Kind kind, Consumer<ByteWriter> body) {
-        ByteWriter out = new ByteWriter(128).putByte(WIRE_VERSION).putByte(kind.ordinal());
-        out.putLong(identity == null ? 0 : identity.clusterId())
-                .putString(self.id())
-                .putString(node);
+        ByteWriter out = new ByteWriter(128).putByte(WIRE_VERSION);
+        new Envelope(
+                        kind,
+                        identity == null ? 0 : identity.clusterId(),
+                        self.id(),
+                        node,
+                        self.peer(),
+                        generation.value(),
+                        generation.joined(),
+                        identity != null && kind == Kind.CONSENSUS
+                                ? holders.floorsFor(node, identity.controllers())
+                                : Collections.emptySortedMap())
+                .write(out);
         body.accept(out);
         if (out.size() > Network.MAX_MESSAGE_BYTES) {
             throw new SuretyException(
@@ -148,17 +169,92 @@ public final class Messenger {
             warnOfVersion(version, in);
             return;
         }
-        Kind kind = KINDS[in.getCount(KINDS.length - 1)];
-        long clusterId = in.getLong();
-        String from = in.getString();
-        boolean forThisNode = in.getString().equals(self.id());
-        boolean forming = kind == Kind.ASK_IDENTITY || kind == Kind.IDENTITY;
-        Handler handler = handlers.get(kind);
-        if (identity == null && kind == Kind.PING && forThisNode) {
-            onInvitation.accept(in);
-        } else if (handler != null && (forming || (forThisNode && isMember(clusterId, from)))) {
-            handler.handle(from, in);
+        Envelope envelope = Envelope.read(in);
+        Kind kind = envelope.kind();
+        if (kind == Kind.ASK_IDENTITY || kind == Kind.IDENTITY) {
+            deliver(envelope, in);
+        } else if (!envelope.to().equals(self.id()) || envelope.from().equals(self.id())) {
+            return;
+        } else if (identity == null) {
+            if (kind == Kind.PING) {
+                onInvitation.accept(envelope.address());
+            }
+        } else if (identity.clusterId() == envelope.clusterId()
+                && !identity.removed().contains(envelope.from())) {
+            if (kind == Kind.NOT_THE_HOLDER) {
+                onNotTheHolder(in);
+            } else {
+                admit(envelope, in);
+            }
         }
+    }
+
+    private void deliver(Envelope envelope, ByteReader body) {
+        Handler handler = handlers.get(envelope.kind());
+        if (handler != null) {
+            handler.handle(envelope.from(), body);
+        }
+    }
+
+    private void admit(Envelope envelope, ByteReader body) {
+        Holders.Standing standing = holders.hear(envelope);
+        if (standing != Holders.Standing.HOLDER) {
+            if (envelope.kind() == Kind.PING) {
+                refuse(envelope, standing);
+            }
+            return;
+        }
+        envelope.known().forEach(this::hearOf);
+        // The control group votes before it has a map, so its floors must be on disk.
+        List<String> controllers = Objects.requireNonNull(identity).controllers();
+        boolean mayBeControl =
+                !envelope.joined() || (controllers.contains(self.id()) && controllers.contains(envelope.from()));
+        if (envelope.kind() != Kind.CONSENSUS || !mayBeControl || holders.store(envelope.from())) {
+            deliver(envelope, body);
+        } else {
+            generations.afterWrite(() -> admit(envelope, body));
+        }
+    }
+
+    private void refuse(Envelope ping, Holders.Standing standing) {
+        if (standing != Holders.Standing.OUTRANKED) {
+            onContest.accept(ping.from());
+        }
+        if (standing == Holders.Standing.CHALLENGER) {
+            return;
+        }
+        sendTo(
+                ping.address(),
+                ping.from(),
+                Network.Lane.URGENT,
+                Kind.NOT_THE_HOLDER,
+                out -> out.putLong(ping.generation())
+                        .putLong(holders.floorOf(ping.from()))
+                        .putString(lastAddressOf(ping.from())));
+    }
+
+    private void onNotTheHolder(ByteReader notice) {
+        long refused = notice.getLong();
+        long floor = notice.getLong();
+        String address = notice.getString();
+        if (refused == generation.value()) {
+            if (floor < refused) {
+                generation.refusedFor(address);
+            }
+            generation.hearOf(floor, address);
+        }
+    }
+
+    private void hearOf(String node, long floor) {
+        if (node.equals(self.id())) {
+            generation.hearOf(floor, lastAddressOf(node));
+        } else {
+            holders.raise(node, floor);
+        }
+    }
+
+    private String lastAddressOf(String node) {
+        return Objects.requireNonNullElse(holders.addressOf(node), "an unknown address");
     }
 
     private void warnOfVersion(int version, ByteReader rest) {
@@ -173,11 +269,5 @@ public final class Messenger {
                     version,
                     WIRE_VERSION);
         }
-    }
-
-    private boolean isMember(long clusterId, String node) {
-        return identity != null
-                && identity.clusterId() == clusterId
-                && !identity.removed().contains(node);
     }
 }

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -95,10 +96,16 @@ public final class Peers {
         this.hearsay = new Hearsay(messenger.self().id(), new Roster(List.of()));
         messenger.handle(Messenger.Kind.PING, this::onPing);
         messenger.handle(Messenger.Kind.PONG, this::onPong);
+        messenger.onContest(this::probe);
     }
 
     public String self() {
         return messenger.self().id();
+    }
+
+    /** This process's own. */
+    public Generation generation() {
+        return messenger.generation();
     }
 
     /** How many neighbours a node has, and how many children in a tree. */
@@ -277,18 +284,9 @@ public final class Peers {
     }
 
     private void onPing(String from, ByteReader ping) {
-        String address = Pings.senderAddress(ping);
-        if (!address.equals(messenger.addressOf(from))) {
-            if (isPeer(from) && reachable(from)) {
-                // A second process claims a live node's id. It gets no answers, so it can never vote or serve.
-                probe(from);
-                return;
-            }
-            messenger.learn(from, address);
-        }
         if (!isPeer(from)) {
             if (cutOff()) {
-                onStranger.accept(from, address);
+                onStranger.accept(from, Objects.requireNonNull(messenger.addressOf(from)));
             }
         } else if (platform.clock().monotonicMs()
                         - hearsay.heardAtMs(hearsay.roster().numberOf(from))

@@ -30,21 +30,13 @@ final class Pings {
         this.run = platform.random().nextLong();
     }
 
-    /** A ping begins with this, and {@link #answer} takes the rest. */
-    static String senderAddress(ByteReader ping) {
-        return ping.getString();
-    }
-
     void membersChanged() {
         otherRosters.clear();
     }
 
     void send(String node, Roster own, boolean askForAges) {
         messenger.send(node, Network.Lane.URGENT, Messenger.Kind.PING, out -> {
-            out.putString(messenger.self().peer())
-                    .putLong(run)
-                    .putSigned(platform.clock().monotonicMs())
-                    .putBoolean(askForAges);
+            out.putLong(run).putSigned(platform.clock().monotonicMs()).putBoolean(askForAges);
             if (askForAges) {
                 out.putLong(otherRosters.getOrDefault(node, own).fingerprint());
             }

@@ -28,11 +28,11 @@ final class Guard {
 
     private final Seat seat;
     private final List<String> holders;
-    private final long nonce;
     private final Map<String, ProbeAnswer> answers = new TreeMap<>();
     /** The members may have changed entirely since this disk last saw them, so whoever writes is asked too. */
     private final Set<String> correspondents = new TreeSet<>();
 
+    private long nonce;
     private Stage stage;
     private int highestTerm;
     private long nextProbeMs;
@@ -50,6 +50,15 @@ final class Guard {
 
     boolean isLifted() {
         return stage == Stage.LIFTED;
+    }
+
+    /** Forgets the answers so far, unless it has acted on them. */
+    boolean askAgain() {
+        if (isAsking()) {
+            nonce++;
+            answers.clear();
+        }
+        return isAsking();
     }
 
     boolean mayVoteFor(Message.VoteRequest request) {
@@ -124,7 +133,7 @@ final class Guard {
         List<String> others = freshest(false).members().voters().stream()
                 .filter(node -> !node.equals(seat.self()))
                 .toList();
-        return !others.isEmpty() && others.stream().allMatch(seat.host().isLost());
+        return !others.isEmpty() && others.stream().allMatch(seat::isLost);
     }
 
     private List<String> unheard() {
@@ -148,7 +157,7 @@ final class Guard {
             nodes.addAll(holders);
         }
         nodes.remove(seat.self());
-        nodes.removeIf(seat.host().isLost());
+        nodes.removeIf(seat::isLost);
         return new ArrayList<>(nodes);
     }
 
@@ -171,7 +180,7 @@ final class Guard {
     private ProbeAnswer freshest(boolean amongVoters) {
         ProbeAnswer freshest = answer(nonce);
         for (Map.Entry<String, ProbeAnswer> answer : answers.entrySet()) {
-            boolean counts = !seat.host().isLost().test(answer.getKey())
+            boolean counts = !seat.isLost(answer.getKey())
                     && (!amongVoters || answer.getValue().members().voters().contains(answer.getKey()));
             if (counts && freshest.last().isBefore(answer.getValue().last())) {
                 freshest = answer.getValue();

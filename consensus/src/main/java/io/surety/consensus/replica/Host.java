@@ -4,16 +4,16 @@ import io.surety.consensus.store.SnapshotFiles;
 import io.surety.consensus.store.WriteAheadLog;
 import io.surety.platform.HeapBudget;
 import io.surety.platform.Platform;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 
 /**
  * What a node's replicas share.
  *
  * @param snapshotAfterBytes the least log, on average, that is worth a snapshot
- * @param isLost whether the operator has declared a node lost for good
+ * @param isLost given a group and a node, whether the operator has declared that node lost for good
  */
 public record Host(
         Platform platform,
@@ -23,7 +23,7 @@ public record Host(
         WriteAheadLog log,
         SnapshotFiles snapshots,
         long snapshotAfterBytes,
-        Predicate<String> isLost,
+        BiPredicate<String, String> isLost,
         BooleanSupplier mayLead,
         BooleanSupplier warm,
         LongSupplier roundTripMs,

@@ -4,6 +4,7 @@ import io.surety.consensus.Group;
 import io.surety.consensus.GroupSpec;
 import io.surety.consensus.GroupStatus;
 import io.surety.consensus.ReplicatedMachine;
+import io.surety.consensus.Voters;
 import io.surety.consensus.model.Entry;
 import io.surety.consensus.model.Members;
 import io.surety.consensus.model.Message;
@@ -133,6 +134,14 @@ public final class Replica<R> implements Group<R> {
 
     public void suspect(String node) {
         elections.suspect(node);
+    }
+
+    public boolean askAgain() {
+        return guard.askAgain();
+    }
+
+    public Voters voters() {
+        return new Voters(seat.group(), core.members().index(), core.members().voters());
     }
 
     public boolean isDeleted() {

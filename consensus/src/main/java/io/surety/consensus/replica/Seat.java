@@ -12,6 +12,10 @@ record Seat(String group, Host host, RaftCore core, Durability durability, Appli
         return host.self();
     }
 
+    boolean isLost(String node) {
+        return host.isLost().test(group, node);
+    }
+
     long nowMs() {
         return host.nowMs();
     }

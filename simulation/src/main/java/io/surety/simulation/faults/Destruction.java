@@ -123,6 +123,30 @@ final class Destruction {
         return firstAwayMs + secondAwayMs;
     }
 
+    /** A machine freezes, and its node is started on a spare. It thaws on the other side of a cut, and is stopped later. */
+    void replaceFrozen(Dice own) {
+        List<Integer> order = own.shuffled(machines.nodes());
+        int node = order.getFirst();
+        calls.tell("start " + cluster.id(node) + " on a spare");
+        damaged = node;
+        blows++;
+        underWay = true;
+        int frozenMs = own.between(300, 6_000);
+        int cutMs = own.between(2_000, 6_000);
+        List<Integer> withFirst = order.subList(1, 1 + order.size() / 2);
+        SimulatedDisk.Copy backup = own.chance(0.3) ? backups.get(node) : null;
+        machines.pause(node, frozenMs);
+        machines.moveToSpare(node);
+        if (backup != null) {
+            machines.get(node).disk().restore(backup);
+        }
+        calls.after(frozenMs, () -> machines.splitWithSecondProcess(withFirst, cutMs));
+        calls.after(frozenMs + cutMs + own.between(0, 2_000), () -> {
+            machines.stopSecondProcess();
+            awaitRepair();
+        });
+    }
+
     private void backUp(int node) {
         backups.put(node, machines.get(node).disk().copy());
     }

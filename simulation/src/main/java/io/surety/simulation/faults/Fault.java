@@ -28,9 +28,10 @@ public enum Fault {
     OLD_DISK_WHILE_ANOTHER_IS_DOWN,
     CORRUPTION,
     LOST_FOR_GOOD,
-    EMPTY_DISK_BEHIND_LAGGARDS;
+    EMPTY_DISK_BEHIND_LAGGARDS,
+    SECOND_PROCESS;
 
-    /** The kinds that strike at random. The first and the last take so long that they have schedules of their own. */
+    /** The kinds that strike at random. The first and the last two take so long that they have schedules of their own. */
     static List<Fault> brief() {
         return List.of(values()).subList(KILL.ordinal(), EMPTY_DISK_BEHIND_LAGGARDS.ordinal());
     }

@@ -24,6 +24,7 @@ public final class Faults {
     private final Reshaping reshaping;
     private final Dice laggardDice;
     private final Noise noise;
+    private final Dice spareDice;
     private final List<Fault> kinds;
     private final int meanGapMs;
     private final int nodeWithBadClock;
@@ -42,6 +43,7 @@ public final class Faults {
         this.reshaping = new Reshaping(calls, machines, new Dice(random.split()));
         this.laggardDice = new Dice(random.split());
         this.noise = new Noise(calls, machines, new Dice(random.split()));
+        this.spareDice = new Dice(random.split());
         // A few kinds in each scenario meet each other more often than all kinds would.
         this.kinds = dice.shuffled(Fault.brief()).subList(0, dice.between(2, 10));
         this.meanGapMs = dice.roughlyBetween(700, 5_000);
@@ -59,6 +61,9 @@ public final class Faults {
         }
         if (snapshotsAreFrequent && laggardDice.chance(0.7)) {
             calls.after(laggardDice.between(0, 4_000), this::strikeBehindLaggards);
+        }
+        if (spareDice.chance(0.25)) {
+            calls.after(spareDice.between(0, forMs / 2), this::startSecondProcess);
         }
         if (noise.start()) {
             calls.tell(Fault.NOISY_CPU.toString());
@@ -94,6 +99,14 @@ public final class Faults {
             calls.tell(fault.toString());
             struck.merge(fault, 1L, Long::sum);
             overAtMs = Math.max(overAtMs, calls.nowMs() + destruction.emptyBehindLaggards(laggardDice));
+        }
+    }
+
+    private void startSecondProcess() {
+        if (destruction.intact()) {
+            calls.tell(Fault.SECOND_PROCESS.toString());
+            struck.merge(Fault.SECOND_PROCESS, 1L, Long::sum);
+            destruction.replaceFrozen(spareDice);
         }
     }
 
@@ -175,7 +188,8 @@ public final class Faults {
                     OLD_DISK_WHILE_ANOTHER_IS_DOWN,
                     CORRUPTION,
                     LOST_FOR_GOOD,
-                    EMPTY_DISK_BEHIND_LAGGARDS -> destruction.inflict(fault, order, ms);
+                    EMPTY_DISK_BEHIND_LAGGARDS,
+                    SECOND_PROCESS -> destruction.inflict(fault, order, ms);
         }
         if (fault == Fault.SLOW_DISK || fault == Fault.FULL_DISK) {
             calls.after(ms, disk::heal);

@@ -1,5 +1,6 @@
 package io.surety.simulation.faults;
 
+import io.surety.cluster.api.DisplacedException;
 import io.surety.platform.sim.SimulatedMachine;
 import io.surety.simulation.SimulatedCluster;
 import io.surety.simulation.clients.Calls;
@@ -9,8 +10,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Lets faults overlap and end on time, restarts nodes as a supervisor would, and records who is cut off. */
 public final class Machines {
@@ -29,6 +32,12 @@ public final class Machines {
     private final long[] usualCostUs = new long[MAX_NODES];
     private final Set<Integer> lost = new HashSet<>();
 
+    private final Set<Integer> moved = new HashSet<>();
+
+    /** A node's former machine, while its process may still be running. */
+    private record Former(int node, SimulatedMachine machine) {}
+
+    private @Nullable Former former;
     private long overloadCostUs;
     private Runnable onCut = () -> {};
 
@@ -76,6 +85,43 @@ public final class Machines {
         get(node).kill();
         downUntilMs[node] = Long.MAX_VALUE;
         lost.add(node);
+    }
+
+    /** The node starts there at the next look, behind the same cuts. */
+    void moveToSpare(int node) {
+        former = new Former(node, get(node));
+        moved.add(node);
+        cluster.moveToSpare(node);
+        for (int other = 0; other < cluster.size(); other++) {
+            if (cutUntilMs[node][other] != 0) {
+                cluster.simulation()
+                        .network()
+                        .cut(get(node).address(), get(other).address());
+            }
+            if (cutUntilMs[other][node] != 0) {
+                cluster.simulation()
+                        .network()
+                        .cut(get(other).address(), get(node).address());
+            }
+        }
+    }
+
+    /** Leaves some nodes with only the process on the former machine. */
+    void splitWithSecondProcess(List<Integer> side, long forMs) {
+        String address = Objects.requireNonNull(former).machine.address();
+        split(side, allBut(side), forMs);
+        for (int other : allBut(side)) {
+            cluster.simulation().network().cut(address, get(other).address());
+            cluster.simulation().network().cut(get(other).address(), address);
+        }
+    }
+
+    void stopSecondProcess() {
+        Former stopped = Objects.requireNonNull(former);
+        noteContacts();
+        requireNoHalt(stopped.node, stopped.machine);
+        stopped.machine.kill();
+        former = null;
     }
 
     int lostCount() {
@@ -127,7 +173,7 @@ public final class Machines {
 
     private void watch() {
         for (int node = 0; node < cluster.size(); node++) {
-            requireNoHalt(node);
+            requireNoHalt(node, get(node));
             if (!get(node).isUp() && calls.nowMs() >= downUntilMs[node]) {
                 calls.tell("start " + cluster.id(node));
                 // One that keeps halting on a full disk is not restarted at every look.
@@ -147,10 +193,11 @@ public final class Machines {
         calls.after(WATCH_MS, this::watch);
     }
 
-    private void requireNoHalt(int node) {
-        Throwable halt = get(node).haltCause();
+    private void requireNoHalt(int node, SimulatedMachine machine) {
+        Throwable halt = machine.haltCause();
         for (Throwable cause = halt; cause != null; cause = cause.getCause()) {
-            if ("No space left on device".equals(cause.getMessage())) {
+            if ("No space left on device".equals(cause.getMessage())
+                    || (cause instanceof DisplacedException && moved.contains(node))) {
                 return;
             }
         }
@@ -182,6 +229,11 @@ public final class Machines {
         return get(node).isUp() && calls.nowMs() >= pausedUntilMs[node];
     }
 
+    /** Those that have yet to hear of its successor rightly count it. */
+    private boolean runsOnFormerMachine(int node) {
+        return former != null && former.node == node && former.machine.isUp();
+    }
+
     /** The founders and those that the node has listed in its status, but for any that may have been removed. */
     private int fewestMembers(int node) {
         List<String> listed = history.listedMembers.getOrDefault(cluster.gateway(node), List.of());
@@ -194,7 +246,8 @@ public final class Machines {
     private void noteContacts() {
         for (int node = 0; node < cluster.size(); node++) {
             for (int other = 0; other < cluster.size(); other++) {
-                if (runs(node) && runs(other) && cutUntilMs[node][other] == 0 && cutUntilMs[other][node] == 0) {
+                boolean linked = cutUntilMs[node][other] == 0 && cutUntilMs[other][node] == 0;
+                if (runs(node) && ((runs(other) && linked) || runsOnFormerMachine(other))) {
                     inTouchAtMs[node][other] = calls.nowMs();
                 }
             }
