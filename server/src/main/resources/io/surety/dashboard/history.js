@@ -49,9 +49,8 @@ async function resultsFrom(task, from) {
 
 export async function drawHistory(task) {
   if (task.newest === null) return [note("No result yet.")];
-  const id = `${task.name} ${task.first}`;
-  const kept = held.id === id ? held.results.filter((result) => result.window_end > task.newest - SPAN_SECONDS) : [];
+  const kept = held.id === task.id ? held.results.filter((result) => result.window_end > task.newest - SPAN_SECONDS) : [];
   const from = (kept.at(-1)?.window_end ?? task.newest - SPAN_SECONDS) + 1;
-  held = { id, results: from > task.newest ? kept : kept.concat(await resultsFrom(task, from)) };
+  held = { id: task.id, results: from > task.newest ? kept : kept.concat(await resultsFrom(task, from)) };
   return charts(task, held.results);
 }

@@ -6,7 +6,7 @@ import { html, note, show } from "./dom.js";
 import { moveOn } from "./failover.js";
 import { time } from "./format.js";
 import { drawHistory } from "./history.js";
-import { showRecord } from "./record.js";
+import { showNoRecord, showRecord } from "./record.js";
 import { arrive, choice, choosing } from "./session.js";
 import { askForToken, onSignIn, signedOut } from "./signin.js";
 import { showStreams } from "./streams.js";
@@ -41,7 +41,7 @@ function repeat(pauseMs, job, onFailure) {
 
 /** A panel shows only what was fetched for the present choice. Returns a way to tell it that the choice may have changed. */
 function taskPanel(id, pauseMs, draw, choices = []) {
-  const subject = () => JSON.stringify([chosen?.name, chosen?.first, chosen?.newest === null, ...choices.map((name) => choice().get(name))]);
+  const subject = () => JSON.stringify([chosen?.id, chosen?.newest === null, ...choices.map((name) => choice().get(name))]);
   let shownFor;
   const fetchAndShow = async () => {
     const askedFor = subject();
@@ -61,9 +61,9 @@ const left = await arrive();
 if (left) show("moved", `Moved here at ${time(Date.now())}, since ${left} stopped answering.`);
 
 const panels = [taskPanel("history", 1000, drawHistory), taskPanel("top", 5000, drawTop, ["by", "order", "key"])];
-// Without a controller neither of these is to be had, and the status says so. The last ones stay.
+// Without a controller neither of these is to be had, and the status says so.
 const hurryManifest = repeat(10_000, async () => (manifest = await api.manifest()), () => {});
-const hurryRecord = repeat(10_000, showRecord, () => {});
+const hurryRecord = repeat(10_000, showRecord, showNoRecord);
 
 function showStatus() {
   chosen = status.tasks.find((task) => task.name === choice().get("task")) ?? status.tasks[0];

@@ -37,9 +37,12 @@ function strip(task, { from_ms: fromMs, until_ms: untilMs }) {
 
 const share = ({ counts }) => toned(counts.kept === total(counts) ? "good" : "warn", percent(counts.kept, total(counts)));
 
-export function keptShare(name) {
-  const task = held?.record.tasks.find((each) => each.name === name);
-  return task ? [share(task), toned("faint", ` kept in the last ${SPANS[held.days]}`)] : "";
+/** The record goes by name, so it counts more than a task has had if an earlier one had that name. */
+export function keptShare({ name, results }) {
+  const tally = held?.record.tasks.find((each) => each.name === name);
+  if (!tally || total(results) === 0) return "";
+  const own = total(tally.counts) <= total(results);
+  return [share(own ? tally : { counts: results }), toned("faint", own ? ` kept in the last ${SPANS[held.days]}` : " kept since it was added")];
 }
 
 /** Newest first, each with the tally that it belongs to. */
@@ -64,6 +67,11 @@ function showResults(record) {
     results: (miss) => toned(TONES[miss.what], listed({ [miss.what]: miss.count })),
     cause: (miss) => withLocalTimes(miss.cause),
   });
+}
+
+export function showNoRecord(failure) {
+  held = null;
+  ["record", "misses", "refusals", "events"].forEach((id) => show(id, note(`Unknown just now: ${failure.message}`)));
 }
 
 export async function showRecord() {

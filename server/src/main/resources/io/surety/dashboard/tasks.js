@@ -58,7 +58,7 @@ export function showTasks(tasks, manifest, chosen) {
   const columns = {
     task: (task) => html("a", { href: link(task), "aria-current": task === chosen }, task.name),
     state: (task) => toned(TONES[stateOf(task)] ?? "faint", words(stateOf(task))),
-    record: (task) => keptShare(task.name),
+    record: (task) => keptShare(task),
     contract: (task) => terms(manifest.tasks[task.name]?.contract),
     quality: (task) => (task.recent ? achievedQuality(task) : ""),
     delay: (task) => (task.recent ? achievedDelay(task) : ""),

@@ -10,7 +10,7 @@ const ROWS = 12;
 let known = { task: null, types: {} };
 
 /** The SQL type of a column or a global aggregate, once the task's rows have been fetched. */
-export const typeOf = (task, name) => (known.task === task.name ? known.types[name] : undefined);
+export const typeOf = (task, name) => (known.task === task.id ? known.types[name] : undefined);
 
 function cell(value, type) {
   if (value !== null && type === "TIMESTAMP") return timestamp(value);
@@ -24,10 +24,12 @@ export async function drawTop(task, choice) {
   if (task.newest === null) return [note("No result yet.")];
   const order = choice.get("order") ?? "desc";
   const key = choice.get("key");
-  const asked = Object.entries({ limit: ROWS, order, ...(choice.has("by") && { by: choice.get("by") }) });
-  const result = await api.top(task.name, [...asked, ...(key ? keyParts(key) : [])]);
-  known = { task: task.name, types: result.types };
-  const by = choice.get("by") ?? result.columns.at(-1);
+  const ask = (sorting) => api.top(task.name, [...Object.entries({ limit: ROWS, order, ...sorting }), ...(key ? keyParts(key) : [])]);
+  // The address may name a column of an earlier task of this name.
+  const unsorted = (failure) => (failure.error === "bad_request" ? ask({}) : Promise.reject(failure));
+  const result = await (choice.has("by") ? ask({ by: choice.get("by") }).catch(unsorted) : ask({}));
+  known = { task: task.id, types: result.types };
+  const by = result.columns.find((column) => column === choice.get("by")) ?? result.columns.at(-1);
   const headings = result.columns.map((column) => {
     const href = choosing({ task: task.name, by: column, order: column === by && order === "desc" ? "asc" : "desc" });
     return html("a", { href }, column === by ? `${column} ${order === "asc" ? "↑" : "↓"}` : column);

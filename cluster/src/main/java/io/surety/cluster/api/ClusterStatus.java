@@ -107,6 +107,7 @@ public record ClusterStatus(
      * A task, whose state is running, warming_up, waiting, delayed or failing. Lag counts closed seconds with no result yet.
      *
      * @param cause why it is failing; null in the other states
+     * @param id tells it from earlier tasks of its name
      */
     public record TaskStatus(
             String name,
@@ -117,8 +118,9 @@ public record ClusterStatus(
             long lagSeconds,
             @Nullable String waitingFor,
             @Nullable Achieved recent,
-            SortedMap<String, Long> results) {
-        /** As its root sees it, which keeps no totals. */
+            SortedMap<String, Long> results,
+            long id) {
+        /** As its root sees it, which is without its part of the record. */
         public TaskStatus(
                 String name,
                 String state,
@@ -128,12 +130,12 @@ public record ClusterStatus(
                 long lagSeconds,
                 @Nullable String waitingFor,
                 @Nullable Achieved recent) {
-            this(name, state, cause, first, newest, lagSeconds, waitingFor, recent, new TreeMap<>());
+            this(name, state, cause, first, newest, lagSeconds, waitingFor, recent, new TreeMap<>(), 0);
         }
 
         /** With how many results it has had of each {@link Outcome}. */
-        public TaskStatus withResults(SortedMap<String, Long> totals) {
-            return new TaskStatus(name, state, cause, first, newest, lagSeconds, waitingFor, recent, totals);
+        public TaskStatus withResults(long taskId, SortedMap<String, Long> totals) {
+            return new TaskStatus(name, state, cause, first, newest, lagSeconds, waitingFor, recent, totals, taskId);
         }
     }
 

@@ -77,9 +77,14 @@ final class Recorder {
 
     List<ClusterStatus.TaskStatus> withTotals(List<ClusterStatus.TaskStatus> tasks) {
         return tasks.stream()
-                .map(task -> task.withResults(totals(
-                        Subject.ofTask(task.name()),
-                        replica.state().map().task(task.name()).orElseThrow().id())))
+                .map(task -> {
+                    long id = replica.state()
+                            .map()
+                            .task(task.name())
+                            .orElseThrow()
+                            .id();
+                    return task.withResults(id, totals(Subject.ofTask(task.name()), id));
+                })
                 .toList();
     }
 

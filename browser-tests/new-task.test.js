@@ -1,0 +1,59 @@
+// A task that is declared again under its name is another task, and the page shows nothing of the old one under it.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { chromium } from "playwright-core";
+import { startCluster } from "./cluster.js";
+
+const START = 1_700_000_000;
+
+let cluster, browser, page;
+
+const see = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+
+/** Runs one task over the same readings and times, up to so many seconds. */
+async function run(columns, seconds) {
+  const window = "HOP(TABLE s, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '1' MINUTE)";
+  const manifest = {
+    streams: { s: { columns: { ts: "TIMESTAMP", k: "BIGINT", v: "BIGINT" }, time: "ts", key: ["k"], lateness: "0s", clock: "manual" } },
+    tasks: { m: { sql: `SELECT ${columns} FROM ${window} GROUP BY window_end`, contract: { ceiling: "5s" } } },
+  };
+  const setClock = (now) => cluster.post("streams/s/clock", "application/json", JSON.stringify({ now }));
+  cluster.surety(JSON.stringify(manifest), "apply", "-");
+  await setClock(START);
+  await cluster.post("streams/s/readings", "text/csv", `ts,k,v\n${START},1,10\n${START},2,20\n${START},3,30`);
+  await setClock(START + seconds);
+}
+
+before(async () => {
+  cluster = await startCluster("--nodes", "3");
+  browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
+  page = await browser.newPage();
+  page.setDefaultTimeout(60_000);
+  await run("MIN(v) AS x, MAX(v) AS gone", 5);
+  await page.goto(`${cluster.url}/#task=m&by=gone`);
+  await see("#history figcaption", "x (exact): 10");
+  await see("#record tr", /m\s*100%\s*5/);
+
+  // The page must not see the time between the two tasks, as when its tab is hidden.
+  await page.route("**", (route) => route.abort());
+  cluster.surety("", "delete", "task", "m");
+  cluster.surety("", "delete", "stream", "s");
+  await run("SUM(v) AS x", 5);
+  await page.unrouteAll();
+});
+
+after(async () => {
+  await browser?.close();
+  await cluster?.stop();
+});
+
+test("the chart shows the new task's value", () => see("#history figcaption", "x (exact): 60"));
+
+test("the rows are shown, though the column that they were sorted by is gone", () => see("#top td", /^60$/));
+
+test("the share of kept results beside it is its own", async () => {
+  await see("#record tr", /m\s*100%\s*10/);
+  await see("#tasks tr", "100% kept since it was added");
+  assert.equal(await page.locator("#tasks tr", { hasText: "in the last week" }).count(), 0);
+});
