@@ -19,7 +19,8 @@ import java.util.concurrent.CompletableFuture;
  * since the root counts the rest as missing. None of it ever enters the ring or a tree.
  */
 final class OpenCounts {
-    static final int MAX_SLIDES = 600;
+    /** Of one window. An estimate goes over them all, and over as many that expire. */
+    static final int MAX_SLIDES = 1_200;
 
     private final Loop loop;
     private final int range;
@@ -50,7 +51,7 @@ final class OpenCounts {
 
     /** Finds out what has changed in (after, through], as far as it can in a short while. */
     CompletableFuture<List<Boolean>> refresh(long after, long through) {
-        dropThrough(after);
+        dropThrough(through - MAX_SLIDES);
         List<CompletableFuture<Boolean>> answers = new ArrayList<>();
         for (long from = after; from < through; ) {
             CountsEntry.Layout layout = counts.layoutAt(from + 1).orElseThrow();

@@ -110,12 +110,13 @@ public final class RangeHost implements Hosted, Feed.Owner {
     }
 
     public CompletableFuture<RangeCalls.Overlay> overlay(RangeCalls.Window window, long slide) {
-        if (!window(window).ask(WindowOperator::isLoaded) || slide - collector.position() > OpenCounts.MAX_SLIDES) {
+        long openAfter = Math.max(collector.position(), slide - window.seconds());
+        if (!window(window).ask(WindowOperator::isLoaded) || slide - openAfter > OpenCounts.MAX_SLIDES) {
             throw SuretyException.unavailable(ring.id() + " is too far behind");
         }
         return Async.then(
                 loop,
-                open.refresh(collector.position(), slide),
+                open.refresh(openAfter, slide),
                 _ -> window(window).ask(operator -> operator.overlay(slide, open)));
     }
 
