@@ -1,0 +1,65 @@
+package io.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.cluster.api.Applied;
+import io.surety.cluster.api.Gateway;
+import io.surety.platform.sim.Simulation;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamRoute;
+import io.surety.sql.ManifestCompiler;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A task is added to a stream that holds all of its ten minutes of readings, beside one with a short window. */
+class LaterTaskTest {
+    private static final long START = 1_700_000_000;
+
+    private final SimulatedCluster cluster = new SimulatedCluster(1, 3);
+    private final Simulation simulation = cluster.simulation();
+    private final Gateway gateway = cluster.gateway(0);
+
+    @BeforeEach
+    void fill() {
+        apply("streams: {meters: {columns: {ts: TIMESTAMP, meter: BIGINT, load: BIGINT}, time: ts, key: [meter],"
+                + " lateness: 1s, ahead: 1h, remember: 1d, clock: manual, partitions: 1}}");
+        simulation.await(gateway.advanceClock("meters", START * 1000));
+        addMedian("short", "load", 10);
+        StreamRoute route = simulation.await(gateway.route("meters"));
+        ReadingBatch batch = new ReadingBatch(route.schema(), 600);
+        for (long second = START; second < START + 600; second++) {
+            batch.longs(0)[batch.addRow()] = second * 1000;
+        }
+        simulation.await(gateway.ingest(route.id(), 0, batch.encode()));
+        simulation.await(gateway.advanceClock("meters", (START + 601) * 1000));
+        simulation.runFor(20_000);
+    }
+
+    @Test
+    void itStartsAtTheFirstSlide() {
+        assertThat(addMedian("long", "load + 1", 300)).isEqualTo(START);
+    }
+
+    @Test
+    @ExpectedToFail("shared counts are kept only for the windows that use them, and are not made again")
+    void itStartsAtTheFirstSlideThoughItSharesItsCounts() {
+        assertThat(addMedian("long", "load", 300)).isEqualTo(START);
+    }
+
+    /** Returns its first window_end. */
+    private Long addMedian(String name, String of, int seconds) {
+        String sql = ("SELECT MEDIAN(%s) FROM HOP(TABLE meters, DESCRIPTOR(ts), INTERVAL '1' SECOND,"
+                        + " INTERVAL '%d' SECOND(3)) GROUP BY window_end")
+                .formatted(of, seconds);
+        return apply("tasks: {%s: {sql: \"%s\", contract: {ceiling: 3s}}}".formatted(name, sql))
+                .tasks()
+                .getFirst()
+                .fromSlide();
+    }
+
+    private Applied apply(String manifest) {
+        return simulation.await(
+                gateway.apply(ManifestCompiler.compile(manifest, simulation.await(gateway.manifest())), false));
+    }
+}
