@@ -17,7 +17,7 @@ class SplitInHoldTest {
         live.streamField += "\n    partitions: 7";
         live.apply(task);
         live.runUntil("the split", 60, () -> !live.actions("split").isEmpty());
-        live.deadPartition = Integer.parseInt(live.actions("split").getFirst().split(" ")[2]);
+        live.deadPartition = Integer.parseInt(live.actions("split").getFirst().split(" ", -1)[2]);
         live.run(30);
         assertThat(live.status().tasks().getFirst().lagSeconds()).isLessThanOrEqualTo(1);
     }
