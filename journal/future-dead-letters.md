@@ -28,5 +28,5 @@ partition that it has lost, since the next owner will judge the record again.
 
 ## One showed another record's date
 
-The cluster gives one detail to a run of rows, and the sink sends many records as one batch. Each line of a letter now ends with its row's own time.
-`aFutureLetterShowsItsOwnTime` failed before.
+The sink sends many records as one batch, and passed on the detail of each row's run. It first added the row's own time to the letter. That went again when
+[the cluster's details were mended](future-shows-other-dates.md), for every protocol.

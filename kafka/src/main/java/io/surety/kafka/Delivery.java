@@ -9,7 +9,6 @@ import io.surety.protocol.Verdicts;
 import io.surety.server.text.Chunk;
 import io.surety.server.text.TextReader;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -168,15 +167,10 @@ final class Delivery {
     private List<Future<Void>> report(Verdicts judged, DeadLetters deadLetters) {
         for (Verdicts.Run run : judged.runs()) {
             for (int reading = run.first(); run.verdict().refused() && reading <= run.last(); reading++) {
-                String detail = run.detail();
                 if (run.verdict() == Verdict.FUTURE) {
                     early.set(recordOf[reading]);
-                    // The cluster gives one range of dates for a run of readings, which may be those of many records.
-                    detail += "; this row's time is "
-                            + Instant.ofEpochMilli(
-                                    readings.longs(readings.schema().timeColumn())[reading]);
                 }
-                refuse(recordOf[reading], rowOf[reading], run.verdict(), detail);
+                refuse(recordOf[reading], rowOf[reading], run.verdict(), run.detail());
             }
         }
         // Whoever has a revoked partition now will judge its records again, perhaps when their time has come.

@@ -247,14 +247,6 @@ class BacklogTest {
     }
 
     @Test
-    void aFutureLetterShowsItsOwnTime() {
-        put(GOOD, GOOD.replace("\"ts\":1", "\"ts\":2"));
-        refuseAsFuture(2);
-        assertThat(refused.get(0L)).endsWith("1970-01-01T00:00:01Z");
-        assertThat(refused.get(1L)).endsWith("1970-01-01T00:00:02Z");
-    }
-
-    @Test
     void aFutureLetterIsCommittedAtOnce() {
         put(GOOD);
         refuseAsFuture(1);

@@ -14,10 +14,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.apache.kafka.common.config.Config;
 import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkTaskContext;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SinkTaskTest {
     @Test
@@ -57,6 +59,20 @@ class SinkTaskTest {
             task.stop();
             http.stop(0);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            "Connect reads aborted transactions by default, and a plugin cannot change or see a worker's setting")
+    void settingsThatWouldReadAbortedRecordsAreRefused() {
+        Config checked = new SuretySinkConnector()
+                .validate(Map.of(
+                        "surety.urls", "http://127.0.0.1:7400",
+                        "surety.stream", "s",
+                        "errors.tolerance", "all",
+                        "errors.log.enable", "true"));
+        assertThat(checked.configValues())
+                .anyMatch(value -> !value.errorMessages().isEmpty());
     }
 
     private static SinkTaskContext context() {

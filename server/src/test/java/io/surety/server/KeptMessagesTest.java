@@ -15,6 +15,7 @@ import io.surety.query.manifest.Manifest;
 import io.surety.server.access.Access;
 import io.surety.sql.ManifestCompiler;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -225,6 +226,39 @@ class KeptMessagesTest {
         client.publish(1, CSV, large);
         assertThat(nextAnswer()).isEqualTo("PUBACK 1");
         assertThat(kept()).map(line -> line.get("client_id").asString()).containsExactly("plug", "another");
+    }
+
+    /** As does a reader whose listing was cut short. */
+    @Test
+    void readingOnFromAnyMessageSkipsAndDeletesNoLaterOne() throws Exception {
+        CompletableFuture<Void> asked = new CompletableFuture<>();
+        CompletableFuture<Boolean> firstBatch = new CompletableFuture<>();
+        gateway.kept.hasRoom = _ -> {
+            asked.complete(null);
+            return firstBatch;
+        };
+        client.publish(1, "status/1", "online");
+        asked.join();
+        for (int packet = 2; packet <= 5; packet++) {
+            client.publish(packet, "status/" + packet, "online");
+        }
+        while (!counted().contains("not_found 5")) {
+            Thread.sleep(10);
+        }
+        firstBatch.complete(true);
+        for (int packet = 1; packet <= 5; packet++) {
+            nextAnswer();
+        }
+        List<JsonNode> all = kept();
+        for (int read = 1; read <= 5; read++) {
+            String time = BigDecimal.valueOf(
+                            all.get(read - 1).get("received_at").asDouble())
+                    .toPlainString();
+            assertThat(call("GET", "?after=" + time).body().lines()).hasSize(5 - read);
+            assertThat(call("DELETE", "?through=" + time).statusCode()).isEqualTo(200);
+            assertThat(kept().size()).isGreaterThanOrEqualTo(5 - read);
+        }
+        assertThat(kept()).isEmpty();
     }
 
     @Test

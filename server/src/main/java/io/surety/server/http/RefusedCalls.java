@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 /** Lists and deletes the kept messages. */
 final class RefusedCalls {
     private static final int READERS_BYTES = 32 << 20;
-    private static final Pattern RECEIVED_AT = Pattern.compile("[0-9]{1,12}(\\.[0-9]{1,3})?");
+    private static final Pattern RECEIVED_AT = Pattern.compile("[0-9]{1,12}(\\.[0-9]{1,6})?");
 
     private final Gateway gateway;
     private final Executor worker;
@@ -26,26 +26,26 @@ final class RefusedCalls {
     }
 
     CompletableFuture<Reply> list(Request request) {
-        long afterMs = request.parameters().text("after") == null ? 0 : timeMs(request, "after");
+        long afterUs = request.parameters().text("after") == null ? 0 : timeUs(request, "after");
         return gateway.kept()
                 .newestMs()
                 .thenApply(newestMs -> new Reply.Lines(new KeptLines(
-                        gateway.kept(), worker, budget.lease(), afterMs, newestMs, request.role() == Role.ADMIN)));
+                        gateway.kept(), worker, budget.lease(), afterUs, newestMs, request.role() == Role.ADMIN)));
     }
 
     /** The time is required, or messages that came after the caller's last look would go unseen. */
     CompletableFuture<Reply> delete(Request request) {
-        long throughMs = timeMs(request, "through");
+        long throughMs = timeUs(request, "through") / 1000;
         return gateway.kept()
                 .discard(throughMs)
                 .thenApply(_ -> Reply.ok(Map.of("deleted_through", BigDecimal.valueOf(throughMs, 3))));
     }
 
-    private static long timeMs(Request request, String parameter) {
+    private static long timeUs(Request request, String parameter) {
         String text = request.parameters().text(parameter);
         if (text == null || !RECEIVED_AT.matcher(text).matches()) {
             throw Parameters.bad(parameter + " must be a message's received_at, in epoch seconds");
         }
-        return new BigDecimal(text).movePointRight(3).longValueExact();
+        return new BigDecimal(text).movePointRight(6).longValueExact();
     }
 }

@@ -61,7 +61,7 @@ final class Keeper {
     private synchronized List<Waiting> takeBatch() {
         List<Waiting> batch = new ArrayList<>();
         for (long bytes = 0;
-                bytes < BATCH_BYTES && !waiting.isEmpty();
+                bytes < BATCH_BYTES && batch.size() < KeptLines.TIMES_A_BATCH && !waiting.isEmpty();
                 bytes += batch.getLast().message.bytes()) {
             batch.add(waiting.remove());
         }

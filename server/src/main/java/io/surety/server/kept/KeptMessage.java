@@ -76,7 +76,7 @@ public record KeptMessage(String topic, String clientId, byte[] payload, int pay
     }
 
     /** @param showForeign whether to show a payload that no stream wants, which may hold a device's settings and keys */
-    ObjectNode document(long keptAtMs, boolean showForeign) {
+    ObjectNode document(long keptAtUs, boolean showForeign) {
         ObjectNode reason = (ObjectNode) Json.MAPPER.readTree(rejection);
         byte[] shown = showForeign || !reason.path("detail").asString("").startsWith(NO_STREAM_TAKES_IT)
                 ? payload
@@ -84,7 +84,9 @@ public record KeptMessage(String topic, String clientId, byte[] payload, int pay
         String text = new String(shown, UTF_8);
         ObjectNode document = Json.MAPPER
                 .createObjectNode()
-                .put("received_at", BigDecimal.valueOf(keptAtMs, 3))
+                .put(
+                        "received_at",
+                        keptAtUs % 1000 == 0 ? BigDecimal.valueOf(keptAtUs / 1000, 3) : BigDecimal.valueOf(keptAtUs, 6))
                 .put("topic", topic)
                 .put("client_id", clientId)
                 .put("payload", text);
