@@ -188,8 +188,8 @@ class SmallHeapTest {
         int refusedDuringRestart = live.refused();
         live.run(20);
         assertThat(live.cluster.gateway(0).heap().room(HeapBudget.Use.READINGS))
-                .as("less than one live batch needs")
-                .isLessThan(200);
+                .as("less than a live batch needs, at 20 readings of 48 bytes")
+                .isLessThan(20 * 48);
         assertThat(live.refused()).isEqualTo(refusedDuringRestart);
     }
 
