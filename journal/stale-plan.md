@@ -13,6 +13,16 @@ A plan names its columns by position.
 has changed since, or any task if it changes a stream. The node then compiles again. Comparing whole catalog versions would be simpler, but then two users
 who add different tasks would keep undoing each other's work.
 
-**Cost.** An apply that is overtaken is compiled again, up to 32 times, and then gets 503.
+**Plans that are stored already.** Nothing in the map says which stream a plan was made for. So at the first start after the upgrade the controller plans each
+stored query again, and no task runs until it has. Planners differ between releases, so unequal plans prove nothing. `PlanFit` counts only what no planner could have done:
+a column that is missing or has another type, one column read in place of another, or plans that differ in nothing but their columns. Such a task is
+`failing` for good, and its past results are refused too, since they are wrong. I first meant to look for the columns' names in the SQL, which needs no compiler.
+`AS t(a, b)` can rename them, so that could have failed a sound task.
+
+To rule that out for `PlanFit`, the jars of `657357e` planned 5,000 random queries, and those of `7152a46` the 1,132 of them that they accept. None was taken for stale.
+It misses a stale plan that reads the right columns in each other's places, if this release also plans that query in another shape.
+
+**Cost.** An apply that is overtaken is compiled again, up to 32 times, and then gets 503. Results wait for the compiler once, after the upgrade.
 
 **Tests.** `TicketTest.aPlanForAnEarlierStreamIsRefused` and `anEarlyContractAndTheEndOfItsMaxRateCannotBothBeApplied`, which fail when the controller ignores the ticket.
+`StalePlanTest` stores six kinds of stale plan, and all six fail without the check.

@@ -86,7 +86,7 @@ final class NodeCommand implements Callable<Integer> {
                 new InetSocketAddress(listenAddress, ports.peer()),
                 secrets == null ? null : secrets.peers());
         Server.start(
-                start(platform, new NodeSettings(address, seeds)),
+                start(platform, new NodeSettings(address, seeds, Server.replanner())),
                 secrets == null ? Access.OPEN : secrets.clients(),
                 listenHost,
                 ports.http(),

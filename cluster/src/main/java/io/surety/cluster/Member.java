@@ -32,6 +32,7 @@ import io.surety.cluster.tree.CombiningTree;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
 import io.surety.protocol.SuretyException;
+import io.surety.query.manifest.Replanner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +49,7 @@ final class Member {
 
     private final Formation formation;
     private final NodeAddress address;
+    private final Replanner replanner;
     private final NodeServices services;
     private final Replicas replicas;
     private final ClientRequests requests;
@@ -58,6 +60,7 @@ final class Member {
     Member(Platform platform, Messenger messenger, Formation formation, NodeSettings settings, Refusals refusals) {
         this.formation = formation;
         this.address = messenger.self();
+        this.replanner = settings.replanner();
         Links links = Links.open(platform, messenger, formation, settings);
         ControlView control = new ControlView(links, formation);
         BackgroundPace pace =
@@ -185,7 +188,10 @@ final class Member {
         boolean wanted = services.control().controllers().contains(address.id());
         if (wanted && controlReplica == null) {
             controlReplica = new ControlReplica(
-                    services.links(), formation.identity(), services.feeds(), replica -> new Roots(services, replica));
+                    services.links(),
+                    formation.identity(),
+                    services.feeds(),
+                    replica -> new Roots(services, replica, replanner));
         } else if (!wanted && controlReplica != null && services.control().joined()) {
             controlReplica.delete();
             controlReplica = null;

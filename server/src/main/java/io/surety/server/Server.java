@@ -6,6 +6,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.surety.cluster.api.Gateway;
+import io.surety.query.manifest.Replanner;
 import io.surety.server.access.Access;
 import io.surety.server.binary.BinaryConnection;
 import io.surety.server.http.Endpoints;
@@ -16,6 +17,7 @@ import io.surety.server.request.Merger;
 import io.surety.server.watch.MeteredGateway;
 import io.surety.server.watch.RefusalLog;
 import io.surety.server.watch.StatusLog;
+import io.surety.sql.ManifestCompiler;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ExecutorService;
@@ -59,6 +61,11 @@ public final class Server implements AutoCloseable {
     private int mqttPort;
 
     private Server() {}
+
+    /** What a node needs of the compiler that this server has. */
+    public static Replanner replanner() {
+        return ManifestCompiler::replan;
+    }
 
     /**
      * Starts listening. A port of 0 means any free one.

@@ -8,6 +8,7 @@ import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.api.NodeSettings;
 import io.surety.platform.sim.SimulatedMachine;
 import io.surety.platform.sim.Simulation;
+import io.surety.sql.ManifestCompiler;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -116,6 +117,8 @@ public final class SimulatedCluster {
 
     private Gateway boot(int node) {
         List<String> seeds = addresses.stream().map(NodeAddress::peer).toList();
-        return Node.start(machine(node).boot(), new NodeSettings(addresses.get(node), seeds, fileSizes, fanOut, fanIn));
+        return Node.start(
+                machine(node).boot(),
+                new NodeSettings(addresses.get(node), seeds, ManifestCompiler::replan, fileSizes, fanOut, fanIn));
     }
 }

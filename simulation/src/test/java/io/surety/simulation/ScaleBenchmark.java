@@ -72,7 +72,7 @@ public final class ScaleBenchmark {
                             cpu.watch(
                                     address.id(),
                                     simulation.machine(address.peer()).boot())),
-                    new NodeSettings(address, List.of())));
+                    new NodeSettings(address, List.of(), ManifestCompiler::replan)));
         }
     }
 

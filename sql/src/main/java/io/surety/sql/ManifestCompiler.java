@@ -6,6 +6,7 @@ import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
 import io.surety.query.manifest.Contract;
 import io.surety.query.manifest.Manifest;
+import io.surety.query.manifest.Replanner;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;
 import io.surety.sql.bind.BoundQuery;
@@ -41,6 +42,15 @@ public final class ManifestCompiler {
      */
     public static Manifest compile(String text, Manifest current) {
         return new ManifestCompiler(current).compile(Entry.parse(text).withFields("streams", "tasks"));
+    }
+
+    /** A {@link Replanner}. */
+    public static Replanner.Replanned replan(String sql, StreamDefinition stream) {
+        try {
+            return new Replanner.Replanned(Planner.plan(BoundQuery.of(sql, List.of(stream))), false);
+        } catch (Refusal refusal) {
+            return new Replanner.Replanned(null, refusal.isOfUnknownColumn());
+        }
     }
 
     /** The manifest as JSON that {@link #compile} reads back unchanged. */

@@ -1,5 +1,6 @@
 package io.surety.cluster.catalog;
 
+import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 
 /**
@@ -8,8 +9,18 @@ import io.surety.protocol.SuretyException;
  * @param after the last slide that was decided when its work threw. It goes on if a later try gets further.
  */
 public record TaskStop(long after, String cause) {
-    /** What a subscriber is told. The result may yet be made. */
+    /** For a task none of whose results can be trusted, past or future. */
+    public static TaskStop forGood(String cause) {
+        return new TaskStop(Long.MIN_VALUE, cause);
+    }
+
+    public boolean mayEnd() {
+        return after != Long.MIN_VALUE;
+    }
+
+    /** What a subscriber is told. */
     public SuretyException refusal() {
-        return SuretyException.unavailable("the task is stopped by an " + cause);
+        return new SuretyException(
+                mayEnd() ? ErrorCode.UNAVAILABLE : ErrorCode.QUERY_FAILED, "the task is stopped: " + cause);
     }
 }

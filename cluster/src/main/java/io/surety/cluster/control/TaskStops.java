@@ -30,7 +30,7 @@ final class TaskStops {
                     waiting.put(task.id(), decided);
                 }
                 TaskStop stop = map.stopped().get(task.id());
-                if (stop != null && task.resultAfter(stop.after()) <= decided) {
+                if (stop != null && stop.mayEnd() && task.resultAfter(stop.after()) <= decided) {
                     draft.setStop(task.id(), null);
                     draft.record("resumed task " + task.name(), "a later try got further");
                 } else if (stop == null && Objects.equals(waitingAfter.get(task.id()), decided)) {

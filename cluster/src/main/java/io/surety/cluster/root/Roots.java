@@ -9,6 +9,7 @@ import io.surety.cluster.control.ControlCalls;
 import io.surety.cluster.control.ControlReplica;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.net.ClusterClock;
+import io.surety.query.manifest.Replanner;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -27,8 +28,10 @@ public final class Roots implements ControlReplica.TaskRoots {
     private final ControlReplica control;
     private final Map<Long, StreamRoots> streams = new TreeMap<>();
     private final RangeBalancer balancer;
+    private final StoredPlans storedPlans;
 
-    public Roots(NodeServices services, ControlReplica control) {
+    public Roots(NodeServices services, ControlReplica control, Replanner replanner) {
+        this.storedPlans = new StoredPlans(services.links().platform(), control, replanner);
         this.services = services;
         this.control = control;
         this.balancer = new RangeBalancer(services.links(), control);
@@ -36,6 +39,7 @@ public final class Roots implements ControlReplica.TaskRoots {
 
     @Override
     public void stateChanged() {
+        storedPlans.stateChanged();
         ClusterMap map = control.state().map();
         for (long id : List.copyOf(streams.keySet())) {
             if (map.stream(id).isEmpty()
@@ -62,6 +66,7 @@ public final class Roots implements ControlReplica.TaskRoots {
     @Override
     public void stop() {
         balancer.stop();
+        storedPlans.stop();
         streams.values().forEach(StreamRoots::stop);
         streams.clear();
     }
@@ -70,15 +75,23 @@ public final class Roots implements ControlReplica.TaskRoots {
         StreamEntry stream = control.state().map().stream(task.streamId()).orElseThrow();
         long clockMs = control.state().clockMs(stream, services.links().clock().nowMs());
         StreamRoots roots = streams.get(stream.id());
+        TaskStop stop = control.state().map().stopped().get(task.id());
         if (roots == null || clockMs == ClusterClock.UNKNOWN) {
             return new ClusterStatus.TaskStatus(
-                    task.name(), "waiting", null, task.first(), null, 0, "the clock of stream " + stream.name(), null);
+                    task.name(),
+                    stop == null ? "waiting" : "failing",
+                    stop == null ? null : stop.cause(),
+                    task.first(),
+                    null,
+                    0,
+                    "the clock of stream " + stream.name(),
+                    null);
         }
         TaskRoot root = roots.rootOf(task);
         long decided = root.resultsThrough();
         long lagSeconds = Math.max(0, stream.timetable().dueThrough(clockMs) - decided);
         Long newest = decided > task.start() ? Long.valueOf(task.resultThrough(decided)) : null;
-        if (newest == null && lagSeconds == 0 && task.start() >= task.resultAfter(stream.origin())) {
+        if (stop == null && newest == null && lagSeconds == 0 && task.start() >= task.resultAfter(stream.origin())) {
             return new ClusterStatus.TaskStatus(
                     task.name(), "warming_up", null, task.first(), null, 0, "its first whole window", null);
         }
@@ -92,7 +105,6 @@ public final class Roots implements ControlReplica.TaskRoots {
                         ? root.waitingFor()
                         : "the window that ends at " + Instant.ofEpochSecond(task.resultAfter(decided)) + " to close";
         RecentLabels.Sum recent = newest == null ? null : recent(task, newest);
-        TaskStop stop = control.state().map().stopped().get(task.id());
         String failure = stop != null ? stop.cause() : recent == null ? null : recent.failure();
         return new ClusterStatus.TaskStatus(
                 task.name(),

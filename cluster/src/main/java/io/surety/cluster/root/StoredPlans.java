@@ -1,39 +1,118 @@
 package io.surety.cluster.root;
 
+import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.Draft;
 import io.surety.cluster.catalog.TaskEntry;
-import io.surety.cluster.control.ControlMachine;
+import io.surety.cluster.catalog.TaskStop;
+import io.surety.cluster.control.ControlReplica;
 import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.net.Async;
+import io.surety.cluster.net.Defects;
+import io.surety.platform.Platform;
+import io.surety.protocol.StreamSchema;
+import io.surety.query.manifest.Replanner;
+import io.surety.query.plan.PlanFit;
+import io.surety.query.plan.PlanUpgrade;
+import io.surety.query.plan.QueryPlan;
+import io.surety.query.plan.TieUpgrade;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /**
- * Upgrades the plans that an earlier release stored, from the first slide that it had not decided. Until that commits, no
- * root decides, and no partition or reader runs a plan that will change, so all of them change at the same slide.
+ * Checks and upgrades the plans that an earlier release stored, from the first slide that it had not decided. Until that
+ * commits, no root decides, and no partition or reader runs such a plan, so all of them change at the same slide.
  */
 final class StoredPlans {
-    private StoredPlans() {}
+    private final Platform platform;
+    private final ControlReplica control;
+    private final Replanner replanner;
+    private boolean upgrading;
+    private boolean stopped;
+
+    StoredPlans(Platform platform, ControlReplica control, Replanner replanner) {
+        this.platform = platform;
+        this.control = control;
+        this.replanner = replanner;
+    }
 
     static boolean areOutdated(List<TaskEntry> tasks) {
         return tasks.stream().anyMatch(task -> task.plan().needsUpgrade());
     }
 
-    static void upgrade(Draft draft, ControlMachine machine) {
-        for (TaskEntry task : draft.map().tasks()) {
+    void stateChanged() {
+        ClusterMap map = control.state().map();
+        if (upgrading || !areOutdated(map.tasks())) {
+            return;
+        }
+        upgrading = true;
+        control.loop()
+                .when(
+                        Async.call(platform.controllerLoop(), () -> CompletableFuture.completedFuture(replan(map))),
+                        fresh -> Async.insist(
+                                control.loop(),
+                                () -> !stopped,
+                                () -> control.edit(draft -> fresh.forEach((id, plan) -> draft.map()
+                                        .task(id)
+                                        .filter(task -> task.plan().needsUpgrade())
+                                        .ifPresent(task -> upgrade(draft, task, plan)))),
+                                _ -> {
+                                    upgrading = false;
+                                    stateChanged();
+                                }));
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    private Map<Long, Replanner.Replanned> replan(ClusterMap map) {
+        Map<Long, Replanner.Replanned> fresh = new TreeMap<>();
+        for (TaskEntry task : map.tasks()) {
             if (task.plan().needsUpgrade()) {
-                Long decided =
-                        task.first() == null ? null : Long.valueOf(machine.decidedThrough(FeedId.globals(task.id())));
-                draft.put(new TaskEntry(
-                        task.id(),
-                        task.definition().upgraded(decided),
-                        task.streamId(),
-                        task.first(),
-                        task.earlierContracts()));
-                if (decided != null && task.definition().awaitsUpgrade()) {
-                    draft.record(
-                            "made AVG exact in task " + task.name() + " from window_end " + task.resultAfter(decided),
-                            "an earlier release planned it");
-                }
+                fresh.put(task.id(), replan(map, task));
             }
         }
+        return fresh;
+    }
+
+    private Replanner.Replanned replan(ClusterMap map, TaskEntry task) {
+        try {
+            return replanner.replan(
+                    task.definition().sql(),
+                    map.stream(task.streamId()).orElseThrow().definition());
+        } catch (RuntimeException defect) {
+            var _ = Defects.contain(platform, "the planning of " + task.name(), defect);
+            return new Replanner.Replanned(null, false);
+        }
+    }
+
+    private void upgrade(Draft draft, TaskEntry task, Replanner.Replanned fresh) {
+        StreamSchema schema = draft.map().stream(task.streamId()).orElseThrow().schema();
+        Long decided =
+                task.first() == null ? null : Long.valueOf(control.machine().decidedThrough(FeedId.globals(task.id())));
+        QueryPlan plan = task.plan();
+        if (fresh.lacksColumn() || PlanFit.isForAnotherStream(plan, fresh.plan(), schema)) {
+            TaskStop stop = TaskStop.forGood("it was planned for an earlier stream named "
+                    + task.definition().stream()
+                    + ", with other columns, so its results are wrong; delete the task, and apply it again");
+            draft.setStop(task.id(), stop);
+            draft.record("stopped task " + task.name(), stop.cause());
+        } else {
+            plan = task.definition().hasInexactMeans() ? PlanUpgrade.withExactMeans(plan, decided) : plan;
+            plan = fresh.plan() == null ? plan : TieUpgrade.of(plan, fresh.plan(), schema, decided);
+            if (decided != null && !plan.inThisVersion().equals(task.plan().inThisVersion())) {
+                draft.record(
+                        "upgraded the plan of task " + task.name() + " from window_end " + task.resultAfter(decided),
+                        "an earlier release rounded its AVG twice, or broke its ties in another order");
+            }
+        }
+        draft.put(new TaskEntry(
+                task.id(),
+                task.definition().withPlan(plan.inThisVersion()),
+                task.streamId(),
+                task.first(),
+                task.earlierContracts()));
     }
 }

@@ -7,7 +7,6 @@ import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.control.ControlReplica;
 import io.surety.cluster.dataflow.Guards;
 import io.surety.cluster.dataflow.NodeServices;
-import io.surety.cluster.net.Async;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,18 +24,11 @@ final class StreamRoots {
     private final Map<WindowSeries, Guards.Guard> guards = new LinkedHashMap<>();
     private final Map<Long, TaskRoot> roots = new TreeMap<>();
 
-    private boolean stopped;
-
     private record Use(GlobalWindow window, boolean ranks) {}
 
     StreamRoots(NodeServices services, ControlReplica control, StreamEntry stream, List<TaskEntry> tasks) {
         this.taskIds = idsOf(tasks);
         this.upgrading = StoredPlans.areOutdated(tasks);
-        Async.insist(
-                control.loop(),
-                () -> upgrading && !stopped,
-                () -> control.edit(draft -> StoredPlans.upgrade(draft, control.machine())),
-                _ -> {});
         for (TaskEntry task : tasks) {
             Map<GlobalWindow, WindowSeries> used = new LinkedHashMap<>();
             for (GlobalWindow window : GlobalWindow.allOf(task.plan())) {
@@ -87,7 +79,6 @@ final class StreamRoots {
     }
 
     void stop() {
-        stopped = true;
         roots.values().forEach(TaskRoot::stop);
         series.values().forEach(WindowSeries::stop);
     }

@@ -1,22 +1,19 @@
 package io.surety.query.manifest;
 
 import io.surety.query.plan.GlobalAggregate;
-import io.surety.query.plan.PlanUpgrade;
 import io.surety.query.plan.QueryPlan;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 
 /** A task as a manifest declares it, with the stream that it reads and its plan. */
 public record TaskDefinition(String name, String sql, Contract contract, long retainMs, String stream, QueryPlan plan) {
-    /** Whether an upgrade will change its results, so that none may be made or read until then. */
+    /** Whether an upgrade may change its results, so that none may be made or read until then. */
     public boolean awaitsUpgrade() {
-        return plan.needsUpgrade() && sql.toUpperCase(Locale.ROOT).contains("AVG");
+        return plan.needsUpgrade();
     }
 
-    /** With its stored plan in today's version. {@code decidedThrough} is null if it has not started. */
-    public TaskDefinition upgraded(@Nullable Long decidedThrough) {
-        return withPlan(
-                awaitsUpgrade() ? PlanUpgrade.withExactMeans(plan, decidedThrough) : PlanUpgrade.unchanged(plan));
+    /** Whether the first release planned an AVG of it. */
+    public boolean hasInexactMeans() {
+        return plan.version() == 0 && sql.toUpperCase(Locale.ROOT).contains("AVG");
     }
 
     public TaskDefinition withPlan(QueryPlan other) {

@@ -16,7 +16,11 @@ public record KeyedPlan(List<WindowAggregation> windows, List<Feed> feeds) {
      * @param keyCount how many leading columns tell a partition's rows apart
      * @param routingColumn which of those is the stream's first key column, or -1
      */
-    public record Feed(int window, List<Stage> stages, List<ColumnType> columns, int keyCount, int routingColumn) {}
+    public record Feed(int window, List<Stage> stages, List<ColumnType> columns, int keyCount, int routingColumn) {
+        Feed withStages(List<Stage> newStages) {
+            return new Feed(window, newStages, columns, keyCount, routingColumn);
+        }
+    }
 
     public long longestWindowSeconds() {
         return windows.stream()

@@ -7,7 +7,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings a stored plan of version 0 to version 1. There, AVG divided a sum that was already rounded to a DOUBLE. The
+ * Mends the means of a stored plan of version 0. There, AVG divided a sum that was already rounded to a DOUBLE. The
  * plan's feeds are stored too, so it keeps its shape, and only that division changes.
  */
 public final class PlanUpgrade {
@@ -15,11 +15,6 @@ public final class PlanUpgrade {
 
     private PlanUpgrade(UnaryOperator<Expression> rule) {
         this.rule = rule;
-    }
-
-    /** For a plan that has no AVG. */
-    public static QueryPlan unchanged(QueryPlan plan) {
-        return new PlanUpgrade(UnaryOperator.identity()).plan(plan);
     }
 
     /** Results up to {@code decidedThrough} stay as they were, since subscribers may have seen them. */
@@ -37,12 +32,19 @@ public final class PlanUpgrade {
             return part;
         }
         Expression exact = Call.of(Operator.DIVIDE, ColumnType.DOUBLE, sum, count);
-        if (decidedThrough == null) {
-            return exact;
-        }
-        Expression last = Expression.Literal.of(decidedThrough * 1000, ColumnType.TIMESTAMP);
-        Expression undecided = Call.of(Operator.GREATER, ColumnType.BOOLEAN, new Expression.WindowEnd(), last);
-        return Call.of(Operator.CASE, ColumnType.DOUBLE, undecided, exact, part);
+        Expression undecided = isAfter(decidedThrough);
+        return undecided == null ? exact : Call.of(Operator.CASE, ColumnType.DOUBLE, undecided, exact, part);
+    }
+
+    /** The condition that a result is past a slide; null, which is always true, for no slide. */
+    static @Nullable Expression isAfter(@Nullable Long slide) {
+        return slide == null
+                ? null
+                : Call.of(
+                        Operator.GREATER,
+                        ColumnType.BOOLEAN,
+                        new Expression.WindowEnd(),
+                        Expression.Literal.of(slide * 1000, ColumnType.TIMESTAMP));
     }
 
     /** The exact number that is cast to DOUBLE, if that is what this is. */
@@ -57,9 +59,7 @@ public final class PlanUpgrade {
     private QueryPlan plan(QueryPlan plan) {
         KeyedPlan keyed = plan.keyed();
         Gather gather = plan.gather();
-        return new QueryPlan(
-                plan.slideSeconds(),
-                plan.globals(),
+        return plan.with(
                 keyed == null
                         ? null
                         : new KeyedPlan(each(keyed.windows(), this::window), each(keyed.feeds(), this::feed)),
@@ -72,8 +72,7 @@ public final class PlanUpgrade {
                         each(
                                 gather.shown(),
                                 shown -> new Gather.Shown(
-                                        shown.name(), shown.value().rewrite(rule)))),
-                plan.columns());
+                                        shown.name(), shown.value().rewrite(rule)))));
     }
 
     private WindowAggregation window(WindowAggregation window) {
@@ -86,8 +85,7 @@ public final class PlanUpgrade {
     }
 
     private KeyedPlan.Feed feed(KeyedPlan.Feed feed) {
-        return new KeyedPlan.Feed(
-                feed.window(), each(feed.stages(), this::stage), feed.columns(), feed.keyCount(), feed.routingColumn());
+        return feed.withStages(each(feed.stages(), this::stage));
     }
 
     private Gather.Branch branch(Gather.Branch branch) {

@@ -37,9 +37,17 @@ public record QueryPlan(
         this(VERSION, slideSeconds, 0, globals, keyed, gather, columns);
     }
 
-    /** Whether it must be upgraded before it runs. Version 2 only adds IN to version 1, whose plans run as they are. */
+    /** Whether an earlier release stored it, so that it must be checked and upgraded before it runs. */
     public boolean needsUpgrade() {
-        return version == 0;
+        return version < VERSION;
+    }
+
+    public QueryPlan inThisVersion() {
+        return with(keyed, gather);
+    }
+
+    QueryPlan with(@Nullable KeyedPlan newKeyed, Gather newGather) {
+        return new QueryPlan(VERSION, slideSeconds, offsetSeconds, globals, newKeyed, newGather, columns);
     }
 
     /** The last window_end at or before a slide. */
