@@ -57,7 +57,10 @@ class OutageTest {
         IntStream.range(0, 3).forEach(live.cluster::restart);
         live.simulation.runFor(15_000);
         live.silent = false;
-        assertRecovers();
+
+        // The four seconds that were open at the stop had all their readings, and were never held.
+        assertThat(String.join(", ", recoveredLabels()))
+                .matches("(exact, )+(exact delayed, ){4}(exact delayed by outage, )+(exact, )*exact");
     }
 
     @Test
@@ -120,11 +123,16 @@ class OutageTest {
     }
 
     private void assertRecovers() {
+        assertThat(recoveredLabels())
+                .containsOnly("exact", "exact delayed by outage")
+                .endsWith("exact");
+    }
+
+    private List<String> recoveredLabels() {
         live.run(15);
         assertThat(held()).isNull();
         assertThat(live.refused()).isZero();
-        List<String> labels = live.checkedLabels("outliers");
-        assertThat(labels).containsOnly("exact", "exact delayed by outage").endsWith("exact");
+        return live.checkedLabels("outliers");
     }
 
     private ClusterStatus.@Nullable Held held() {

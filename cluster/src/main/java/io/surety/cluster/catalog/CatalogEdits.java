@@ -147,6 +147,9 @@ public final class CatalogEdits {
                 stream = stream.withDefinition(wanted, termsFromTheStart(wanted));
             } else {
                 fromSlide = firstChangedSlide(draft, stream, wanted);
+                if (wanted.wallClock() && !stream.definition().wallClock()) {
+                    stream = stream.goingLive(draft.clusterTimeMs(), fromSlide);
+                }
                 stream = stream.withDefinition(wanted, termsWith(stream, wanted, fromSlide));
             }
         }

@@ -13,7 +13,7 @@ final class Starts {
     /** Starts a stream at its present clock, with the tasks that were waiting for that. Returns its first slide. */
     static long startStream(Draft draft, StreamEntry stream) {
         long origin = stream.timetable().dueThrough(draft.clockMs(stream));
-        draft.put(stream.withStart(new StreamEntry.Start(origin, draft.version())));
+        draft.put(stream.withStart(new StreamEntry.Start(origin, draft.version(), null)));
         draft.advanceMark(FeedId.blocks(stream.id(), 0), origin, origin);
         draft.map().tasksOf(stream.id()).forEach(task -> startTask(draft, task));
         return origin + 1;

@@ -38,8 +38,12 @@ public record StreamEntry(
      *
      * @param origin the newest slide that was closed already
      * @param version the control state's version that started it
+     * @param live null unless it has gone from a manual clock to the wall's
      */
-    public record Start(long origin, long version) {}
+    public record Start(long origin, long version, @Nullable Live live) {}
+
+    /** When a stream went live, and the first slide that ceilings apply to. */
+    public record Live(long atMs, long fromSlide) {}
 
     /** A stream that was stored in format 2 has no adoptions, so its partitions are asked. Its timing had never changed. */
     public StreamEntry {
@@ -86,6 +90,23 @@ public record StreamEntry(
 
     private Timing firstTiming() {
         return Objects.requireNonNull(rateLimits.getFirst().timing());
+    }
+
+    /** The newest slide whose results have no ceiling, since it belongs to the manual clock. */
+    public long manualThrough() {
+        if (!definition.wallClock()) {
+            return Long.MAX_VALUE;
+        }
+        return start == null || start.live == null ? Long.MIN_VALUE : start.live.fromSlide - 1;
+    }
+
+    public boolean hasCeilingAt(long slide) {
+        return slide > manualThrough();
+    }
+
+    /** Long.MIN_VALUE unless it has gone from a manual clock to the wall's. */
+    public long wentLiveAtMs() {
+        return start == null || start.live == null ? Long.MIN_VALUE : start.live.atMs;
     }
 
     public long origin() {
@@ -213,6 +234,12 @@ public record StreamEntry(
             slides.add(Math.max(rateLimits.get(slides.size() + 1).fromSlide(), after + 1));
         }
         return new StreamEntry(id, definition, start, rateLimits, slides, partitions, counts);
+    }
+
+    /** A slide that has ended by now and comes before the change's first is the backfill's. */
+    StreamEntry goingLive(long nowMs, long fromSlide) {
+        Live live = new Live(nowMs, Math.min(fromSlide, StreamSchema.slideOf(nowMs)));
+        return withStart(new Start(origin(), Objects.requireNonNull(start).version, live));
     }
 
     public StreamEntry withStart(Start newStart) {

@@ -40,7 +40,8 @@ public final class HeldSlides {
     public record Notice(
             long streamId, int partition, @Nullable Hold hold) {}
 
-    private record Heard(Hold hold, long atMs, boolean ended) {}
+    /** @param since the first slide of the hold, which may have let some go by now */
+    private record Heard(Hold hold, long since, long atMs, boolean ended) {}
 
     private final Clock clock;
     private final Map<Long, SortedMap<Integer, Heard>> byStream = new HashMap<>();
@@ -53,9 +54,11 @@ public final class HeldSlides {
         long nowMs = clock.monotonicMs();
         SortedMap<Integer, Heard> heard = byStream.computeIfAbsent(notice.streamId, _ -> new TreeMap<>());
         if (notice.hold != null) {
-            heard.put(notice.partition, new Heard(notice.hold, nowMs, false));
+            Heard last = heard.get(notice.partition);
+            long since = last != null && isWithin(NOTICE_LASTS_MS, last) ? last.since : Long.MAX_VALUE;
+            heard.put(notice.partition, new Heard(notice.hold, Math.min(since, notice.hold.first()), nowMs, false));
         } else {
-            heard.computeIfPresent(notice.partition, (_, last) -> new Heard(last.hold, nowMs, true));
+            heard.computeIfPresent(notice.partition, (_, last) -> new Heard(last.hold, last.since, nowMs, true));
         }
     }
 
@@ -76,9 +79,12 @@ public final class HeldSlides {
         return (double) width / HashRange.ALL.width();
     }
 
-    /** Whether some partition holds slides, or did until a moment ago. */
-    public boolean heldLately(long streamId) {
-        return !heardWithin(NOTICE_LASTS_MS, streamId).isEmpty();
+    /** The first slide of the holds that go on, or did until a moment ago; Long.MAX_VALUE if there are none. */
+    public long heldLatelyFrom(long streamId) {
+        return heardWithin(NOTICE_LASTS_MS, streamId).stream()
+                .mapToLong(Heard::since)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** Whether a hold is reason enough for a task to be late, given how far its results are decided. */

@@ -94,7 +94,6 @@ public final class Strain {
     }
 
     private static boolean isWithin(double margin, ClusterMap map, TaskEntry task, ControlMachine machine, long nowMs) {
-
         long decided = machine.decidedThrough(FeedId.results(task.id()));
         return nowMs > limitAtMs(margin, map, task, task.resultAfter(decided))
                 || decidedAtMs(machine, task, decided) > limitAtMs(margin, map, task, decided);
@@ -105,12 +104,15 @@ public final class Strain {
         return Math.clamp(task.definition().contract().ceilingMs() - latenessMs, 0, FULL_SLACK_MS);
     }
 
-    /** Waiting for slides that still have an earlier, longer lateness is no strain. */
+    /** Waiting for slides that still have an earlier, longer lateness is no strain, nor is a backfill. */
     private static long limitAtMs(double margin, ClusterMap map, TaskEntry task, long slide) {
         StreamEntry stream = map.stream(task.streamId()).orElseThrow();
+        if (!stream.hasCeilingAt(slide)) {
+            return Long.MAX_VALUE;
+        }
         long waitMs = Math.max(
                 0, stream.timetable().closesAfterMs(slide) - stream.schema().latenessMs());
-        return slide * 1000
+        return Math.max(slide * 1000, stream.wentLiveAtMs())
                 + waitMs
                 + task.definition().contract().ceilingMs()
                 - Math.round(margin * (double) slackMs(map, task));

@@ -56,10 +56,11 @@ public final class RangeCalls {
      *
      * @param token names this view, at that owner
      * @param completeThrough the slides up to this one are counted in full
+     * @param failures the further readings whose measure cannot be computed
      * @param openCount how many of the counted readings lie in later slides
      * @param layout where the layout of the last slide starts, which also identifies all before it
      */
-    public record Overlay(long token, long count, long completeThrough, long openCount, long layout) {}
+    public record Overlay(long token, long count, long failures, long completeThrough, long openCount, long layout) {}
 
     /** Puts questions to an overlay. */
     public record OverlayRank(Window window, long token, List<Question> questions) {}
@@ -133,10 +134,17 @@ public final class RangeCalls {
             new Codec<>(
                     (out, overlay) -> out.putLong(overlay.token)
                             .putVarint(overlay.count)
+                            .putVarint(overlay.failures)
                             .putSigned(overlay.completeThrough)
                             .putVarint(overlay.openCount)
                             .putSigned(overlay.layout),
-                    in -> new Overlay(in.getLong(), in.getVarint(), in.getSigned(), in.getVarint(), in.getSigned())));
+                    in -> new Overlay(
+                            in.getLong(),
+                            in.getVarint(),
+                            in.getVarint(),
+                            in.getSigned(),
+                            in.getVarint(),
+                            in.getSigned())));
 
     public static final Method<OverlayRank, List<List<Ranked>>> OVERLAY_RANK = new Method<>(
             "range.overlay-rank",

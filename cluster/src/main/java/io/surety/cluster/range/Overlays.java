@@ -45,15 +45,13 @@ final class Overlays {
             items.addAll(closed.items());
         }
         WindowOverlay overlay = window.overlay(slide, items);
-        if (overlay.total().failures() > 0) {
-            throw SuretyException.unavailable("the window holds readings that cannot be measured");
-        }
         long token = random.nextLong();
         byToken.put(token, overlay);
         if (byToken.size() > KEPT) {
             byToken.pollFirstEntry();
         }
-        return new RangeCalls.Overlay(token, overlay.total().count(), complete, openCount, open.layoutAt(slide));
+        return new RangeCalls.Overlay(
+                token, overlay.total().count(), overlay.total().failures(), complete, openCount, open.layoutAt(slide));
     }
 
     List<List<RangeCalls.Ranked>> ranked(long token, List<RangeCalls.Question> questions) {

@@ -27,6 +27,7 @@ final class Causes {
     private final Links links;
     private final ClusterClock clock;
     private final ControlReplica control;
+    private final Interruptions interruptions;
 
     private Wait latest = Wait.NONE;
 
@@ -43,7 +44,8 @@ final class Causes {
     /** The slide up to which results have waited for held seconds, or for earlier results that did. */
     private long outageThrough = Long.MIN_VALUE;
 
-    Causes(Links links, ControlReplica control) {
+    Causes(Links links, ControlReplica control, Interruptions interruptions) {
+        this.interruptions = interruptions;
         this.links = links;
         this.clock = links.clock();
         this.control = control;
@@ -67,9 +69,10 @@ final class Causes {
         var _ = isOutage(stream, windowEnd);
         long nowMs = clock.nowMs();
         long through = Math.max(windowEnd, stream.timetable().dueThrough(nowMs));
+        boolean mayBlame = interruptions.mayBlameOthers();
         String silent = NodeAddress.named(control.state().map().nodes().stream()
                 .map(NodeAddress::id)
-                .filter(node -> !links.peers().reachable(node)));
+                .filter(node -> mayBlame && !links.peers().reachable(node)));
         boolean sameHoldUp = windowEnd <= latest.through;
         boolean sameWait = sameHoldUp && waitingFor.equals(latest.waitingFor) && silent.equals(latest.silentNodes);
         if (sameHoldUp && !sameWait && (windowEnd > longest.through || nowMs - latest.sinceMs > longestMs)) {
@@ -81,12 +84,18 @@ final class Causes {
 
     private boolean isOutage(StreamEntry stream, long windowEnd) {
         boolean catchingUp = windowEnd <= outageThrough;
-        if (!control.held().heldLately(stream.id())
+        if (windowEnd < control.held().heldLatelyFrom(stream.id())
                 && (!catchingUp || control.state().map().overload().declared())) {
             return catchingUp;
         }
         outageThrough = Math.max(windowEnd, stream.timetable().dueThrough(clock.nowMs()));
         return true;
+    }
+
+    /** The last slide that may share a cause with this one. */
+    long sameThrough(StreamEntry stream, long slide) {
+        long heldFrom = control.held().heldLatelyFrom(stream.id());
+        return slide < heldFrom ? heldFrom - 1 : Long.MAX_VALUE;
     }
 
     /** Why a result that is decided now is delayed or degraded, if it is. */
@@ -96,16 +105,26 @@ final class Causes {
             return "outage: seconds of stream " + stream.name()
                     + " were short of readings, and were held for their backlog";
         }
+        long possibleAtMs =
+                windowEnd * 1000 + Math.min(ceilingMs, stream.timetable().closesAfterMs(windowEnd));
+        if (possibleAtMs < stream.wentLiveAtMs()) {
+            return "its window had ended before stream " + stream.name() + " went live; that was at "
+                    + Instant.ofEpochSecond(stream.wentLiveAtMs() / 1000);
+        }
+        long tookOverAtMs = clock.nowMs() - control.ledForMs();
+        String interruption = interruptions.explaining(clock.nowMs() - possibleAtMs);
+        if (interruption != null && clock.nowMs() > windowEnd * 1000 + ceilingMs) {
+            return interruption;
+        }
         if (windowEnd <= overloadThrough) {
             return "overload: " + overloadCause;
         }
-        long tookOverAtMs = clock.nowMs() - control.ledForMs();
         long sinceEndMs = tookOverAtMs - windowEnd * 1000;
         if (windowEnd <= latest.through && sinceEndMs <= ceilingMs) {
             return (windowEnd <= longest.through && longestMs > clock.nowMs() - latest.sinceMs ? longest : latest)
                     .cause();
         }
-        if (sinceEndMs > Math.min(ceilingMs, stream.schema().latenessMs())) {
+        if (tookOverAtMs > possibleAtMs) {
             return "it was still undecided when " + links.self() + " took over as controller; that was at "
                     + Instant.ofEpochSecond(tookOverAtMs / 1000);
         }

@@ -155,7 +155,7 @@ final class ContractKeeper {
     }
 
     /**
-     * The headers of the results in (after, through], decided now: one for each run with the same contract and failure.
+     * The headers of the results in (after, through], decided now: one for each run with the same contract, cause and failure.
      *
      * @param tally only for a lone result
      * @param failures where several hold, the first counts
@@ -173,17 +173,18 @@ final class ContractKeeper {
             long first = done + 1;
             TaskEntry.EarlierContract terms = task.contractAt(first);
             Contract contract = terms.contract();
-            long ceilingMs = stream.definition().wallClock() ? contract.ceilingMs() : 0;
+            long ceilingMs = stream.hasCeilingAt(first) ? contract.ceilingMs() : 0;
             String cause = ceilingMs == 0 ? "" : causes.of(stream, task.resultAfter(done), ceilingMs);
             String failure = failures.stream()
                     .filter(run -> run.contains(first))
                     .map(FailedSlides::cause)
                     .findFirst()
                     .orElse(null);
+            long alikeThrough = ceilingMs == 0 ? stream.manualThrough() : causes.sameThrough(stream, first);
             done = failures.stream()
                     .flatMapToLong(run -> LongStream.of(run.after(), run.through()))
                     .filter(edge -> edge >= first)
-                    .reduce(Math.min(through, terms.through()), Math::min);
+                    .reduce(Math.min(through, Math.min(terms.through(), alikeThrough)), Math::min);
             ResultHeader.Coverage covered = tally != null
                     ? tally.coverage()
                     : ResultHeader.Coverage.of(

@@ -29,11 +29,13 @@ public final class Roots implements ControlReplica.TaskRoots {
     private final Map<Long, StreamRoots> streams = new TreeMap<>();
     private final RangeBalancer balancer;
     private final StoredPlans storedPlans;
+    private final Interruptions interruptions;
 
     public Roots(NodeServices services, ControlReplica control, Replanner replanner) {
         this.storedPlans = new StoredPlans(services.links().platform(), control, replanner);
         this.services = services;
         this.control = control;
+        this.interruptions = new Interruptions(services.links(), control.loop());
         this.balancer = new RangeBalancer(services.links(), control);
     }
 
@@ -48,7 +50,9 @@ public final class Roots implements ControlReplica.TaskRoots {
             }
         }
         for (StreamEntry stream : map.startedStreams()) {
-            streams.computeIfAbsent(stream.id(), id -> new StreamRoots(services, control, stream, map.tasksOf(id)))
+            streams.computeIfAbsent(
+                            stream.id(),
+                            id -> new StreamRoots(services, control, interruptions, stream, map.tasksOf(id)))
                     .advance();
         }
     }
@@ -66,6 +70,7 @@ public final class Roots implements ControlReplica.TaskRoots {
     @Override
     public void stop() {
         balancer.stop();
+        interruptions.stop();
         storedPlans.stop();
         streams.values().forEach(StreamRoots::stop);
         streams.clear();
@@ -95,7 +100,7 @@ public final class Roots implements ControlReplica.TaskRoots {
             return new ClusterStatus.TaskStatus(
                     task.name(), "warming_up", null, task.first(), null, 0, "its first whole window", null);
         }
-        boolean overdue = stream.definition().wallClock()
+        boolean overdue = stream.hasCeilingAt(task.resultAfter(decided))
                 && clockMs
                         > task.resultAfter(decided) * 1000
                                 + task.definition().contract().ceilingMs();

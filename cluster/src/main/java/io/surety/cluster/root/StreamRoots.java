@@ -26,7 +26,12 @@ final class StreamRoots {
 
     private record Use(GlobalWindow window, boolean ranks) {}
 
-    StreamRoots(NodeServices services, ControlReplica control, StreamEntry stream, List<TaskEntry> tasks) {
+    StreamRoots(
+            NodeServices services,
+            ControlReplica control,
+            Interruptions interruptions,
+            StreamEntry stream,
+            List<TaskEntry> tasks) {
         this.taskIds = idsOf(tasks);
         this.upgrading = StoredPlans.areOutdated(tasks);
         for (TaskEntry task : tasks) {
@@ -46,7 +51,8 @@ final class StreamRoots {
                     return found;
                 }));
             }
-            TaskRoot root = new TaskRoot(services, control, task, new TaskWindows(task.plan(), used), this::advance);
+            TaskRoot root = new TaskRoot(
+                    services, control, interruptions, task, new TaskWindows(task.plan(), used), this::advance);
             roots.put(task.id(), root);
             used.values()
                     .forEach(found ->

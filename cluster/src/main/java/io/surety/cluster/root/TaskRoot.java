@@ -14,6 +14,7 @@ import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.ClusterClock;
 import io.surety.operators.Globals;
+import io.surety.platform.Clock;
 import io.surety.platform.Loop;
 import io.surety.storage.MissingSlidesException;
 import io.surety.storage.Span;
@@ -22,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,7 @@ final class TaskRoot {
 
     private final NodeServices services;
     private final ControlReplica control;
+    private final Interruptions interruptions;
     private final Guards.Guard guard;
     private final Loop loop;
     private final long taskId;
@@ -43,11 +46,19 @@ final class TaskRoot {
     private final GatherProgress gather;
     private final ContractKeeper keeper;
     private final Set<FeedId> deciding = new HashSet<>();
+    private boolean justCommitted;
     private boolean stopped;
 
-    TaskRoot(NodeServices services, ControlReplica control, TaskEntry task, TaskWindows windows, Runnable onDecision) {
+    TaskRoot(
+            NodeServices services,
+            ControlReplica control,
+            Interruptions interruptions,
+            TaskEntry task,
+            TaskWindows windows,
+            Runnable onDecision) {
         this.services = services;
         this.control = control;
+        this.interruptions = interruptions;
         this.guard = services.guards().guard(task.id(), "the root of " + task.name());
         this.loop = guard.over(control.loop());
         this.taskId = task.id();
@@ -63,7 +74,7 @@ final class TaskRoot {
                 windows,
                 rows,
                 new Alarm(clock, loop, this::advance),
-                new Causes(services.links(), control),
+                new Causes(services.links(), control, interruptions),
                 control.held());
     }
 
@@ -101,8 +112,10 @@ final class TaskRoot {
         if (globalsThrough() <= resultsThrough()) {
             return windows.slowest().waitingFor();
         }
-        boolean gathering = task().plan().gathersAcrossPartitions() && rows.through() > resultsThrough();
-        return gathering ? gather.waitingFor() : rows.waitingFor(resultsThrough() + 1);
+        if (rows.through() <= resultsThrough()) {
+            return rows.waitingFor(resultsThrough() + 1);
+        }
+        return task().plan().gathersAcrossPartitions() ? gather.waitingFor() : "the control group to commit its result";
     }
 
     void stop() {
@@ -115,7 +128,7 @@ final class TaskRoot {
         long oldestResult = task.resultAfter(resultsThrough());
         if (known > globalsThrough()) {
             decideGlobals(globalsUpTo(known));
-        } else if (stream.definition().wallClock() && oldestResult > globalsThrough()) {
+        } else if (stream.hasCeilingAt(oldestResult) && oldestResult > globalsThrough()) {
             Globals estimate = keeper.approximateGlobals(stream, task, oldestResult);
             if (estimate != null) {
                 decideGlobals(new Span(
@@ -129,7 +142,7 @@ final class TaskRoot {
         long complete = Math.min(globalsThrough(), rows.through());
         long oldestResult = task.resultAfter(resultsThrough());
         if (complete <= resultsThrough()) {
-            if (stream.definition().wallClock() && oldestResult <= globalsThrough()) {
+            if (stream.hasCeilingAt(oldestResult) && oldestResult <= globalsThrough()) {
                 decideAlone(
                         oldestResult,
                         keeper.partialCoverage(stream, task, oldestResult, () -> isUncounted(task, oldestResult)));
@@ -139,19 +152,19 @@ final class TaskRoot {
         Milestone.ROWS_COMPLETE.passed(services, FeedId.results(taskId), complete);
         long made = task.plan().gathersAcrossPartitions() ? gather.advance(resultsThrough(), complete) : complete;
         if (made == resultsThrough()) {
-            if (stream.definition().wallClock()) {
+            if (stream.hasCeilingAt(oldestResult)) {
                 keeper.awaitsGather(stream, task, oldestResult, gather.waitingFor());
             }
         } else if (made >= oldestResult && isUncounted(task, oldestResult)) {
             decideAlone(oldestResult, keeper.count(oldestResult));
         } else {
-            decide(List.of(headersUpTo(made, null)));
+            decideResults(FeedId.results(taskId), made, () -> List.of(headersUpTo(made, null)));
         }
     }
 
     private void decideAlone(long windowEnd, @Nullable Tally tally) {
         if (tally != null) {
-            decide(List.of(headersUpTo(windowEnd, tally)));
+            decideResults(FeedId.results(taskId), windowEnd, () -> List.of(headersUpTo(windowEnd, tally)));
         }
     }
 
@@ -172,10 +185,20 @@ final class TaskRoot {
     /** With no keyed operators to wait for, the results are decided in the same step. */
     private void decideGlobals(Span globals) {
         ControlMachine.Decision decision = new ControlMachine.Decision(FeedId.globals(taskId), globals);
-        decide(
-                task().plan().keyed() != null
-                        ? List.of(decision)
-                        : List.of(decision, headersUpTo(globals.through(), null)));
+        if (task().plan().keyed() != null) {
+            decide(decision.feed(), List.of(decision));
+        } else {
+            decideResults(
+                    decision.feed(), globals.through(), () -> List.of(decision, headersUpTo(globals.through(), null)));
+        }
+    }
+
+    /**
+     * A header says when it was decided, and must say so before it commits. A controller that has lost its majority does not
+     * know that at first. So a header is made only straight after another commit, if need be an empty one.
+     */
+    private void decideResults(FeedId feed, long through, Supplier<List<ControlMachine.Decision>> decisions) {
+        decide(feed, justCommitted || !stream().hasCeilingAt(through) ? decisions.get() : List.of());
     }
 
     private List<Long> lastRowCounts(TaskEntry task) {
@@ -201,6 +224,7 @@ final class TaskRoot {
                 control.machine(),
                 task,
                 services.links().clock().nowMs());
+        long manualThrough = stream().manualThrough();
         List<Span.Item> items = new ArrayList<>();
         long next = task.resultAfter(after);
         while (next <= known) {
@@ -208,7 +232,7 @@ final class TaskRoot {
                 next = task.resultAfter(Math.min(windows.changeAfter(next) - 1, known));
                 continue;
             }
-            Globals globals = keeper.affordable(task, next, windows.exactAt(next), onFallback);
+            Globals globals = keeper.affordable(task, next, windows.exactAt(next), onFallback && next > manualThrough);
             items.add(new Span.Item(next, globals.encode()));
             if (items.size() == MAX_GLOBALS_PER_DECISION) {
                 return new Span(after, next, items);
@@ -226,11 +250,15 @@ final class TaskRoot {
                 FeedId.results(taskId), keeper.label(stream(), task(), resultsThrough(), through, tally, failures));
     }
 
-    private void decide(List<ControlMachine.Decision> decisions) {
-        FeedId feed = decisions.getFirst().feed();
+    private void decide(FeedId feed, List<ControlMachine.Decision> decisions) {
         deciding.add(feed);
+        Clock clock = services.links().platform().clock();
+        long proposedAtMs = clock.monotonicMs();
         Runnable done = () -> {
-            Milestone.DECIDED.passed(services, feed, decisions.getFirst().span().through());
+            if (!decisions.isEmpty()) {
+                Milestone.DECIDED.passed(
+                        services, feed, decisions.getFirst().span().through());
+            }
             deciding.remove(feed);
             if (!stopped) {
                 onDecision.run();
@@ -239,7 +267,12 @@ final class TaskRoot {
         Async.when(
                 control.loop(),
                 control.decide(decisions),
-                _ -> done.run(),
+                _ -> {
+                    interruptions.noteCommit(clock.monotonicMs() - proposedAtMs);
+                    justCommitted = true;
+                    done.run();
+                    justCommitted = false;
+                },
                 _ -> control.loop().schedule(RETRY_DELAY_MS, done));
     }
 

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The windows that one task's global aggregates come from. */
 record TaskWindows(QueryPlan plan, Map<GlobalWindow, WindowSeries> series) {
+    /** In place of 0, where a missing reading cannot move the answer, but could make the query fail. */
+    private static final double LEAST_ERROR = 1e-9;
+
     WindowSeries of(GlobalWindow window) {
         return Objects.requireNonNull(series.get(window));
     }
@@ -58,6 +61,13 @@ record TaskWindows(QueryPlan plan, Map<GlobalWindow, WindowSeries> series) {
     }
 
     private Optional<Globals> globalsOf(Function<GlobalWindow, WindowEstimator.Estimate> estimates) {
+        for (GlobalAggregate aggregate : plan.globals()) {
+            long failures = estimates.apply(GlobalWindow.of(aggregate)).failures();
+            if (failures > 0) {
+                return Optional.of(new Globals(
+                        Globals.ofEmptyWindows(plan).values(), 0, 0, WindowSummary.failureOf(aggregate, failures)));
+            }
+        }
         List<@Nullable Long> values = new ArrayList<>();
         double error = 0;
         for (GlobalAggregate aggregate : plan.globals()) {
@@ -68,6 +78,9 @@ record TaskWindows(QueryPlan plan, Map<GlobalWindow, WindowSeries> series) {
             }
             values.add(evidence.value());
             error = Math.max(error, evidence.error(aggregate.quantile()));
+            if (evidence.maxMissing() > 0 && aggregate.measure().canFail()) {
+                error = Math.max(error, LEAST_ERROR);
+            }
         }
         if (plan.keyed() != null) {
             return Optional.of(new Globals(values, Globals.UNCOUNTED, error, null));

@@ -45,11 +45,13 @@ final class WindowEstimator {
      * A window as far as it can be seen.
      *
      * @param seen whether the range owners have answered about this slide. If not, no reading is {@code present}.
+     * @param failures the further readings whose measure cannot be computed. None ever leaves, so the slide's query fails.
      * @param evidence lacks the quantiles about which nothing is proven
      */
-    record Estimate(long slide, boolean seen, long present, SortedMap<BigDecimal, RankEvidence> evidence) {
+    record Estimate(
+            long slide, boolean seen, long present, long failures, SortedMap<BigDecimal, RankEvidence> evidence) {
         static Estimate of(long slide, WindowSummary exact) {
-            return new Estimate(slide, true, exact.count(), exact.quantiles());
+            return new Estimate(slide, true, exact.count(), exact.failures(), exact.quantiles());
         }
     }
 
@@ -79,17 +81,26 @@ final class WindowEstimator {
                 Async.orElse(Async.within(loop, PATIENCE_MS, "the range owners", seen), Optional.empty()),
                 fresh -> {
                     fresh.ifPresent(estimate -> lastSeen = estimate);
-                    OptionalLong present = Stream.of(lastExact, lastSeen)
-                            .filter(Objects::nonNull)
-                            .filter(known -> known.slide == slide)
-                            .mapToLong(Estimate::present)
-                            .max();
-                    Estimate best = new Estimate(slide, present.isPresent(), present.orElse(0), new TreeMap<>());
-                    Stream.of(lastExact, lastSeen)
-                            .filter(Objects::nonNull)
-                            .forEach(known -> carryOver(stream, known, best));
-                    return best;
+                    return fromWhatIsKnown(stream, slide);
                 });
+    }
+
+    private Estimate fromWhatIsKnown(StreamEntry stream, long slide) {
+        List<Estimate> known =
+                Stream.of(lastExact, lastSeen).filter(Objects::nonNull).toList();
+        List<Estimate> ofSlide =
+                known.stream().filter(each -> each.slide == slide).toList();
+        Estimate best = new Estimate(
+                slide,
+                !ofSlide.isEmpty(),
+                ofSlide.stream().mapToLong(Estimate::present).max().orElse(0),
+                ofSlide.stream().mapToLong(Estimate::failures).max().orElse(0),
+                new TreeMap<>());
+        // Only the owners can say whether a reading that failed an earlier window has left this one.
+        if (best.seen || known.stream().noneMatch(each -> each.failures > 0 && each.slide > slide - seconds)) {
+            known.forEach(each -> carryOver(stream, each, best));
+        }
+        return best;
     }
 
     /** Looks again if the boundaries or a window moved between the rounds. */
@@ -145,7 +156,12 @@ final class WindowEstimator {
                 .min()
                 .orElseThrow();
         OptionalLong room = stream.maxReadings(Math.max(completeThrough, slide - seconds), slide);
-        Estimate estimate = new Estimate(slide, true, present, new TreeMap<>());
+        Estimate estimate = new Estimate(
+                slide,
+                true,
+                present,
+                overlays.stream().mapToLong(RangeCalls.Overlay::failures).sum(),
+                new TreeMap<>());
         List<RankSearch> searches = new ArrayList<>();
         long missing = room.orElse(-1)
                 - overlays.stream().mapToLong(RangeCalls.Overlay::openCount).sum();

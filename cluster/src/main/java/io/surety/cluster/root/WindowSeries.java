@@ -78,7 +78,7 @@ final class WindowSeries {
     /** The window at an undecided slide, as far as it can be seen. Its owners cannot look back at one that is known. */
     CompletableFuture<WindowEstimator.Estimate> estimate(StreamEntry stream, long slide) {
         WindowSummary known = slide <= through && summaries.floorKey(slide) != null ? at(slide) : null;
-        return known == null || known.failures() > 0
+        return known == null
                 ? estimator.estimate(stream, slide)
                 : CompletableFuture.completedFuture(WindowEstimator.Estimate.of(slide, known));
     }

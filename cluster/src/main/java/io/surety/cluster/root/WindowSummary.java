@@ -30,6 +30,10 @@ record WindowSummary(
         return count == 0 && failures == 0;
     }
 
+    static String failureOf(GlobalAggregate aggregate, long readings) {
+        return aggregate.name() + " cannot be computed for " + readings + " readings: overflow or division by zero";
+    }
+
     /** A task's global aggregates, from the summaries of its windows at one slide. */
     static Globals globalsOf(QueryPlan plan, Function<GlobalWindow, WindowSummary> summaries) {
         List<@Nullable Long> values = new ArrayList<>();
@@ -40,8 +44,7 @@ record WindowSummary(
                     && !Numbers.isDouble(aggregate.type())
                     && summary.sum.bitLength() >= Long.SIZE;
             if (summary.failures > 0) {
-                failure = aggregate.name() + " cannot be computed for " + summary.failures
-                        + " readings: overflow or division by zero";
+                failure = failureOf(aggregate, summary.failures);
             } else if (overflows) {
                 failure = aggregate.name() + " overflows 64 bits";
             }

@@ -77,6 +77,16 @@ public sealed interface Expression {
         return contains(part -> part instanceof Global || part instanceof WindowEnd);
     }
 
+    /** Whether some input might make it overflow or divide by zero. */
+    default boolean canFail() {
+        return contains(part -> part instanceof Call call
+                && switch (call.operator()) {
+                    case ADD, SUBTRACT, MULTIPLY, DIVIDE, REMAINDER, ABS -> true;
+                    case CAST, FLOOR, CEIL -> call.type().kind() != ColumnType.Kind.DOUBLE;
+                    default -> false;
+                });
+    }
+
     /** Replaces every part, operands first. */
     default Expression rewrite(UnaryOperator<Expression> rule) {
         if (this instanceof Call(Operator operator, List<Expression> operands, ColumnType type)) {

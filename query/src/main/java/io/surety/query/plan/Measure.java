@@ -10,4 +10,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record Measure(@Nullable Expression value, @Nullable Expression filter) {
     public static final Measure EVERY_READING = new Measure(null, null);
+
+    public boolean canFail() {
+        return (value != null && value.canFail()) || (filter != null && filter.canFail());
+    }
 }

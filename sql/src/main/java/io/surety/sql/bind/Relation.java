@@ -39,7 +39,7 @@ public record Relation(
         if (!condition.readsInput()) {
             return new Relation(source, filter, Terms.andThen(guard, condition), keys, fields);
         }
-        if (condition instanceof Expression.Call call && call.operator() == Operator.AND && !Terms.canFail(call)) {
+        if (condition instanceof Expression.Call call && call.operator() == Operator.AND && !call.canFail()) {
             return where(call.operands().getFirst()).where(call.operands().getLast());
         }
         return new Relation(source, Terms.andThen(filter, condition), guard, keys, fields);

@@ -42,16 +42,7 @@ public final class Terms {
 
     /** Both conditions, where the second cannot fail a row that the first leaves out. */
     public static @Nullable Expression andThen(@Nullable Expression first, @Nullable Expression second) {
-        return second != null && canFail(second) ? Expression.when(first, second) : Expression.both(first, second);
-    }
-
-    public static boolean canFail(Expression expression) {
-        return expression.contains(part -> part instanceof Call call
-                && switch (call.operator()) {
-                    case ADD, SUBTRACT, MULTIPLY, DIVIDE, REMAINDER, ABS -> true;
-                    case CAST, FLOOR, CEIL -> call.type().kind() != Kind.DOUBLE;
-                    default -> false;
-                });
+        return second != null && second.canFail() ? Expression.when(first, second) : Expression.both(first, second);
     }
 
     public static Expression compare(Operator operator, Expression left, Expression right) {

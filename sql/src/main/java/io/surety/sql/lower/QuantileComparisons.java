@@ -72,7 +72,7 @@ final class QuantileComparisons {
         boolean hasLowestLong = type.equals(ColumnType.BIGINT) || type.precision() == Expression.FULL_PRECISION;
         boolean allMayExceed =
                 hasLowestLong && (bound.inclusive() || !bound.value().type().equals(type));
-        if (!allMayExceed && !Terms.canFail(bound.value())) {
+        if (!allMayExceed && !bound.value().canFail()) {
             return exceeds;
         }
         // A threshold cannot say that even the lowest long exceeds the bound, nor that the bound failed. This can.
