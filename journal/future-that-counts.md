@@ -8,6 +8,7 @@ In each case the sender gave up on one attempt, its resend was refused, and the 
 | --- | --- | --- |
 | was taken in while a manual clock moved | Its node had the new time, and the partition judged the resend by the old. | The resend's node has the controller confirm the clock before it passes on a `future`. Under a wall clock it checks its own. |
 | waited at a node that was paused for 0.4 s | Only pauses of over 0.5 s were noticed. | Those from 0.1 s are, and the attempt carries the earliest that it may have arrived. |
+| waited for a parser or a merged batch, for under 0.5 s | Only longer waits were allowed for. | A request with a row in the future passes on its arrival. Others do not, so that one old message cannot fail a merged batch. |
 | was handed back, and sent on again within the node's 2 s | Each round took a new horizon. | Later rounds carry that same earliest arrival. |
 | waited for a loan while `ahead` fell | Its second entry had no horizon. | It keeps its stamp. |
 | was held up across two raises of `ahead`, or one under a clock that stood still | Only the last raise was remembered, by its time. | The stamp counts the changes that its node knew, and the least `ahead` since then applies. |
@@ -27,4 +28,4 @@ Only the sender can tell them apart. The Java client and MQTT do, and call the o
 
 **Cost.** Under a manual clock, a batch with a `future` row costs a commit of the control group, and gets 503 while that has no majority. A node looks at its clock 25 times a second, and not 10. A batch takes 18 more bytes in the log.
 
-**Tests.** Three cases in `TermsChangeTest`, and three in `ChangingTermsTest`.
+**Tests.** Four cases in `TermsChangeTest`, three in `ChangingTermsTest`, and `HttpTest.aRequestWithARowThatIsAheadTellsTheClusterWhenItArrived`.

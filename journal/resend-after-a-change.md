@@ -12,4 +12,5 @@ In each case the reading counted.
 
 **Cost.** After `outage` is removed, blocks are kept for up to `outage.lateness` longer. The documented order of verdicts now has `duplicate` before `future`.
 
-**Tests.** `ChangingTermsTest.aSavedReadingIsADuplicateUnderAShorterAhead` and `secondsThatAChangeStopsHoldingAreRememberedFromThen`, `TermsChangeTest.aChildAdmitsThatItsParentMayHaveSavedWhatIsForgotten`.
+**Tests.** `ChangingTermsTest.aSavedReadingIsADuplicateUnderAShorterAhead` and `secondsThatAChangeStopsHoldingAreRememberedFromThen`, `TermsChangeTest.aChildAdmitsThatItsParentMayHaveSavedWhatIsForgotten`,
+and `HttpTest.aLargeRequestLeavesToThePartitionWhatALongerAheadMayHaveSaved`.

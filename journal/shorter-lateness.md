@@ -13,4 +13,4 @@ and `close`, the roots' deadlines and `Strain` use that.
 The only way round is to close the earlier slides early. That refuses readings which are within their lateness, and begins the change before the slide that the reply names. So it was not built.
 A stream that is to go live should be backfilled with its live lateness.
 
-**Tests.** `ChangingTermsTest.aShorterLatenessRefusesFromItsSlideWhileEarlierOnesAreOpen`, and in `TermsChangeTest` the two cases of a shorter lateness.
+**Tests.** `ChangingTermsTest.aShorterLatenessRefusesFromItsSlideWhileEarlierOnesAreOpen`, and in `TermsChangeTest` the two cases of a shorter lateness. `resultsAreOnTimeFromTheSlideOfAShorterLateness` shows what stays.

@@ -12,6 +12,7 @@ import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.api.StreamsView;
 import io.surety.cluster.api.Subscription;
 import io.surety.cluster.api.Ticket;
+import io.surety.cluster.api.Waited;
 import io.surety.cluster.gateway.ClientRequests;
 import io.surety.cluster.gateway.StatusReport;
 import io.surety.cluster.kept.KeptRequests;
@@ -128,8 +129,8 @@ public final class Node implements Gateway {
     }
 
     @Override
-    public CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] batch) {
-        return serve(requests -> requests.ingest(streamId, partition, batch));
+    public CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] batch, @Nullable Waited waited) {
+        return serve(requests -> requests.ingest(streamId, partition, batch, waited));
     }
 
     @Override

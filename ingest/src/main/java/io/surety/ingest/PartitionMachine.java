@@ -18,6 +18,9 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     /** A long hold ends over several entries, each of which keeps the loop for some milliseconds. */
     private static final int MOST_UNPACKED_AN_ENTRY = 1 << 19;
 
+    /** The same for a hold of many small seconds. */
+    private static final int MOST_CLOSES_AN_ENTRY = 1 << 10;
+
     private static final int LOOSE_ROW_BYTES = 12;
     private static final String SNAPSHOT = "a partition's snapshot";
 
@@ -37,6 +40,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     private final Footprint footprint;
     private long clockMs;
     private long unpackedInEntry;
+    private int closesInEntry;
     private boolean stopped;
 
     PartitionMachine(PartitionSpec spec, Supplier<SlideLog> log, Partition.Listener listener, long hashSeed) {
@@ -141,6 +145,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         Entry entry = Entry.decode(encoded);
         long closedBefore = store.closedThrough();
         unpackedInEntry = 0;
+        closesInEntry = 0;
         allowances.learn(entry.terms());
         long endMs = Math.max(clockMs, entry.clockMs());
         cutoffs.follow(entry.version(), allowances.terms(), entry.wallClock(), endMs, closedBefore);
@@ -270,6 +275,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         if (extract.after() == store.closedThrough() && extract.skipped() == store.rowsIn(extract.after() + 1)) {
             extract.batches().forEach(batch -> store.addAll(ReadingBatch.decode(spec.schema(), batch)));
             close(extract.through());
+            judge.recount();
         }
     }
 
@@ -277,24 +283,33 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         clockMs = Math.max(clockMs, stampMs);
         cutoffs.advance(clockMs);
         long due = Math.min(closableThrough(clockMs), loans.freeThrough());
-        while (store.closedThrough() < due && unpackedInEntry < MOST_UNPACKED_AN_ENTRY) {
+        long closedBefore = store.closedThrough();
+        while (store.closedThrough() < due && mayCloseMore()) {
             long through = holds.releasedThrough(due, clockMs);
             if (through == store.closedThrough()) {
                 break;
             }
             through = store.oldestPacked(through);
             unpackedInEntry += store.packedRowsIn(through);
+            closesInEntry++;
             close(through);
             allowances.forgetClosed();
+        }
+        if (store.closedThrough() > closedBefore) {
+            judge.recount();
         }
         holds.cameDue(Math.min(cutoffs.dueThrough(clockMs), tenure.through()));
     }
 
+    private boolean mayCloseMore() {
+        return unpackedInEntry < MOST_UNPACKED_AN_ENTRY && (closesInEntry < MOST_CLOSES_AN_ENTRY || cutoffs.oldRules());
+    }
+
+    /** The caller has the judge recount, once for many closes, since that visits every open slide. */
     private void close(long through) {
         if (through > store.closedThrough()) {
             holds.closing(through);
             store.closeThrough(through);
         }
-        judge.recount();
     }
 }

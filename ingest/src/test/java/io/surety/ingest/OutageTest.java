@@ -20,6 +20,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The lateness is 5 s, and a second is held for 2 minutes at most. */
 class OutageTest {
@@ -127,6 +128,56 @@ class OutageTest {
                 .map(second -> second < 14 || second % 10 == 0 ? 0 : 10_000)
                 .toArray();
         assertThat(UsualCount.of(counts).leastReadings(0.95)).isEqualTo(9_200);
+    }
+
+    @Test
+    void aHoldOfManySecondsEndsOverSeveralEntries() {
+        change(Timing.of(PLUGS, new Outage(0.95, 86_400_000)));
+        run(30, _ -> 20);
+        long first = slide();
+        stream.host.simulation().runFor(5_000_000);
+        for (long slide = slide(); slide >= first; slide--) {
+            var _ = stream.start(readings(slide, 0, 20));
+        }
+        stream.closeTimesMs.clear();
+
+        stream.host.simulation().runFor(6_000);
+
+        assertThat(partition().closedThrough()).isGreaterThanOrEqualTo(first + 5_000);
+        assertThat(stream.closeTimesMs).hasSizeGreaterThanOrEqualTo(5);
+        assertThat(stream.readingsIn(first + 2_500)).isEqualTo(20);
+    }
+
+    @Test
+    @ExpectedToFail("there is no usual count until ten seconds have closed")
+    void aYoungStreamSavesItsBacklog() {
+        run(4, _ -> PLUGS_A_SECOND);
+        assertSavesBacklogOf(PLUGS_A_SECOND);
+    }
+
+    @Test
+    @ExpectedToFail("a partition with under ten readings a second takes any shortfall for chance")
+    void aSmallPartitionSavesItsBacklog() {
+        run(70, _ -> 8);
+        assertSavesBacklogOf(8);
+    }
+
+    @Test
+    @ExpectedToFail("held seconds stay on the heap, and only the oldest can close and make room")
+    void aBacklogThatOutgrowsTheHeapIsSavedNewestFirst() {
+        stream.room = new Room(Integer.MAX_VALUE, 12_000);
+        run(30, _ -> PLUGS_A_SECOND);
+        long first = slide();
+        run(100, _ -> 0);
+        for (long slide = slide() - 1; slide >= first; slide--) {
+            assertThat(stream.send(readings(slide, 0, PLUGS_A_SECOND))).isEqualTo(Verdicts.allSaved(PLUGS_A_SECOND));
+        }
+    }
+
+    private void assertSavesBacklogOf(int plugs) {
+        long first = slide();
+        run(20, _ -> 0);
+        assertThat(stream.send(readings(first, 0, plugs))).isEqualTo(Verdicts.allSaved(plugs));
     }
 
     @Test

@@ -15,6 +15,7 @@ import io.surety.cluster.api.ResultsGoneException;
 import io.surety.cluster.api.StreamsView;
 import io.surety.cluster.api.Subscription;
 import io.surety.cluster.api.Ticket;
+import io.surety.cluster.api.Waited;
 import io.surety.platform.HeapBudget;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
@@ -35,13 +36,17 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A node with one stream and one task. Nodes that share a map of saved readings act as a cluster. */
 final class FakeGateway implements Gateway {
@@ -83,6 +88,8 @@ final class FakeGateway implements Gateway {
 
     volatile boolean wallClock = true;
     volatile long pausedMs;
+    volatile long savedByEarlierTermsUpToMs = Long.MIN_VALUE;
+    final Queue<Waited> waits = new ConcurrentLinkedQueue<>();
     volatile List<String> nodes = List.of("127.0.0.1:0");
     volatile List<TopicMapping> mappings = List.of();
     volatile int leader;
@@ -136,6 +143,11 @@ final class FakeGateway implements Gateway {
             public long clockBeforePauseMs(long streamId) {
                 return clockMs - pausedMs;
             }
+
+            @Override
+            public long savedByEarlierTermsUpToMs(long streamId) {
+                return savedByEarlierTermsUpToMs;
+            }
         };
     }
 
@@ -162,8 +174,9 @@ final class FakeGateway implements Gateway {
     }
 
     @Override
-    public CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] encoded) {
+    public CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] encoded, @Nullable Waited waited) {
         batches.incrementAndGet();
+        Optional.ofNullable(waited).ifPresent(waits::add);
         return beforeIngest.get().thenApplyAsync(_ -> judge(partition, ReadingBatch.decode(SCHEMA, encoded)));
     }
 
@@ -179,7 +192,7 @@ final class FakeGateway implements Gateway {
                 verdicts.add(row, Verdict.LATE, lateDetail);
                 continue;
             }
-            if (batch.longs(0)[row] > horizonMs) {
+            if (batch.longs(0)[row] > horizonMs && !saved.containsKey(identity)) {
                 verdicts.add(row, Verdict.FUTURE, "ahead");
                 continue;
             }

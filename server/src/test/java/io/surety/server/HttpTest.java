@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HttpTest {
@@ -182,6 +183,27 @@ class HttpTest {
         assertThat(sendWithHeldUpLastRows("2,1,1\n")).contains(" 503 ");
         assertThat(sendWithHeldUpLastRows("3,1,1\n")).contains(" 200 ", "\"reason\":\"future\"");
         assertThat(gateway.saved).containsOnlyKeys(List.of(0L, 1L));
+    }
+
+    @Test
+    void aLargeRequestLeavesToThePartitionWhatALongerAheadMayHaveSaved() throws IOException {
+        gateway.savedByEarlierTermsUpToMs = 1_000_000;
+        gateway.saved.put(List.of(900_000L, 1L), 1_000L);
+        assertThat(sendWithHeldUpLastRows("900,1,1\n")).contains(" 200 ", "\"refused\":0");
+    }
+
+    /** A request that is held up for long has rules of its own, so this asks for one that is not. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5_000})
+    void aRequestWithARowThatIsAheadTellsTheClusterWhenItArrived(int otherRows) throws IOException {
+        gateway.horizonMs = 1000;
+        String rows = "ts,home,load\n" + "0,1,1\n".repeat(otherRows);
+        call(READINGS, rows + "1,1,1\n", CSV);
+        assertThat(gateway.waits).isEmpty();
+        for (int tries = 0; tries < 50 && gateway.waits.isEmpty(); tries++) {
+            call(READINGS, rows + "2,1,1\n", CSV);
+        }
+        assertThat(gateway.waits).singleElement().matches(waited -> waited.whole() == otherRows > 0);
     }
 
     @Test

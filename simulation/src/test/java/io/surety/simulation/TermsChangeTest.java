@@ -6,6 +6,7 @@ import io.surety.cluster.api.Applied;
 import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.ResultQuery;
+import io.surety.cluster.api.Waited;
 import io.surety.platform.sim.NetworkConditions;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ReadingBatch;
@@ -22,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Verdicts stay true while a stream's terms change and its clock moves. */
 class TermsChangeTest {
@@ -173,6 +175,48 @@ class TermsChangeTest {
         assertThat(verdictOf(node, timeMs, 1)).isEqualTo(Verdict.SAVED);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSendThatWaitedInARunningNodeDoesNotCountAfterItsResendWasRefusedAsFuture(boolean whole) {
+        apply("lateness: 5s, partitions: 1", "6s");
+        simulation.runFor(3_000);
+        StreamRoute route = route();
+        long timeMs = simulation.nowMs() + 2_150;
+        Waited waited = new Waited(gateway(0).streams(), whole);
+        assertThat(verdictOf(1, timeMs, 1)).isEqualTo(Verdict.FUTURE);
+        simulation.runFor(300);
+
+        var first = gateway(0).ingest(route.id(), 0, batchOf(route, timeMs, 1).encode(), waited);
+
+        assertThat(simulation.await(isFuture(first))).isEqualTo(whole);
+        assertThat(verdictOf(0, timeMs, 1)).isEqualTo(Verdict.SAVED);
+    }
+
+    @Test
+    @ExpectedToFail("a send that the network has held up looks the same as a new one, which must be saved")
+    void aSendThatTheNetworkHeldUpDoesNotCountAfterItsResendWasRefusedAsFuture() {
+        apply("lateness: 5s", "6s");
+        long timeMs = simulation.nowMs() + 4_000;
+        assertThat(verdictOf(1, timeMs, 1)).isEqualTo(Verdict.FUTURE);
+        simulation.runFor(4_000);
+
+        assertThat(verdictOf(0, timeMs, 1)).isNotEqualTo(Verdict.SAVED);
+    }
+
+    @Test
+    @ExpectedToFail("results come in order, and earlier slides keep the lateness that they were promised")
+    void resultsAreOnTimeFromTheSlideOfAShorterLateness() {
+        apply("lateness: 60s", "62s");
+        long from = fromSlide(apply("lateness: 1s", "3s"));
+        simulation.runFor(70_000);
+
+        assertThat(Results.read(cluster, 0, "total", query(from))
+                        .getFirst()
+                        .at("/quality/delayed")
+                        .asBoolean())
+                .isFalse();
+    }
+
     private int leader() {
         String id =
                 cluster.status(0).streams().getFirst().partitions().getFirst().leader();
@@ -214,10 +258,15 @@ class TermsChangeTest {
     }
 
     private CompletableFuture<Verdicts> send(int node, StreamRoute route, long timeMs, long home) {
+        ReadingBatch batch = batchOf(route, timeMs, home);
+        return gateway(node).ingest(route.id(), route.split(batch).getFirst().partition(), batch.encode());
+    }
+
+    private static ReadingBatch batchOf(StreamRoute route, long timeMs, long home) {
         ReadingBatch batch = new ReadingBatch(route.schema(), 1);
         batch.longs(0)[batch.addRow()] = timeMs;
         batch.longs(1)[0] = home;
-        return gateway(node).ingest(route.id(), route.split(batch).getFirst().partition(), batch.encode());
+        return batch;
     }
 
     private static ResultQuery query(long slide) {

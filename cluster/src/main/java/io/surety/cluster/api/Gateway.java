@@ -8,6 +8,7 @@ import io.surety.protocol.Verdicts;
 import io.surety.query.manifest.Manifest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node offers its clients, whatever their protocol. Any thread may call it. Futures complete on the node's loops,
@@ -73,7 +74,12 @@ public interface Gateway {
     CompletableFuture<StreamRoute> route(String stream);
 
     /** Saves one partition's encoded {@link ReadingBatch}, finding its leader and riding out a short failover. */
-    CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] batch);
+    CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] batch, @Nullable Waited waited);
+
+    /** For a batch that has just come in, or that had no row in the future when it did. */
+    default CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] batch) {
+        return ingest(streamId, partition, batch, null);
+    }
 
     CompletableFuture<Subscription> subscribe(String task, ResultQuery query);
 

@@ -7,6 +7,7 @@ import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.api.StreamsView;
 import io.surety.cluster.api.Subscription;
 import io.surety.cluster.api.Ticket;
+import io.surety.cluster.api.Waited;
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.PartitionEntry;
@@ -36,6 +37,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Carries out clients' requests on a node that has joined its cluster. Used on the main loop. */
 public final class ClientRequests {
@@ -162,10 +164,10 @@ public final class ClientRequests {
         });
     }
 
-    public CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] batch) {
+    public CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] batch, @Nullable Waited waited) {
         StreamEntry known = control.map().stream(streamId).orElse(null);
         if (known != null && known.start() != null) {
-            return ingest(known, partition, batch);
+            return ingest(known, partition, batch, waited);
         }
         return Async.then(
                 loop,
@@ -173,14 +175,16 @@ public final class ClientRequests {
                 state -> ingest(
                         state.map().stream(streamId).orElseThrow(() -> notFound("such stream any more")),
                         partition,
-                        batch));
+                        batch,
+                        waited));
     }
 
     public CompletableFuture<Subscription> subscribe(String name, ResultQuery query) {
         return Async.then(loop, currentTask(name), task -> subscriptions.start(task, query));
     }
 
-    private CompletableFuture<Verdicts> ingest(StreamEntry stream, int partition, byte[] batch) {
+    private CompletableFuture<Verdicts> ingest(
+            StreamEntry stream, int partition, byte[] batch, @Nullable Waited waited) {
         if (stream.start() == null) {
             throw new SuretyException(
                     ErrorCode.CONFLICT,
@@ -191,7 +195,7 @@ public final class ClientRequests {
             throw new SuretyException(
                     ErrorCode.BAD_REQUEST, "stream " + stream.name() + " has no partition " + partition);
         }
-        return router.ingest(stream, partition, batch);
+        return router.ingest(stream, partition, batch, waited);
     }
 
     /** Completes once every partition judges by a stream's change, with the slide from which all of them do. */

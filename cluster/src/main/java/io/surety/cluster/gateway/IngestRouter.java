@@ -1,6 +1,7 @@
 package io.surety.cluster.gateway;
 
 import io.surety.cluster.api.StreamsView;
+import io.surety.cluster.api.Waited;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.StreamEntry;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes each reading of a batch to the partition that owns its key and slide. Nearly always that is the one addressed,
@@ -50,14 +52,17 @@ final class IngestRouter {
         this.stalls = new Stalls(links, control);
     }
 
-    CompletableFuture<Verdicts> ingest(StreamEntry stream, int number, byte[] batch) {
+    CompletableFuture<Verdicts> ingest(StreamEntry stream, int number, byte[] batch, @Nullable Waited waited) {
         Stalls.Moment beforeStall = stalls.beforeRecent();
-        Delivery delivery = new Delivery(
-                stream,
-                links.platform().workerLoop(number),
-                stalls.earliestArrival(),
-                stalls.now(),
-                beforeStall != null);
+        Stalls.Moment earliest = stalls.earliestArrival();
+        Stalls.Moment latest = stalls.now();
+        if (waited != null && waited.since() instanceof KnownStreams view) {
+            earliest =
+                    view.earliestArrival().monotonicMs() < earliest.monotonicMs() ? view.earliestArrival() : earliest;
+            latest = waited.whole() ? view.now() : latest;
+        }
+        Delivery delivery =
+                new Delivery(stream, links.platform().workerLoop(number), earliest, latest, beforeStall != null);
         Stamp stamp = delivery.stamp(beforeStall == null ? stalls.now() : beforeStall);
         PartitionEntry addressed = stream.partition(number)
                 .filter(partition ->

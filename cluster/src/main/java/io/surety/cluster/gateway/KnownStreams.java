@@ -6,7 +6,8 @@ import io.surety.query.manifest.StreamDefinition;
 import java.util.List;
 
 /** The streams of a control state, for the node's servers. */
-record KnownStreams(Stalls.Moment now, Stalls.Moment beforePause) implements StreamsView {
+record KnownStreams(Stalls.Moment now, Stalls.Moment beforePause, Stalls.Moment earliestArrival)
+        implements StreamsView {
     @Override
     public long version() {
         return now.state().map().version();

@@ -43,12 +43,14 @@ final class Stalls {
     private final Deque<Hitch> recent = new ArrayDeque<>();
     private Moment last;
     private volatile Moment oldestRemembered;
+    private volatile Moment earliestArrival;
 
     Stalls(Links links, ControlView control) {
         this.links = links;
         this.control = control;
         last = now();
         oldestRemembered = last;
+        earliestArrival = last;
         keepLooking();
     }
 
@@ -62,7 +64,7 @@ final class Stalls {
     /** The earliest that a request which is read now may have reached this node. */
     Moment earliestArrival() {
         look();
-        return recent.isEmpty() ? last : recent.element().before;
+        return earliestArrival;
     }
 
     /** Safe on any loop. */
@@ -74,7 +76,8 @@ final class Stalls {
     StreamsView streams() {
         Moment now = now();
         Moment earlier = oldestRemembered;
-        return new KnownStreams(now, now.monotonicMs - earlier.monotonicMs > LEAST_STALL_MS ? earlier : now);
+        return new KnownStreams(
+                now, now.monotonicMs - earlier.monotonicMs > LEAST_STALL_MS ? earlier : now, earliestArrival);
     }
 
     private void keepLooking() {
@@ -90,6 +93,7 @@ final class Stalls {
         recent.removeIf(hitch -> hitch.isOver(now.monotonicMs));
         last = now;
         oldestRemembered = Objects.requireNonNullElse(beforeStall(), now);
+        earliestArrival = recent.isEmpty() ? now : recent.element().before;
     }
 
     private @Nullable Moment beforeStall() {

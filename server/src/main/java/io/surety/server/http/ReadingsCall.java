@@ -66,7 +66,7 @@ record ReadingsCall(MeteredGateway gateway, Merger merger, Executor parsers) {
                 throw Arrival.sendAgain();
             }
             body.lease().take(Merger.bytesHeldBy(first));
-            return merger.save(new Merger.Target(route), first, true)
+            return merger.save(new Merger.Target(route), first, true, arrival)
                     .thenApply(verdicts -> Summary.of(verdicts, Summary.MAX_REJECTIONS));
         } catch (IOException e) {
             throw Body.unreadable(e);

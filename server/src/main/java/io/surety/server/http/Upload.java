@@ -1,5 +1,6 @@
 package io.surety.server.http;
 
+import io.surety.cluster.api.Waited;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
@@ -118,11 +119,13 @@ final class Upload {
     }
 
     private CompletableFuture<Verdicts> send(Batch batch, MeteredGateway gateway) {
-        if (arrival.heldUp() && batch.latestMs() > arrival.horizonMs(streamId, schema.aheadMs())) {
+        boolean wasAhead = batch.latestMs() > arrival.horizonMs(streamId, schema.aheadMs());
+        if (wasAhead && arrival.heldUp()) {
             return new HeldUpBatch(arrival, streamId, batch.partition(), ReadingBatch.decode(schema, batch.encoded()))
                     .save(gateway);
         }
-        return gateway.ingest(streamId, batch.partition(), batch.encoded());
+        return gateway.ingest(
+                streamId, batch.partition(), batch.encoded(), wasAhead ? new Waited(arrival.streams(), true) : null);
     }
 
     private synchronized Verdicts charged(Verdicts judged) {

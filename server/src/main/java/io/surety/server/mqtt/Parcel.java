@@ -121,7 +121,7 @@ final class Parcel {
             }
             Chunk chunk = Objects.requireNonNull(open);
             var _ = publisher
-                    .save(topics, stream, chunk, () -> requireNoRowWasAhead(chunk.readings()))
+                    .save(topics, stream, chunk, visit.arrival(), () -> requireNoRowWasAhead(chunk.readings()))
                     .whenCompleteAsync(
                             (verdicts, thrown) -> {
                                 if (thrown == null) {

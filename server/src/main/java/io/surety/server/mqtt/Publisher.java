@@ -4,6 +4,7 @@ import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.StreamsView;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
+import io.surety.server.request.Arrival;
 import io.surety.server.request.Merger;
 import io.surety.server.text.Chunk;
 import java.util.concurrent.CompletableFuture;
@@ -32,10 +33,11 @@ final class Publisher {
     }
 
     /** @param lastCheck runs once the route is known, and throws if the rows must not leave */
-    CompletableFuture<Verdicts> save(Topics known, StreamsView.Stream stream, Chunk chunk, Runnable lastCheck) {
+    CompletableFuture<Verdicts> save(
+            Topics known, StreamsView.Stream stream, Chunk chunk, Arrival arrival, Runnable lastCheck) {
         return known.targetOf(stream).thenCompose(target -> {
             lastCheck.run();
-            return merger.save(target, chunk, false);
+            return merger.save(target, chunk, false, arrival);
         });
     }
 

@@ -1,5 +1,6 @@
 package io.surety.server.request;
 
+import io.surety.cluster.api.Waited;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.ReadingBatch;
@@ -14,6 +15,7 @@ import io.surety.server.watch.MeteredGateway;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +69,9 @@ public final class Merger {
     private final ScheduledExecutorService loop;
     private final Map<Partition, Lane> lanes = new HashMap<>();
 
+    /** For an unsent batch, the first arrival of a send that had a row in the future. */
+    private final Map<MergedBatch, Arrival> aheadSince = new IdentityHashMap<>();
+
     /** The loop must be one thread. Futures complete on it. */
     public Merger(MeteredGateway gateway, ScheduledExecutorService loop) {
         this.gateway = gateway;
@@ -90,12 +95,13 @@ public final class Merger {
      *
      * @param prompt whether to send as soon as the partition's last batch is answered
      */
-    public CompletableFuture<Verdicts> save(Target target, Chunk chunk, boolean prompt) {
+    public CompletableFuture<Verdicts> save(Target target, Chunk chunk, boolean prompt, Arrival arrival) {
         Send send = new Send(chunk.readings().size());
         if (chunk.readings().size() == 0) {
             send.answered(0);
         }
-        enqueue(target, chunk.readings(), send, prompt);
+        boolean wasAhead = arrival.anyRowWasAhead(target.route().id(), chunk.readings());
+        enqueue(target, chunk.readings(), send, prompt, wasAhead ? arrival : null);
         return send.future.thenApply(judged -> {
             Verdicts.Builder verdicts = new Verdicts.Builder().scatter(judged, chunk.rowOfReading());
             gateway.countRefused(target.route().id(), chunk.invalid());
@@ -104,7 +110,8 @@ public final class Merger {
         });
     }
 
-    private synchronized void enqueue(Target target, ReadingBatch readings, Send send, boolean prompt) {
+    private synchronized void enqueue(
+            Target target, ReadingBatch readings, Send send, boolean prompt, @Nullable Arrival aheadAt) {
         int maxRows = Frame.maxRows(readings.schema());
         @Nullable
         MergedBatch[] filling = new MergedBatch[target.route().partitions().size()];
@@ -120,6 +127,9 @@ public final class Merger {
                 lane.prompt |= prompt;
                 batch = lane.batchFor(readings, row, maxRows, batch != null);
                 filling[range] = batch;
+                if (aheadAt != null) {
+                    aheadSince.merge(batch, aheadAt, (one, other) -> one.atNs() - other.atNs() < 0 ? one : other);
+                }
             }
             batch.add(send, readings, row);
         }
@@ -132,6 +142,7 @@ public final class Merger {
 
     private void sendNext(Partition partition) {
         MergedBatch batch;
+        Waited waited;
         long nextNs;
         boolean mayBeOvertaken;
         synchronized (this) {
@@ -141,6 +152,8 @@ public final class Merger {
                 return;
             }
             batch = lane.unsent.remove();
+            Arrival aheadAt = aheadSince.remove(batch);
+            waited = aheadAt == null ? null : new Waited(aheadAt.streams(), false);
             lane.lastSentRows = batch.size();
             nextNs = System.nanoTime() + (lane.prompt || !lane.unsent.isEmpty() ? 0 : INTERVAL_NS);
             lane.prompt = false;
@@ -154,7 +167,7 @@ public final class Merger {
             var _ = loop.schedule(() -> turnOver.complete(true), OVERDUE.toNanos(), TimeUnit.NANOSECONDS);
         }
         var _ = Failures.attempt(
-                        () -> gateway.ingest(partition.streamId(), partition.number(), batch.readings.encode()))
+                        () -> gateway.ingest(partition.streamId(), partition.number(), batch.readings.encode(), waited))
                 .whenCompleteAsync(
                         (verdicts, thrown) -> {
                             turnOver.complete(true);

@@ -15,6 +15,7 @@ import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.api.StreamsView;
 import io.surety.cluster.api.Subscription;
 import io.surety.cluster.api.Ticket;
+import io.surety.cluster.api.Waited;
 import io.surety.platform.HeapBudget;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.Verdict;
@@ -64,9 +65,9 @@ public final class MeteredGateway implements Gateway {
     }
 
     @Override
-    public CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] batch) {
+    public CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] batch, @Nullable Waited waited) {
         long startedNs = System.nanoTime();
-        return node.ingest(streamId, partition, batch)
+        return node.ingest(streamId, partition, batch, waited)
                 .whenComplete((verdicts, _) -> count(streamId, verdicts, startedNs));
     }
 
