@@ -9,6 +9,8 @@ Rows that come after the slide's time are handed back until it has closed: one o
 
 Answering 503 in place of `late` would have been simpler, but the resend is late, so the reading is lost all the same. The leader cannot keep the slide open by itself, since the entry that closes it may be proposed before the deferral is applied.
 
+The first version let a stream with `outage` take late rows for a slide that only a loan kept open. A directed test showed that, after `OnlyShortSecondsAreHeld` had failed one seed with loans. That seed ran on an uncommitted tree, and was not replayed.
+
 **Cost.** A result waits for loans that cross its close: a round trip, or about 2 s if lenders do not answer. Each entry is 8 bytes longer.
 
 **Test.** `ChangingTermsTest.aRowThatComesOnTimeIsSavedThoughItsLoanComesAfterTheClose`.

@@ -140,6 +140,11 @@ final class Judge {
         return openReadings;
     }
 
+    /** Whether the next slide would close once it is due, but for a loan. That is no hold, and gives late rows no more time. */
+    boolean waitsOnlyForLoan(long atMs) {
+        return store.closedThrough() >= loans.freeThrough() && holds.releaseAtMs() <= atMs;
+    }
+
     boolean hasRoom() {
         return openReadings + weightOfAccounts() < room.openReadings();
     }
@@ -299,7 +304,9 @@ final class Judge {
             // A copy of a row may be among those that wait, and be saved yet.
             return loans.mayInclude(slide) ? Finding.ELSEWHERE : Finding.LATE;
         }
-        return cutoffs.timetable().isInDoubt(slide, clockMs) ? Finding.ELSEWHERE : null;
+        Timetable timetable = cutoffs.timetable();
+        boolean openForLoan = timetable.dueAtMs(slide) <= clockMs && waitsOnlyForLoan(clockMs);
+        return openForLoan || timetable.isInDoubt(slide, clockMs) ? Finding.ELSEWHERE : null;
     }
 
     private void aim(Cursor cursor, long slide) {

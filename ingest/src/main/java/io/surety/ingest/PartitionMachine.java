@@ -88,9 +88,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
 
     @Nullable
     Hold hold() {
-        long releaseAtMs = releaseAtMs();
-        boolean onlyForLoan = releaseAtMs <= clockMs && store.closedThrough() >= loans.freeThrough();
-        return releaseAtMs == Long.MAX_VALUE || onlyForLoan ? null : holds.current();
+        return releaseAtMs() == Long.MAX_VALUE || judge.waitsOnlyForLoan(clockMs) ? null : holds.current();
     }
 
     Timing timing() {

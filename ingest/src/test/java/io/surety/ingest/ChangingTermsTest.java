@@ -19,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What partitions do while a stream's terms change, and with attempts that were held up meanwhile. */
 class ChangingTermsTest {
@@ -175,11 +177,12 @@ class ChangingTermsTest {
         Replay.check(stream, 0);
     }
 
-    @Test
-    void aRowThatComesOnTimeIsSavedThoughItsLoanComesAfterTheClose() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRowThatComesOnTimeIsSavedThoughItsLoanComesAfterTheClose(boolean outage) {
         stream = new TestStream(1, PLUGS, 2);
         stream.wall = true;
-        stream.limits.add(new Terms(Long.MIN_VALUE, 10));
+        stream.limits.add(new Terms(Long.MIN_VALUE, 10, Timing.of(PLUGS, outage ? new Outage(0.9, 60_000) : null)));
         stream.loanDelayMs = 100;
         long slide = slide();
         ReadingBatch batch = readingsFor(stream.specs.getFirst(), stream.clockMs(), 8);

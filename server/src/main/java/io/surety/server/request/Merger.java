@@ -70,7 +70,7 @@ public final class Merger {
     private final Map<Partition, Lane> lanes = new HashMap<>();
 
     /** For an unsent batch, the first arrival of a send that had a row in the future. */
-    private final Map<MergedBatch, Arrival> aheadSince = new IdentityHashMap<>();
+    private final IdentityHashMap<MergedBatch, Arrival> aheadSince = new IdentityHashMap<>();
 
     /** The loop must be one thread. Futures complete on it. */
     public Merger(MeteredGateway gateway, ScheduledExecutorService loop) {
