@@ -16,6 +16,9 @@ final class Formats {
     /** The first with tentative terms, a full {@link Stamp} and {@link AwaitedLoans}. Older entries replay by their own rules. */
     static final int SETTLED_TERMS = 5;
 
+    /** The first that frees dead keys, which changes the ids of later ones. */
+    static final int FREED_KEYS = 5;
+
     /** It has no timing in its terms, and no held slides. */
     static final int OLDEST_VERSION = 3;
 

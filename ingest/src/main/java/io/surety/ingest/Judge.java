@@ -214,7 +214,7 @@ final class Judge {
         }
         int id = knownId != HashKeyTable.ABSENT ? knownId : keys.add(batch, row, store.floor(), room.keys());
         if (id == HashKeyTable.ABSENT) {
-            return keys.idLimit() == HashKeyTable.MAX_KEYS ? Finding.TOO_MANY_KEYS : Finding.NO_ROOM;
+            return keys.size() == HashKeyTable.MAX_KEYS ? Finding.TOO_MANY_KEYS : Finding.NO_ROOM;
         }
         if (readings == null) {
             readings = store.openOrStart(slide);

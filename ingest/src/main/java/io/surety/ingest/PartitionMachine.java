@@ -160,6 +160,9 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
             }
         }
         store.raiseFloor(safeFloor(entry.floor()));
+        if (entry.version() >= Formats.FREED_KEYS) {
+            store.keys().freeThrough(store.floor());
+        }
         reportSize();
         if (store.closedThrough() > closedBefore) {
             listener.slidesClosed();
@@ -226,9 +229,11 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     }
 
     private void reportSize() {
+        // A split partition's keys still take their bytes, but count against the share for keys at its children alone.
+        boolean retired = store.closedThrough() >= tenure.through();
         listener.resized(
                 footprint.bytes(judge.openReadings()) + allowances.heapBytes(),
-                store.keys().weight());
+                retired ? 0 : store.keys().weight());
     }
 
     private Object run(Command command, long endMs) {

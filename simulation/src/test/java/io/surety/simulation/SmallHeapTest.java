@@ -155,6 +155,24 @@ class SmallHeapTest {
     }
 
     @Test
+    void aSplitLeavesAsMuchRoomForNewKeysAsThereWas() {
+        createMeters("partitions: 4");
+        addTask("total", "SELECT region, COUNT(*) AS n FROM %s GROUP BY window_end, region");
+        for (int second = 0; second < 5; second++) {
+            long first = second * 9_000L;
+            advanceTo(second * 3L);
+            assertThat(send(second * 3L, 9_000, row -> first + row)).isEqualTo(9_000);
+        }
+        advanceTo(20);
+        createMeters("partitions: 8");
+        live.runUntil("the split", 60, () -> live.actions("split").size() == 4);
+        advanceTo(40);
+        live.run(10);
+
+        assertThat(send(40, 9_000, row -> 100_000 + row)).isEqualTo(9_000);
+    }
+
+    @Test
     void aFloodIsRefusedBeforeTheReplicaWithTheLeastHeapIsFull() {
         createMeters("partitions: 1");
         advanceTo(0);

@@ -7,6 +7,7 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
 import io.surety.storage.HeapSize;
+import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +23,17 @@ public final class HashKeyTable implements KeyTable {
     /** The most rows for one {@link #findAll}: what it loads is still in the cache when the caller gets to them. */
     public static final int LOOKUP_ROWS = 256;
 
-    /** Ids examined for reuse before a new one is taken. Dead keys then stay near a quarter of the table. */
+    /** Ids examined for reuse before a new one is taken. It finds one only in old logs, where no key is ever freed. */
     private static final int SWEEP_IDS = 4;
 
     private static final int SWEEP_IDS_WHEN_FULL = 256;
     private static final int TEXT_BYTES_LIKE_A_KEY = 120;
+
+    /** A free id below one in use keeps its place in the arrays. */
+    private static final int FREE_IDS_LIKE_A_KEY = 4;
+
+    /** The newest reading of an id that has no key. */
+    private static final long FREE = Long.MIN_VALUE;
 
     // Searching for one row waits for each cache miss in turn, so it pays only between long runs.
     private static final int FREE_SEARCHES = 4;
@@ -50,8 +57,13 @@ public final class HashKeyTable implements KeyTable {
     private long[] newestMs = new long[0];
     private long[] newestSequences = new long[0];
 
-    private final String[][] texts;
+    private final @Nullable String[][] texts;
+    private final IntHeapPriorityQueue freeIds = new IntHeapPriorityQueue();
     private int idLimit;
+
+    /** No key's newest reading is in an older slide. It only spares searches, so replicas may differ in it. */
+    private long oldestNewest = Long.MIN_VALUE;
+
     private int expectedId;
     private int sweepHand;
     private long reuses;
@@ -84,16 +96,21 @@ public final class HashKeyTable implements KeyTable {
 
     @Override
     public String stringPart(int id, int keyPosition) {
-        return texts[keyPosition][Objects.checkIndex(id, idLimit)];
+        return Objects.requireNonNull(texts[keyPosition][Objects.checkIndex(id, idLimit)], "the key was freed");
     }
 
-    /** Its size on the heap, in keys: the ids, and as many more as its texts are worth. */
+    public int size() {
+        return idLimit - freeIds.size();
+    }
+
+    /** Its size on the heap, in keys: those that it has, and as many more as its free ids and texts are worth. */
     public int weight() {
-        return Math.toIntExact(idLimit + textBytes / TEXT_BYTES_LIKE_A_KEY);
+        return Math.toIntExact(size() + freeIds.size() / FREE_IDS_LIKE_A_KEY + textBytes / TEXT_BYTES_LIKE_A_KEY);
     }
 
     public long heapBytes() {
         return slots.heapBytes()
+                + (long) Integer.BYTES * freeIds.size()
                 + HeapSize.of(records)
                 + HeapSize.of(newestMs)
                 + HeapSize.of(newestSequences)
@@ -139,7 +156,7 @@ public final class HashKeyTable implements KeyTable {
                 break;
             }
             int id = expectedId + 1;
-            if (id >= idLimit || !matches(id, batch, row)) {
+            if (id >= idLimit || newestMs[id] == FREE || !matches(id, batch, row)) {
                 id = find(batch, row);
                 searches++;
             }
@@ -163,6 +180,13 @@ public final class HashKeyTable implements KeyTable {
                 equal++;
             }
             run = equal;
+        }
+        if (!freeIds.isEmpty()) {
+            for (int index = 0; index < run; index++) {
+                if (newestMs[expectedId + index] == FREE) {
+                    return index;
+                }
+            }
         }
         return run;
     }
@@ -190,7 +214,7 @@ public final class HashKeyTable implements KeyTable {
                 if (id != ABSENT
                         && (numeric
                                 ? records[id * parts + part] != column[from + i]
-                                : !texts[part][id].equals(text[from + i]))) {
+                                : !text[from + i].equals(texts[part][id]))) {
                     ids[from + i] = find(batch, from + i);
                 }
             }
@@ -227,16 +251,13 @@ public final class HashKeyTable implements KeyTable {
 
     /** Like {@link #add(ReadingBatch, int, long)}, in a table that is full at a {@link #weight}. */
     public int add(ReadingBatch batch, int row, long floor, int maxWeight) {
-        boolean full = idLimit >= MAX_KEYS || weight() >= maxWeight;
-        int id = reclaim(floor, full ? SWEEP_IDS_WHEN_FULL : SWEEP_IDS);
+        boolean full = size() >= MAX_KEYS || weight() >= maxWeight;
+        int id = freeIds.isEmpty() ? reclaim(floor, full ? SWEEP_IDS_WHEN_FULL : SWEEP_IDS) : ABSENT;
         if (id == ABSENT) {
             if (full) {
                 return ABSENT;
             }
-            if (idLimit * parts == records.length) {
-                resize(Math.min(MAX_KEYS, Math.max(64, idLimit + idLimit / 2)));
-            }
-            id = idLimit++;
+            id = freeIds.isEmpty() ? newId() : freeIds.dequeueInt();
         }
         for (int part = 0; part < parts; part++) {
             records[id * parts + part] = partOf(batch, row, part);
@@ -244,12 +265,82 @@ public final class HashKeyTable implements KeyTable {
                 setText(part, id, batch.strings(keyColumns[part])[row]);
             }
         }
-        newestMs[id] = Long.MIN_VALUE;
+        newestMs[id] = FREE + 1;
+        oldestNewest = Math.min(oldestNewest, floor + 1);
         slots.add(id);
         return id;
     }
 
-    /** How often an id has passed to another key. */
+    private int newId() {
+        if (idLimit * parts == records.length) {
+            resize(Math.min(MAX_KEYS, Math.max(64, idLimit + idLimit / 2)));
+        }
+        return idLimit++;
+    }
+
+    /** Forgets every key with no reading past a slide. New keys take the lowest ids, so the table shrinks in time. */
+    public void freeThrough(long floor) {
+        if (floor < oldestNewest) {
+            return;
+        }
+        long firstMs = BlockColumns.startMs(floor + 1);
+        long oldestMs = Long.MAX_VALUE;
+        for (int id = 0; id < idLimit; id++) {
+            if (newestMs[id] >= firstMs) {
+                oldestMs = Math.min(oldestMs, newestMs[id]);
+            } else if (newestMs[id] != FREE) {
+                free(id);
+            }
+        }
+        oldestNewest = StreamSchema.slideOf(oldestMs);
+        if (idLimit > 0 && newestMs[idLimit - 1] == FREE) {
+            dropFreeTail();
+        }
+    }
+
+    private void free(int id) {
+        slots.remove(id);
+        dropTexts(id);
+        newestMs[id] = FREE;
+        freeIds.enqueue(id);
+        reuses++;
+    }
+
+    private void dropTexts(int id) {
+        for (int part = 0; part < parts; part++) {
+            if (isText[part]) {
+                setText(part, id, null);
+            }
+        }
+    }
+
+    private void dropFreeTail() {
+        while (idLimit > 0 && newestMs[idLimit - 1] == FREE) {
+            idLimit--;
+        }
+        expectedId = 0;
+        sweepHand = 0;
+        if (idLimit < newestMs.length / 2) {
+            resize(idLimit);
+        }
+        index();
+    }
+
+    private void index() {
+        slots.clear();
+        freeIds.clear();
+        for (int id = 0; id < idLimit; id++) {
+            if (newestMs[id] == FREE) {
+                dropTexts(id);
+                freeIds.enqueue(id);
+            } else {
+                slots.add(id);
+            }
+        }
+        freeIds.trim();
+    }
+
+    /** How often an id has lost its key. */
     public long reuses() {
         return reuses;
     }
@@ -299,7 +390,7 @@ public final class HashKeyTable implements KeyTable {
             boolean text = isText[part];
             for (int id = 0; id < idLimit; id++) {
                 if (text) {
-                    out.putString(texts[part][id]);
+                    out.putString(Objects.requireNonNullElse(texts[part][id], ""));
                 } else {
                     column[id] = records[id * parts + part];
                 }
@@ -320,9 +411,7 @@ public final class HashKeyTable implements KeyTable {
         }
         PackedLongs.read(in, keys.newestMs, 0, keys.idLimit);
         PackedLongs.read(in, keys.newestSequences, 0, keys.sequenced ? keys.idLimit : 0);
-        for (int id = 0; id < keys.idLimit; id++) {
-            keys.slots.add(id);
-        }
+        keys.index();
         return keys;
     }
 
@@ -331,7 +420,7 @@ public final class HashKeyTable implements KeyTable {
         if (isText[part]) {
             for (int id = 0; id < idLimit; id++) {
                 setText(part, id, in.getString());
-                column[id] = hashOfText(texts[part][id]);
+                column[id] = hashOfText(stringPart(id, part));
             }
         } else {
             PackedLongs.read(in, column, 0, idLimit);
@@ -341,7 +430,7 @@ public final class HashKeyTable implements KeyTable {
         }
     }
 
-    private void setText(int part, int id, String text) {
+    private void setText(int part, int id, @Nullable String text) {
         textBytes += heapBytesOf(text) - heapBytesOf(texts[part][id]);
         texts[part][id] = text;
     }
@@ -375,7 +464,7 @@ public final class HashKeyTable implements KeyTable {
     private boolean matches(int id, ReadingBatch batch, int row) {
         for (int part = 0; part < parts; part++) {
             if (isText[part]
-                    ? !texts[part][id].equals(batch.strings(keyColumns[part])[row])
+                    ? !batch.strings(keyColumns[part])[row].equals(texts[part][id])
                     : records[id * parts + part] != batch.longs(keyColumns[part])[row]) {
                 return false;
             }

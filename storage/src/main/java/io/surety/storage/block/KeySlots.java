@@ -10,10 +10,11 @@ import java.util.function.IntToLongFunction;
 final class KeySlots {
     static final int ABSENT = -1;
 
+    private static final int FEWEST_SLOTS = 64;
     private static final int ID_MASK = (1 << 22) - 1;
 
     private final IntToLongFunction hashOfId;
-    private int[] slots = new int[64];
+    private int[] slots = new int[FEWEST_SLOTS];
     private int size;
 
     KeySlots(IntToLongFunction hashOfId) {
@@ -60,6 +61,11 @@ final class KeySlots {
             }
         }
         place(id);
+    }
+
+    void clear() {
+        slots = new int[FEWEST_SLOTS];
+        size = 0;
     }
 
     /** Call while the id still has its hash. */

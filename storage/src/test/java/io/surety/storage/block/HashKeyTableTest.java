@@ -33,7 +33,27 @@ class HashKeyTableTest {
 
     @Test
     void idsUnderChurnDependOnNeitherSeedNorRestores() {
-        assertThat(churn(1, false)).isEqualTo(churn(2, true));
+        assertThat(churn(1, false, false)).isEqualTo(churn(2, true, false));
+    }
+
+    @Test
+    void idsThatAreFreedDependOnNeitherSeedNorRestores() {
+        assertThat(churn(1, false, true)).isEqualTo(churn(2, true, true));
+    }
+
+    @Test
+    void aFreedKeyIsNotFoundAmongItsNeighbours() {
+        StreamSchema schema = BlockFormatTest.schema(0, false);
+        HashKeyTable keys = new HashKeyTable(schema, 3);
+        ReadingBatch batch = new ReadingBatch(schema, 5);
+        for (int key = 0; key < 5; key++) {
+            batch.longs(1)[batch.addRow()] = key;
+            keys.noteReading(keys.add(batch, key, 0), BlockColumns.startMs(key == 1 || key == 2 ? 1 : 2), 0);
+        }
+        keys.freeThrough(1);
+        int[] ids = new int[5];
+        keys.findAll(batch, 0, 5, ids);
+        assertThat(ids).containsExactly(0, HashKeyTable.ABSENT, HashKeyTable.ABSENT, 3, 4);
     }
 
     @Test
@@ -73,7 +93,7 @@ class HashKeyTableTest {
     }
 
     /** Returns the id of every reading, having checked that a key keeps its id for as long as it is needed. */
-    private static List<Integer> churn(long hashSeed, boolean restore) {
+    private static List<Integer> churn(long hashSeed, boolean restore, boolean free) {
         record Seen(int id, long slide) {}
         SplittableRandom random = new SplittableRandom(7);
         HashKeyTable keys = new HashKeyTable(SCHEMA, hashSeed);
@@ -103,6 +123,9 @@ class HashKeyTableTest {
                 assertThat(keys.stringPart(id, 0)).isEqualTo(batch.strings(1)[row]);
                 assertThat(keys.longPart(id, 1)).isEqualTo(batch.longs(2)[row]);
                 ids.add(id);
+            }
+            if (free) {
+                keys.freeThrough(slide + 1 - KEPT_SLIDES);
             }
             if (restore) {
                 ByteWriter out = new ByteWriter();
