@@ -87,6 +87,10 @@ final class Dispatcher {
     }
 
     private void follow(StreamRoute route) {
+        // Partitions never merge, so this is the route of a node that is behind.
+        if (route.partitionCount() < routed.size()) {
+            return;
+        }
         List<Integer> numbers =
                 route.partitions().stream().map(StreamRoute.Target::number).toList();
         if (!numbers.equals(routed)) {
@@ -98,8 +102,12 @@ final class Dispatcher {
                 .removeIf(lane ->
                         !current.contains(lane.getKey()) && lane.getValue().drained());
         for (StreamRoute.Target target : route.partitions()) {
-            lanes.computeIfAbsent(target.number(), _ -> new Lane(streamId, target, outbox, nodes, options))
-                    .follow(target.leader());
+            if (!lanes.containsKey(target.number())) {
+                Lane lane = new Lane(streamId, target, outbox, nodes, options);
+                lane.succeed(lanes.values());
+                lanes.put(target.number(), lane);
+            }
+            Objects.requireNonNull(lanes.get(target.number())).follow(target.leader());
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.surety.client;
 
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.HashRange;
 import io.surety.protocol.ScopedId;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
@@ -8,6 +9,7 @@ import io.surety.protocol.merge.MergedBatch;
 import io.surety.protocol.wire.Message;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -55,10 +57,14 @@ final class Lane {
 
     private final long streamId;
     private final int partition;
+    private final HashRange keys;
     private final Outbox outbox;
     private final Nodes nodes;
     private final ClientOptions options;
     private final List<Flight> flights = new ArrayList<>();
+    /** Those whose keys it has taken over, and whose readings must be judged before any of its own. */
+    private final List<Lane> predecessors = new ArrayList<>();
+
     private String leader;
     private @Nullable NodeLink avoided;
     private long avoidedUntilNs;
@@ -73,6 +79,7 @@ final class Lane {
     Lane(long streamId, StreamRoute.Target target, Outbox outbox, Nodes nodes, ClientOptions options) {
         this.streamId = streamId;
         this.partition = target.number();
+        this.keys = target.keys();
         this.outbox = outbox;
         this.nodes = nodes;
         this.options = options;
@@ -101,12 +108,13 @@ final class Lane {
                 }
             }
         }
-        while (flights.size() < options.batchesInFlight() && rowsOut() < windowRows) {
+        predecessors.removeIf(Lane::drained);
+        while (predecessors.isEmpty() && flights.size() < options.batchesInFlight() && rowsOut() < windowRows) {
             MergedBatch batch = outbox.take(partition, nowNs >= nextBatchNs, flights.isEmpty());
             if (batch == null) {
                 break;
             }
-            flights.add(new Flight(batch, new Message.Ingest(streamId, partition, batch.readings.encode()), nowNs));
+            flights.add(new Flight(batch, new Message.Ingest(streamId, partition, outbox.encode(batch)), nowNs));
             nextBatchNs = nowNs + options.batchInterval().toNanos();
             send(flights.getLast());
         }
@@ -120,13 +128,16 @@ final class Lane {
         return rows;
     }
 
-    boolean busy() {
-        return !flights.isEmpty();
+    /** Keeps the order of sends across a split, where that is promised. */
+    void succeed(Collection<Lane> earlier) {
+        if (options.batchesInFlight() == 1) {
+            earlier.stream().filter(lane -> lane.keys.overlaps(keys)).forEach(predecessors::add);
+        }
     }
 
     /** Whether it has nothing in flight and nothing queued. */
     boolean drained() {
-        return !busy() && !outbox.hasUnsent(partition);
+        return flights.isEmpty() && !outbox.hasUnsent(partition);
     }
 
     /** The node that holds the oldest batch, if that has waited longer than a healthy cluster takes. */

@@ -1,6 +1,6 @@
 package io.surety.client;
 
-import io.surety.protocol.ColumnType;
+import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Routing;
 import io.surety.protocol.StreamRoute;
@@ -33,7 +33,7 @@ final class Outbox {
     private final StreamSchema schema;
     private final Executor callbacks;
     private final int maxBatchRows;
-    private final long maxPendingRows;
+    private final long maxPendingBytes;
     /** By partition number. */
     private final Map<Integer, ArrayDeque<MergedBatch>> unsent = new HashMap<>();
 
@@ -44,18 +44,14 @@ final class Outbox {
     private Routing routing;
     private List<StreamRoute.Target> targets;
     private List<ArrayDeque<MergedBatch>> byRange;
-    private long pendingRows;
+    private long pendingBytes;
     private boolean closed;
 
     Outbox(StreamRoute route, ClientOptions options, Executor callbacks) {
         this.schema = route.schema();
         this.callbacks = callbacks;
         this.maxBatchRows = Frame.maxRows(schema);
-        int rowBytes = Integer.BYTES
-                + schema.columns().stream()
-                        .mapToInt(column -> column.type().equals(ColumnType.VARCHAR) ? 64 : Long.BYTES)
-                        .sum();
-        this.maxPendingRows = options.maxPendingBytes() / rowBytes;
+        this.maxPendingBytes = options.maxPendingBytes();
         this.routing = route.routing();
         this.targets = route.partitions();
         this.byRange = queuesOf(route);
@@ -89,12 +85,11 @@ final class Outbox {
     }
 
     synchronized CompletableFuture<Verdicts> add(ReadingBatch batch, Runnable wakeDispatcher) {
-        awaitRoom(batch.size());
+        awaitRoom(MergedBatch.leastBytes(schema, batch.size()));
         Send send = new Send(batch.size());
         if (batch.size() == 0) {
             send.answered(0);
         }
-        pendingRows += batch.size();
         int partitions = byRange.size();
         for (int row = 0; row < batch.size(); row++) {
             int range = routing.rangeOf(batch.hashOf(row));
@@ -105,11 +100,14 @@ final class Outbox {
                         schema,
                         64 + Math.min(maxBatchRows, batch.size() / partitions * 9 / 8),
                         last != null && last.endsWith(send));
+                pendingBytes += last.heapBytes();
                 queue.add(last);
                 unanswered.add(last);
                 stirred.add(targets.get(range).number());
             }
+            long heldBytes = last.heapBytes();
             last.add(send, batch, row);
+            pendingBytes += last.heapBytes() - heldBytes;
             if (last.size() == maxBatchRows) {
                 last.seal();
             }
@@ -131,6 +129,16 @@ final class Outbox {
         boolean ready =
                 next != null && (due || next.sealed() || next.size() >= PROMPT_ROWS) && (idle || !next.continuation);
         return ready ? queueOf(partition).poll() : null;
+    }
+
+    /** The bytes to send for a batch that has been taken. They are kept for resending, and so count too. */
+    byte[] encode(MergedBatch batch) {
+        byte[] encoded = batch.readings.encode();
+        synchronized (this) {
+            batch.addHeapBytes(encoded.length);
+            pendingBytes += encoded.length;
+        }
+        return encoded;
     }
 
     void complete(MergedBatch batch, Verdicts verdicts) {
@@ -172,16 +180,21 @@ final class Outbox {
     }
 
     synchronized boolean finished() {
-        return closed && pendingRows == 0;
+        return closed && pendingBytes == 0;
     }
 
     // Room is freed before the callbacks run, since one of them may be waiting for room to send.
     private synchronized void finish(MergedBatch batch, Runnable answer) {
-        pendingRows -= batch.size();
+        pendingBytes -= batch.heapBytes();
         notifyAll();
         callbacks.execute(() -> {
-            answer.run();
-            forget(batch);
+            try {
+                answer.run();
+            } catch (RuntimeException | Error e) {
+                batch.fail(new SuretyException(ErrorCode.INTERNAL, "the client failed: " + e));
+            } finally {
+                forget(batch);
+            }
         });
     }
 
@@ -189,9 +202,9 @@ final class Outbox {
         unanswered.remove(batch);
     }
 
-    private void awaitRoom(int rows) {
+    private void awaitRoom(long bytes) {
         try {
-            while (!closed && pendingRows > 0 && pendingRows + rows > maxPendingRows) {
+            while (!closed && pendingBytes > 0 && bytes > maxPendingBytes - pendingBytes) {
                 wait();
             }
         } catch (InterruptedException e) {

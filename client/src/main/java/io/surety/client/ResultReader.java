@@ -75,7 +75,8 @@ final class ResultReader implements Runnable {
                     failed(e.code() == ErrorCode.MISDIRECTED ? misdirected(node) : e);
                 }
             }
-        } catch (InterruptedException | RuntimeException e) {
+        } catch (InterruptedException | RuntimeException | Error e) {
+            // A line that is too large for the heap ends here. Nothing else would tell the program.
             sequence.end(new SuretyException(ErrorCode.INTERNAL, "the subscriber stopped: " + e));
         }
     }

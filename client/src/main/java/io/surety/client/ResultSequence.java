@@ -28,6 +28,9 @@ final class ResultSequence {
     private @Nullable Long last;
     private long count;
     private long servedNs = System.nanoTime();
+    /** Connections that hold a line for which the program has yet to make room. */
+    private int offering;
+
     private boolean ended;
     private @Nullable SuretyException failure;
 
@@ -101,8 +104,14 @@ final class ResultSequence {
     }
 
     synchronized void offer(Results.Line line) throws InterruptedException {
-        while (!ended && isNew(line) && unread.size() >= MAX_UNREAD) {
-            wait();
+        offering++;
+        try {
+            while (!ended && isNew(line) && unread.size() >= MAX_UNREAD) {
+                wait();
+            }
+        } finally {
+            offering--;
+            noteServed();
         }
         if (!ended && isNew(line)) {
             unread.add(line);
@@ -129,7 +138,7 @@ final class ResultSequence {
     }
 
     synchronized long unservedNs() {
-        return System.nanoTime() - servedNs;
+        return offering > 0 ? 0 : System.nanoTime() - servedNs;
     }
 
     synchronized boolean ended() {

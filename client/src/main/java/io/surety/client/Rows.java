@@ -3,10 +3,12 @@ package io.surety.client;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.Spaces;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Fills batches from plain Java values. */
 public final class Rows {
@@ -14,7 +16,7 @@ public final class Rows {
 
     /**
      * Adds a row, with a value for each column in the stream's order: an {@link Instant} for TIMESTAMP, a string for
-     * VARCHAR, and any {@link Number} for BIGINT and DECIMAL, rounded half away from zero.
+     * VARCHAR, and any {@link Number} for BIGINT and DECIMAL, rounded half away from zero. A key or sequence must fit as it is.
      *
      * @throws IllegalArgumentException naming the column; the batch is then unchanged
      */
@@ -31,7 +33,8 @@ public final class Rows {
                 if (column.type().kind() == ColumnType.Kind.VARCHAR && values[index] instanceof String text) {
                     batch.strings(index)[row] = text;
                 } else {
-                    long value = toLong(column.type(), values[index]);
+                    long value =
+                            toLong(column.type(), values[index], batch.schema().identifies(index));
                     batch.longs(index)[row] = value;
                 }
             } catch (ArithmeticException | IllegalArgumentException e) {
@@ -42,32 +45,39 @@ public final class Rows {
         }
     }
 
-    /** Refuses texts that a batch cannot carry, before they are merged with other callers' readings. */
-    static void checkTexts(ReadingBatch batch) {
-        List<Column> columns = batch.schema().columns();
-        for (int index = 0; index < columns.size(); index++) {
-            if (columns.get(index).type().kind() != ColumnType.Kind.VARCHAR) {
-                continue;
-            }
+    /**
+     * The batch, or a copy if some text has outer spaces to drop. Refuses texts that a batch cannot carry, before they are
+     * merged with other callers' readings.
+     */
+    static ReadingBatch withCleanTexts(ReadingBatch batch) {
+        ReadingBatch clean = batch;
+        for (int index : batch.schema().textColumns()) {
             for (int row = 0; row < batch.size(); row++) {
                 String text = batch.strings(index)[row];
-                String problem = text == null ? "is null" : ReadingBatch.problemWithText(text);
+                String problem = text == null ? "is null" : ReadingBatch.problemWithText(Spaces.strip(text));
                 if (problem != null) {
                     throw new IllegalArgumentException(
-                            "column " + columns.get(index).name() + " of row " + row + " " + problem);
+                            "column " + batch.schema().columns().get(index).name() + " of row " + row + " " + problem);
+                }
+                if (Spaces.surround(batch.strings(index)[row])) {
+                    clean = clean == batch
+                            ? batch.select(IntStream.range(0, batch.size()).toArray())
+                            : clean;
+                    clean.strings(index)[row] = Spaces.strip(batch.strings(index)[row]);
                 }
             }
         }
+        return clean;
     }
 
-    private static long toLong(ColumnType type, Object value) {
+    private static long toLong(ColumnType type, Object value, boolean exact) {
         if (type.kind() == ColumnType.Kind.TIMESTAMP && value instanceof Instant time) {
             return time.toEpochMilli();
         }
         if ((type.kind() == ColumnType.Kind.BIGINT || type.kind() == ColumnType.Kind.DECIMAL)
                 && value instanceof Number number) {
             return new BigDecimal(number.toString())
-                    .setScale(type.scale(), RoundingMode.HALF_UP)
+                    .setScale(type.scale(), exact ? RoundingMode.UNNECESSARY : RoundingMode.HALF_UP)
                     .unscaledValue()
                     .longValueExact();
         }

@@ -35,7 +35,8 @@ public final class StreamWriter implements AutoCloseable {
     }
 
     /**
-     * Sends a batch of any size. Its rows are copied, so the caller may reuse it. Blocks while too many readings await
+     * Sends a batch of any size. Its rows are copied, so the caller may reuse it. Texts lose their outer spaces.
+     * Blocks while too many readings await
      * their verdicts. A reading that was resent after a failure may be reported as a duplicate of itself.
      *
      * @return the verdicts, on a thread that all writers share and that must not be kept long. It fails with a {@link
@@ -45,8 +46,7 @@ public final class StreamWriter implements AutoCloseable {
         if (!batch.schema().equals(schema)) {
             throw new IllegalArgumentException("the batch has another stream's schema");
         }
-        Rows.checkTexts(batch);
-        return outbox.add(batch, wakeDispatcher);
+        return outbox.add(Rows.withCleanTexts(batch), wakeDispatcher);
     }
 
     /** Sends one reading, given as for {@link Rows#add}. */

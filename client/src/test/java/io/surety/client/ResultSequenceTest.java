@@ -1,22 +1,70 @@
 package io.surety.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class ResultSequenceTest {
+    private static final ResultQuery QUERY = new ResultQuery(
+            "task", Long.MAX_VALUE, Long.MAX_VALUE, 1, Results.RowMode.ALL, List.of(), false, "", Credentials.NONE);
+
+    /** Otherwise a spare connection to a dead node would give up on a subscription that another node serves. */
+    @Test
+    @Timeout(60)
+    void timeSpentWaitingForTheProgramIsNotTimeWithoutService() throws InterruptedException {
+        ResultSequence sequence = new ResultSequence(QUERY, null, null, List.of(URI.create("http://node")));
+        Thread reader = Thread.ofPlatform()
+                .daemon()
+                .start(() -> assertThatNoException().isThrownBy(() -> {
+                    for (long windowEnd = 0; !sequence.ended(); windowEnd++) {
+                        sequence.offer(new Results.Line(windowEnd, "{}", true, Instant.EPOCH));
+                    }
+                }));
+        while (reader.getState() != Thread.State.WAITING) {
+            Thread.sleep(10);
+        }
+        assertThat(sequence.unservedNs()).isZero();
+        sequence.close();
+    }
+
+    @Test
+    @Timeout(60)
+    void aReaderThatRunsOutOfHeapEndsTheSubscription() {
+        List<String> tooLarge = new AbstractList<>() {
+            @Override
+            public String get(int index) {
+                throw new OutOfMemoryError("Java heap space");
+            }
+
+            @Override
+            public int size() {
+                return 1;
+            }
+        };
+        ResultQuery query = new ResultQuery(
+                "task", Long.MAX_VALUE, 1, 1, Results.RowMode.ALL, tooLarge, false, "", Credentials.NONE);
+        ResultSequence sequence = new ResultSequence(query, null, null, List.of(URI.create("http://127.0.0.1:1")));
+        Thread.ofPlatform().start(new ResultReader(query, sequence, Duration.ofSeconds(5), Duration.ofHours(1), 0, 1));
+
+        assertThatThrownBy(sequence::take).hasMessageContaining("OutOfMemoryError");
+    }
+
     @Test
     void everyNodeIsTriedOnceAndNoneRightAfterItsNeighbour() {
         List<URI> nodes = IntStream.range(0, 10)
                 .mapToObj(node -> URI.create("http://node" + node))
                 .toList();
-        ResultQuery query = new ResultQuery(
-                "task", Long.MAX_VALUE, Long.MAX_VALUE, 1, Results.RowMode.ALL, List.of(), false, "", Credentials.NONE);
-        ResultSequence sequence = new ResultSequence(query, null, null, nodes);
+        ResultSequence sequence = new ResultSequence(QUERY, null, null, nodes);
 
         assertThat(Stream.iterate(sequence.swapNode(null), sequence::swapNode).limit(11))
                 .map(nodes::indexOf)

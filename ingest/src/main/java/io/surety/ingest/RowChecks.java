@@ -2,6 +2,7 @@ package io.surety.ingest;
 
 import io.surety.protocol.Column;
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.Spaces;
 import io.surety.protocol.StreamSchema;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
@@ -44,8 +45,10 @@ final class RowChecks {
     }
 
     private final List<Check> checks = new ArrayList<>();
+    private final int[] textColumns;
 
     RowChecks(StreamSchema schema) {
+        textColumns = schema.textColumns();
         for (int index = 0; index < schema.columns().size(); index++) {
             Column column = schema.columns().get(index);
             String name = column.name();
@@ -71,6 +74,26 @@ final class RowChecks {
 
     boolean allValid(ReadingBatch batch) {
         return checks.stream().allMatch(check -> check.passesAll(batch));
+    }
+
+    boolean hasText() {
+        return textColumns.length > 0;
+    }
+
+    /**
+     * Why a row has a key that no reader of text would give, or null. This is for new batches alone: a stored log may hold
+     * such keys, and must replay to the verdicts that it gave.
+     */
+    @Nullable
+    String problemWithKey(ReadingBatch batch, int row) {
+        for (int column : textColumns) {
+            String text = batch.strings(column)[row];
+            if (text.isEmpty() || Spaces.surround(text)) {
+                return batch.schema().columns().get(column).name()
+                        + (text.isEmpty() ? ": the text is empty" : ": the text has outer spaces");
+            }
+        }
+        return null;
     }
 
     /** The first thing wrong with a row, or null. */

@@ -6,6 +6,7 @@ import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdict;
 import io.surety.storage.MissingSlidesException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
@@ -68,6 +69,9 @@ final class Submission {
 
     void start(byte[] batch) {
         SentBatch sent = load(batch);
+        if (desk.checks.hasText()) {
+            refuseMalformedKeys(sent);
+        }
         ReadingBatch readings = sent.readings();
         long[] timesMs = readings.longs(readings.schema().timeColumn());
         long openFromMs = machine.closedOrDueThrough(arrivalMs) * 1000;
@@ -84,9 +88,7 @@ final class Submission {
                 return;
             }
             // Even with no rows, this commits the clock, and so closes what is due.
-            int[] proposed = openRows.toIntArray();
-            requestRow = row -> proposed[row];
-            sent.load(readings.select(proposed).encode());
+            keepOnly(sent, openRows.toIntArray());
         }
         desk.proposer.keepOpenFor(arrivalMs, reply);
         desk.proposer.offer(
@@ -94,6 +96,28 @@ final class Submission {
                 sent.readings().size(),
                 this::ruled,
                 reply::completeExceptionally);
+    }
+
+    private void refuseMalformedKeys(SentBatch sent) {
+        ReadingBatch readings = sent.readings();
+        IntArrayList wellFormed = new IntArrayList(readings.size());
+        for (int row = 0; row < readings.size(); row++) {
+            String problem = desk.checks.problemWithKey(readings, row);
+            if (problem == null) {
+                wellFormed.add(row);
+            } else {
+                receipt.give(row, Verdict.INVALID, problem);
+            }
+        }
+        if (wellFormed.size() < readings.size()) {
+            keepOnly(sent, wellFormed.toIntArray());
+        }
+    }
+
+    private void keepOnly(SentBatch sent, int[] rows) {
+        int[] requestRows = Arrays.stream(rows).map(requestRow).toArray();
+        requestRow = row -> requestRows[row];
+        sent.load(sent.readings().select(rows).encode());
     }
 
     private SentBatch load(byte[] batch) {

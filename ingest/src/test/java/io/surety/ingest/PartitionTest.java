@@ -5,8 +5,11 @@ import static io.surety.ingest.TestStream.plugs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.surety.protocol.Column;
+import io.surety.protocol.ColumnType;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
@@ -46,6 +49,32 @@ class PartitionTest {
                         "invalid: load: the value does not fit DECIMAL(9,3)",
                         "invalid: ts: the time is out of range");
         assertThat(partition.blocks().keys().idLimit()).isEqualTo(1);
+    }
+
+    @Test
+    void aKeyThatIsEmptyOrHasOuterSpacesIsInvalid() {
+        StreamSchema meters = new StreamSchema(
+                List.of(new Column("ts", ColumnType.TIMESTAMP), new Column("meter", ColumnType.VARCHAR)),
+                0,
+                List.of(1),
+                -1,
+                1_000_000_000,
+                null,
+                5000,
+                10_000,
+                60_000);
+        ReadingBatch batch = new ReadingBatch(meters, 0);
+        for (String key : List.of("M 17 ", "late", "", "M 17", "M 17")) {
+            int row = batch.addRow();
+            batch.longs(0)[row] = key.equals("late") ? now - 9000 : now;
+            batch.strings(1)[row] = key;
+        }
+        TestStream named = new TestStream(1, meters, 1);
+
+        assertThat(IntStream.range(0, batch.size()).mapToObj(named.send(batch)::of))
+                .containsExactly(Verdict.INVALID, Verdict.LATE, Verdict.INVALID, Verdict.SAVED, Verdict.DUPLICATE);
+        assertThat(named.send(batch.select(new int[] {0})).runs().getFirst().detail())
+                .isEqualTo("meter: the text has outer spaces");
     }
 
     @Test

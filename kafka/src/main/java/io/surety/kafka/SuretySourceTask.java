@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -21,12 +22,14 @@ import org.apache.kafka.connect.source.TransactionContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows a task, and gives Connect one result a transaction. Its offset is the window_end to resume from. A result is
+ * Follows a task, and gives Connect one result a transaction. Its offset is the window_end to resume from, and the id of the
+ * task that it counts in. A result is
  * never revised, so reading it again after an aborted transaction gives the same.
  */
 public final class SuretySourceTask extends SourceTask {
     static final String TASK = "task";
     static final String FROM = "from";
+    static final String TASK_ID = "task_id";
 
     private static final long POLL_MS = 500;
     private static final Pattern FAILED_AT = Pattern.compile("window_end (-?\\d+)");
@@ -34,6 +37,7 @@ public final class SuretySourceTask extends SourceTask {
     private final BlockingQueue<List<SourceRecord>> ready = new ArrayBlockingQueue<>(1);
     private volatile @Nullable Throwable failure;
     private volatile @Nullable Thread reader;
+    private volatile @Nullable String taskId;
 
     @Override
     public String version() {
@@ -48,6 +52,7 @@ public final class SuretySourceTask extends SourceTask {
         Long from = offset == null
                 ? settings.from()
                 : Long.valueOf(((Number) Objects.requireNonNull(offset.get(FROM))).longValue());
+        taskId = offset != null && offset.get(TASK_ID) instanceof String id ? id : null;
         reader = Thread.ofPlatform()
                 .daemon()
                 .name("surety-source-" + settings.task())
@@ -60,11 +65,7 @@ public final class SuretySourceTask extends SourceTask {
         Throwable ended = failure;
         List<SourceRecord> records = ready.poll(POLL_MS, TimeUnit.MILLISECONDS);
         if (records == null && ended != null) {
-            boolean gone = ended instanceof SuretyException known && known.code() == ErrorCode.GONE;
-            throw new ConnectException(
-                    ended.getMessage()
-                            + (gone ? ". To go on past the gap, alter or reset the connector's offset." : ""),
-                    ended);
+            throw new ConnectException(ended.getMessage() + remedyFor(ended), ended);
         }
         TransactionContext transactions = context.transactionContext();
         if (records != null && transactions != null) {
@@ -79,6 +80,16 @@ public final class SuretySourceTask extends SourceTask {
         if (running != null) {
             running.interrupt();
         }
+    }
+
+    private String remedyFor(Throwable ended) {
+        ErrorCode code = ended instanceof SuretyException known ? known.code() : null;
+        if (code == ErrorCode.GONE) {
+            return ". To go on past the gap, alter or reset the connector's offset.";
+        }
+        return code == ErrorCode.NOT_FOUND && taskId != null
+                ? ". To follow a new task of that name, alter or reset the connector's offset."
+                : "";
     }
 
     private void read(Settings settings, ClusterApi cluster, @Nullable Long first) {
@@ -98,9 +109,11 @@ public final class SuretySourceTask extends SourceTask {
         Results.Builder query = Results.of(cluster.urls(), cluster.credentials(), settings.task())
                 .rows(settings.rows())
                 .giveUpAfter(Settings.NEVER);
-        try (Results results = (from == null ? query : query.from(from)).open()) {
+        Optional.ofNullable(from).ifPresent(query::from);
+        Optional.ofNullable(taskId).ifPresent(query::taskId);
+        try (Results results = query.open()) {
             while (true) {
-                Results.Line line = results.next().orElseThrow(() -> new ConnectException("the subscription ended"));
+                Results.Line line = next(results);
                 offer(settings, line.windowEnd(), ResultParts.of(line.json(), line.whole(), settings.recordBytes()));
             }
         } catch (SuretyException e) {
@@ -114,6 +127,14 @@ public final class SuretySourceTask extends SourceTask {
         }
     }
 
+    private Results.Line next(Results results) throws InterruptedException {
+        try {
+            return results.next().orElseThrow(() -> new ConnectException("the subscription ended"));
+        } finally {
+            taskId = results.taskId().orElse(null);
+        }
+    }
+
     private void offer(Settings settings, long windowEnd, List<String> parts) throws InterruptedException {
         List<SourceRecord> records = new ArrayList<>();
         for (String part : parts) {
@@ -121,7 +142,7 @@ public final class SuretySourceTask extends SourceTask {
             long from = records.size() + 1 == parts.size() ? windowEnd + 1 : windowEnd;
             records.add(new SourceRecord(
                     Map.of(TASK, settings.task()),
-                    Map.of(FROM, from),
+                    Map.of(FROM, from, TASK_ID, Objects.requireNonNull(taskId)),
                     settings.topic(),
                     Schema.STRING_SCHEMA,
                     settings.task(),

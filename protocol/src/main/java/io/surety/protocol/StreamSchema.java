@@ -57,4 +57,16 @@ public record StreamSchema(
     public long closedThrough(long clockMs) {
         return Math.floorDiv(clockMs - latenessMs, 1000);
     }
+
+    /** The indexes of the VARCHAR columns. */
+    public int[] textColumns() {
+        return IntStream.range(0, columns.size())
+                .filter(column -> columns.get(column).type().kind() == ColumnType.Kind.VARCHAR)
+                .toArray();
+    }
+
+    /** Whether a column is part of a reading's identity. Rounding such a number would silently merge two readings. */
+    public boolean identifies(int column) {
+        return column == sequenceColumn || keyColumns.contains(column);
+    }
 }

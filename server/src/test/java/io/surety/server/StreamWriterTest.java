@@ -8,7 +8,9 @@ import io.surety.client.Rows;
 import io.surety.client.StreamWriter;
 import io.surety.client.SuretyClient;
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.HashRange;
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
@@ -20,7 +22,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -220,6 +224,89 @@ class StreamWriterTest {
         CompletableFuture<Verdicts> abandoned = writer.send(readings(0, 10));
         client.close();
         assertThatThrownBy(abandoned::join).hasMessageContaining("the client was closed");
+    }
+
+    @Test
+    void flushReportsASendThatFailedAsDoubtful() throws Exception {
+        StreamWriter writer = open(ClientOptions.DEFAULTS);
+        Thread flusher = Thread.currentThread();
+        AtomicInteger calls = new AtomicInteger();
+        AtomicBoolean flushing = new AtomicBoolean();
+        for (FakeGateway gateway : cluster.gateways) {
+            gateway.horizonMs = -1;
+            gateway.beforeIngest =
+                    () -> calls.incrementAndGet() > 1 && flushing.get() && flusher.getState() == Thread.State.WAITING
+                            ? after(0)
+                            : CompletableFuture.failedFuture(SuretyException.unavailable("the reply was lost"));
+        }
+        CompletableFuture<Verdicts> doubtful = writer.send(readings(1, 1));
+        assertThatThrownBy(() -> {
+                    flushing.set(true);
+                    writer.flush();
+                })
+                .hasMessageContaining("might still save it");
+        assertThat(doubtful).isCompletedExceptionally();
+    }
+
+    @Test
+    void withOneBatchInFlightALaterSendWaitsForThePartitionThatWasSplit() throws Exception {
+        cluster = new FakeCluster(64 << 20);
+        String leader = cluster.addresses().getFirst();
+        List<StreamRoute.Target> parent = List.of(new StreamRoute.Target(0, HashRange.ALL, leader));
+        List<StreamRoute.Target> children = List.of(
+                new StreamRoute.Target(1, HashRange.ALL.part(0, 2), leader),
+                new StreamRoute.Target(2, HashRange.ALL.part(1, 2), leader));
+        cluster.gateways.forEach(gateway -> gateway.targets = parent);
+        StreamWriter writer = open(ClientOptions.DEFAULTS.withBatchesInFlight(1).withSilence(Duration.ofMinutes(1)));
+        CompletableFuture<Void> arrived = new CompletableFuture<>();
+        CompletableFuture<Void> resumed = new CompletableFuture<>();
+        cluster.gateways.getFirst().beforeIngest = () -> arrived.complete(null) ? resumed : after(0);
+        CompletableFuture<Verdicts> earlier = writer.sendRow(Instant.EPOCH, 1, 1);
+        arrived.join();
+
+        announce(children);
+        CompletableFuture<Verdicts> later = writer.sendRow(Instant.EPOCH, 1, 2);
+        // A node that is behind still names the parent.
+        announce(parent);
+        CompletableFuture<Verdicts> last = writer.sendRow(Instant.EPOCH, 1, 3);
+        resumed.complete(null);
+
+        assertThat(List.of(earlier, later, last))
+                .map(answer -> answer.join().of(0))
+                .containsExactly(Verdict.SAVED, Verdict.CONFLICT, Verdict.CONFLICT);
+    }
+
+    /** Returns once the writer has asked for its route so often that it will have had this one. */
+    private void announce(List<StreamRoute.Target> targets) throws InterruptedException {
+        CountDownLatch asked = new CountDownLatch(4);
+        for (FakeGateway gateway : cluster.gateways) {
+            gateway.targets = targets;
+            gateway.beforeRoute = () -> {
+                asked.countDown();
+                return after(0);
+            };
+        }
+        asked.await();
+    }
+
+    @Test
+    void smallSendsAreChargedForTheirFuturesToo() throws Exception {
+        int mostBytes = 1 << 20;
+        StreamWriter writer = open(ClientOptions.DEFAULTS.withMaxPendingBytes(mostBytes));
+        cluster.gateways.forEach(gateway -> gateway.beforeIngest = CompletableFuture::new);
+        AtomicInteger sent = new AtomicInteger();
+        Thread sender = Thread.ofPlatform()
+                .daemon()
+                .start(() -> assertThatThrownBy(() -> {
+                    while (true) {
+                        var _ = writer.sendRow(Instant.EPOCH, sent.incrementAndGet(), 1);
+                    }
+                }));
+        while (sender.getState() != Thread.State.WAITING || sent.get() < 100) {
+            Thread.sleep(10);
+        }
+        // Each of them was measured to hold 237 bytes.
+        assertThat(sent.get()).isLessThan(mostBytes / 200);
     }
 
     private static CompletableFuture<Void> after(long delayMs) {

@@ -57,6 +57,26 @@ class CutOffTest {
         assertThat(line).isCompletedExceptionally();
     }
 
+    /** It keeps a majority through the other two nodes, and always reaches its own copy of the results, which is stale. */
+    @Test
+    void aSubscriptionEndsAtAControlNodeThatIsCutFromTheOtherTwo() {
+        live.start("t priority: 0");
+        int node = live.cluster.id(0).equals(live.status().controller()) ? 1 : 0;
+        long slide = simulation.nowMs() / 1000 + 1;
+        CompletableFuture<byte[]> line = live.cluster
+                .gateway(node)
+                .subscribe("t", Homes.query(slide, slide, ResultQuery.Rows.ALL))
+                .thenCompose(Subscription::next);
+        simulation.runFor(500);
+        for (int other : List.of(1 - node, 2)) {
+            simulation.network().cut(address(node), address(other));
+            simulation.network().cut(address(other), address(node));
+        }
+        simulation.runFor(20_000);
+
+        assertThat(line).isDone();
+    }
+
     private CompletableFuture<byte[]> awaitAFutureResult() {
         long slide = simulation.nowMs() / 1000 + 600;
         return live.cluster

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A subscriber's place in one feed, with the little that it has read ahead. Used on the subscriber's loop. */
 final class FeedCursor {
-    private static final long RETRY_DELAY_MS = 25;
+    static final long RETRY_DELAY_MS = 25;
 
     /** Where cursors read, and whom they tell when a read has ended, well or not. */
     record Source(Reader reader, Loop loop, Runnable onRead) {}

@@ -37,6 +37,8 @@ final class ResultSubscription implements Subscription {
     private volatile @Nullable SuretyException endCause;
     private boolean polling;
     private boolean reviewing;
+    /** How long it has polled since this node last knew its catalog to be current. */
+    private long unsureMs;
 
     /** {@code from} is as for {@link WantedSlides}. */
     ResultSubscription(
@@ -184,6 +186,11 @@ final class ResultSubscription implements Subscription {
         if (state != null && state.map().task(taskId).isEmpty()) {
             throw taskDeleted();
         }
+        unsureMs = state == null ? unsureMs : 0;
+        if (unsureMs >= TaskFeeds.STALLED_MS) {
+            throw SuretyException.unavailable("node " + services.links().self()
+                    + " cannot tell whether its catalog is current; go on at another node");
+        }
         return state == null ? null : state.startedTask(taskId).orElse(null);
     }
 
@@ -212,6 +219,7 @@ final class ResultSubscription implements Subscription {
             polling = true;
             loop.schedule(RETRY_DELAY_MS, () -> {
                 polling = false;
+                unsureMs += RETRY_DELAY_MS;
                 serve();
             });
         }

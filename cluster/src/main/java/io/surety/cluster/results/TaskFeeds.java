@@ -4,6 +4,7 @@ import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.FeedReader;
+import io.surety.cluster.feed.Mark;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Nudge;
 import io.surety.cluster.net.Peers;
@@ -22,7 +23,11 @@ final class TaskFeeds {
     /** Longer than a node that wakes from a pause takes to hear from the others again. */
     private static final long OUT_OF_REACH_MS = 1_000;
 
+    /** Longer than a failover takes, after which a copy of whatever is decided can be read again. */
+    static final long STALLED_MS = 5_000;
+
     private final NodeServices services;
+    private final Map<FeedId, Long> fruitlessMs = new HashMap<>();
     private final Map<FeedId, Long> outOfReachSinceMs = new HashMap<>();
     private final FeedCursor.Source source;
     private final Poller<Span> nextRows;
@@ -31,7 +36,7 @@ final class TaskFeeds {
     /** {@code onInput} runs after reads have ended, once for all that end together. */
     TaskFeeds(NodeServices services, Loop loop, long taskId, Runnable onInput) {
         this.services = services;
-        this.source = new FeedCursor.Source(this::readWhileInReach, loop, new Nudge(loop, onInput));
+        this.source = new FeedCursor.Source(this::readUnlessStalled, loop, new Nudge(loop, onInput));
         this.nextRows = services.fanIn()
                 .nextRows()
                 .poller(loop, new PartitionPoll.Topic(taskId, Long.MAX_VALUE, FeedReader.PATIENCE_FOR_NEW_MS));
@@ -50,6 +55,38 @@ final class TaskFeeds {
         storedRows.follow(partitions);
     }
 
+    /**
+     * To a subscriber, a node that cannot get at decided slides looks like one that waits for new ones. So it must say so,
+     * whatever the reason: it may reach only copies that are stale, such as its own.
+     */
+    private CompletableFuture<Span> readUnlessStalled(FeedId feed, long after, long patienceMs) {
+        if (!isDecided(feed, after, patienceMs)) {
+            return readWhileInReach(feed, after, patienceMs);
+        }
+        if (fruitlessMs.getOrDefault(feed, 0L) >= STALLED_MS) {
+            fruitlessMs.remove(feed);
+            throw SuretyException.unavailable("node " + services.links().self() + " cannot read " + feed
+                    + " after slide " + after + ", though that is decided; go on at another node");
+        }
+        long startedMs = nowMs();
+        CompletableFuture<Span> read = readWhileInReach(feed, after, patienceMs);
+        Async.when(source.loop(), read, _ -> fruitlessMs.remove(feed), _ -> {
+            // One read never counts for much, since this node may have been paused in it.
+            long spentMs = Math.min(nowMs() - startedMs + FeedCursor.RETRY_DELAY_MS, STALLED_MS / 3);
+            fruitlessMs.merge(feed, spentMs, Long::sum);
+        });
+        return read;
+    }
+
+    private boolean isDecided(FeedId feed, long after, long patienceMs) {
+        Mark results = feed.kind() == FeedId.Kind.RESULTS ? services.control().mark(feed) : null;
+        return patienceMs == FeedReader.PATIENCE_FOR_KNOWN_MS || (results != null && results.safe() > after);
+    }
+
+    private long nowMs() {
+        return services.links().platform().clock().monotonicMs();
+    }
+
     /** A node can be in the majority and still have lost its links to all three copies. Its subscribers must move on. */
     private CompletableFuture<Span> readWhileInReach(FeedId feed, long after, long patienceMs) {
         Peers peers = services.links().peers();
@@ -58,7 +95,7 @@ final class TaskFeeds {
             outOfReachSinceMs.remove(feed);
             return read(feed, after, patienceMs);
         }
-        long nowMs = services.links().platform().clock().monotonicMs();
+        long nowMs = nowMs();
         // Reading ahead holds nobody up, and the partition's rows may yet be withheld.
         if (patienceMs != FeedReader.PATIENCE_FOR_NEW_MS
                 && nowMs - outOfReachSinceMs.computeIfAbsent(feed, _ -> nowMs) > OUT_OF_REACH_MS) {

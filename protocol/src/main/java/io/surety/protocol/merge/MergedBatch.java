@@ -10,19 +10,30 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** One partition's rows from any number of sends, and the way back from its verdicts to theirs. */
 public final class MergedBatch {
+    // What objects take on the heap, rounded up. A piece is charged for its send's future and verdicts too.
+    private static final int BATCH_BYTES = 1024;
+    private static final int PIECE_BYTES = 240;
+    private static final int STRING_BYTES = 48;
+
     /** A send's rows in this batch, which start at {@code first}. */
     private record Piece(Send send, int first) {}
 
     public final ReadingBatch readings;
+
+    /** Completes after its sends have had its verdicts, and fails if it made any of them fail. */
     public final CompletableFuture<Void> answered = new CompletableFuture<>();
 
     /** Whether it holds later rows of a send than the batch before it, and so must not overtake that one. */
     public final boolean continuation;
 
     private final List<Piece> pieces = new ArrayList<>();
+    private final int[] textColumns;
+    private long otherBytes = BATCH_BYTES;
+    private @Nullable SuretyException failureOfSome;
     private int[] rowsInSend;
     private boolean sealed;
 
@@ -30,6 +41,22 @@ public final class MergedBatch {
         this.readings = new ReadingBatch(schema, expectedRows);
         this.rowsInSend = new int[expectedRows];
         this.continuation = continuation;
+        this.textColumns = schema.textColumns();
+    }
+
+    /** The least that a batch holds for so many more rows. */
+    public static long leastBytes(StreamSchema schema, int rows) {
+        return (long) rows * (Integer.BYTES + Long.BYTES * schema.columns().size());
+    }
+
+    /** What it holds, with the room that it has not filled. */
+    public long heapBytes() {
+        return leastBytes(readings.schema(), rowsInSend.length) + otherBytes;
+    }
+
+    /** Counts a copy that lives as long as this batch does. */
+    public void addHeapBytes(long bytes) {
+        otherBytes += bytes;
     }
 
     public int size() {
@@ -53,6 +80,10 @@ public final class MergedBatch {
         int index = size();
         if (!endsWith(send)) {
             pieces.add(new Piece(send, index));
+            otherBytes += PIECE_BYTES;
+        }
+        for (int column : textColumns) {
+            otherBytes += STRING_BYTES + (long) Character.BYTES * from.strings(column)[row].length();
         }
         if (index == rowsInSend.length) {
             rowsInSend = Arrays.copyOf(rowsInSend, 2 * index);
@@ -74,11 +105,16 @@ public final class MergedBatch {
         for (int index = 0; index < pieces.size(); index++) {
             pieces.get(index).send().answered(end(index) - pieces.get(index).first());
         }
-        answered.complete(null);
+        if (failureOfSome == null) {
+            answered.complete(null);
+        } else {
+            answered.completeExceptionally(failureOfSome);
+        }
     }
 
     /** Fails the sends that have a row in this run. The others can still be completed. */
     public void failSendsIn(Verdicts.Run run, SuretyException failure) {
+        failureOfSome = failure;
         int found = Collections.binarySearch(
                 pieces, new Piece(pieces.getFirst().send(), run.first()), Comparator.comparingInt(Piece::first));
         for (int piece = found >= 0 ? found : -found - 2;

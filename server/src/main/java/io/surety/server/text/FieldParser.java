@@ -31,11 +31,9 @@ final class FieldParser {
     FieldParser(StreamSchema schema, TextOptions options) {
         forms = new Form[schema.columns().size()];
         for (int column = 0; column < forms.length; column++) {
-            // Rounding a key would silently merge two devices.
-            boolean identifies =
-                    column == schema.sequenceColumn() || schema.keyColumns().contains(column);
             forms[column] = new Form(
-                    schema.columns().get(column).type(), identifies ? RoundingMode.UNNECESSARY : RoundingMode.HALF_UP);
+                    schema.columns().get(column).type(),
+                    schema.identifies(column) ? RoundingMode.UNNECESSARY : RoundingMode.HALF_UP);
         }
         numbers = new Numbers(options.decimalMark());
         times = new Times(schema, options, numbers);

@@ -3,6 +3,7 @@ package io.surety.server.text;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.Spaces;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
@@ -115,7 +116,7 @@ final class RowBuilder {
     /** Where text[from, to) starts without its leading spaces. */
     static int skipSpaces(char[] text, int from, int to) {
         int at = from;
-        while (at < to && isSpace(text[at])) {
+        while (at < to && Spaces.isSpace(text[at])) {
             at++;
         }
         return at;
@@ -124,14 +125,10 @@ final class RowBuilder {
     /** Where text[from, to) ends without its trailing spaces. */
     static int trimSpaces(char[] text, int from, int to) {
         int at = to;
-        while (at > from && isSpace(text[at - 1])) {
+        while (at > from && Spaces.isSpace(text[at - 1])) {
             at--;
         }
         return at;
-    }
-
-    private static boolean isSpace(char character) {
-        return character <= ' ' || character == 0xA0;
     }
 
     int columnCount() {
@@ -300,7 +297,8 @@ final class RowBuilder {
         return shown.append(at < text.length() ? "...'" : "'").toString();
     }
 
-    private void setConstant(String name, String value) {
+    private void setConstant(String name, String given) {
+        String value = Spaces.strip(given);
         int column = column(name);
         if (column == IGNORED) {
             throw new SuretyException(ErrorCode.BAD_REQUEST, "the stream has no column " + quoted(name) + " to set");

@@ -1,0 +1,16 @@
+# `flush` hid a failed send
+
+**Found by** an independent test of the Java client under faults.
+
+**How it showed.** A send with a row an hour ahead was resent while its leader was paused. Its future failed as `unavailable`, rightly, since the first attempt might still save the row.
+But `flush` and `close`, which were waiting for it, returned normally. A program that relies on those took rows with no verdict for saved.
+
+**Cause.** `flush` waits for batches and not for sends. A batch that failed some of its sends and completed the others counted as a success.
+
+**Fix.** `MergedBatch.answered` fails if the batch made any send fail, after the other sends have their verdicts.
+
+**Test.** `StreamWriterTest.flushReportsASendThatFailedAsDoubtful`.
+
+**Left as it is.** A send that had failed before `flush` was called is not reported again. Its future is the only place for that: otherwise a program that had handled the failure, and resent, could not close its writer cleanly.
+
+**Cost.** None.
