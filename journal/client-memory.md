@@ -7,7 +7,7 @@
 **Cause.** The bound counted rows, at the size of their numbers and 64 bytes for a text. It left out each send's future and verdicts, which are six times a small row, the unfilled half of arrays that double,
 the encoded copy of a batch in flight, and the true length of texts. The subscriber's thread caught exceptions but not errors, and died without telling anyone.
 
-**Fix.** Each merged batch knows what it holds, and the writer sums those. The reader ends the subscription on any error. The thread that completes futures had the same gap, and now fails the batch, so `flush` cannot wait for it for ever.
+**Fix** (`27302594`). Each merged batch knows what it holds, and the writer sums those. The reader ends the subscription on any error. The thread that completes futures had the same gap, and now fails the batch, so `flush` cannot wait for it for ever.
 
 **Other waits that were read for a deadline.** Opening a writer has 10 s. Connecting, TLS and reading on the binary port end with the pings' silence. `send` and `flush` end with `giveUpAfter`, for each batch in turn.
 A subscriber's connection has time-outs to connect and to read. For `ClusterApi`, see [a node that goes silent in mid-reply](silent-mid-reply.md).

@@ -7,7 +7,7 @@ But `flush` and `close`, which were waiting for it, returned normally. A program
 
 **Cause.** `flush` waits for batches and not for sends. A batch that failed some of its sends and completed the others counted as a success.
 
-**Fix.** `MergedBatch.answered` fails if the batch made any send fail, after the other sends have their verdicts.
+**Fix** (`27302594`). `MergedBatch.answered` fails if the batch made any send fail, after the other sends have their verdicts.
 
 **Test.** `StreamWriterTest.flushReportsASendThatFailedAsDoubtful`.
 

@@ -7,7 +7,7 @@ The Kafka sink, which never gives up, stayed RUNNING.
 
 **Cause.** A writer asked for its route, which lists the nodes, only while it had a batch in flight.
 
-**Fix.** It asks every second for as long as it is open. That alone was not enough: it always asked the node that had last given verdicts, which for an idle writer never changes,
+**Fix** (`85b99068`). It asks every second for as long as it is open. That alone was not enough: it always asked the node that had last given verdicts, which for an idle writer never changes,
 and a node that has been removed but still runs answers pings and nothing else. So a question that brings no route goes to the next node.
 
 **Test.** `OtherClusterTest.anIdleWriterFollowsItsClusterToNewNodes`.

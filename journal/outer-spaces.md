@@ -7,7 +7,7 @@ The Java client also saved an empty key, which HTTP refuses. A key from an MQTT 
 
 **Cause.** What a key is was decided in the readers of text, and only for fields. Every other way in took what it was given.
 
-**Fix.** `Spaces` says what an outer space is, for all of them. The Java client drops them before it routes a row, in a copy. Values from topics, `set` and `--set` lose them too.
+**Fix** (`27302594`). `Spaces` says what an outer space is, for all of them. The Java client drops them before it routes a row, in a copy. Values from topics, `set` and `--set` lose them too.
 A partition's leader gives `invalid` for an empty or padded key, which only another sender of the binary protocol can now bring. It cannot trim one, since the trimmed key may belong to another partition.
 `Rows.add` throws for a key or sequence that needs rounding.
 

@@ -8,7 +8,7 @@ and saw no error. And with no fault at all, one ended with `GONE` after a quiet 
 **Cause.** The client's only knowledge of its place was the last line that it had. Before the first it had none, so each new connection began at the newest result.
 After it, skipped results did not move the place; and since quiet looked like an overdue result, the client kept reconnecting from there, until that was no longer retained.
 
-**Fix.** With `progress=true` a node opens with a line that names the task and the starting point, and sends more as it skips. The client resumes from the furthest such line,
+**Fix** (`85b99068`). With `progress=true` a node opens with a line that names the task and the starting point, and sends more as it skips. The client resumes from the furthest such line,
 and takes each as a sign of life. A task with no result yet has no number to give, since its clock may not have started, so there is `from=first`.
 That also closes the same gap for a subscriber that skips nothing, and waits for a backfill to begin.
 

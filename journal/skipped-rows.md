@@ -9,7 +9,7 @@ closed together. A subscriber with `empty=skip` missed alerts that a plain subsc
 the same input gives the same rows. It does not, if a condition that is judged after the partitions' rows are merged uses `window_end`. A live subscriber seldom saw it,
 since it can only jump over slides that are already decided. The gather that runs before a decision has the same jump, and had the right guard: only with no input at all.
 
-**Fix.** The rule is now in one place, `TaskRows.nextPossibleChange`, and both use it. With any input, the next result is made.
+**Fix** (`ecd84985`). The rule is now in one place, `TaskRows.nextPossibleChange`, and both use it. With any input, the next result is made.
 
 **Test.** `SkippedResultsTest.rowsThatComeOfTimeAloneAreNotSkipped`. Only its grouping by `plug` failed before. With `home`, the first key column, each partition judges
 the condition itself, so its feed has an item at the slide where the rows appear.

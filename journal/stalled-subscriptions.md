@@ -7,7 +7,7 @@ while other nodes' got results. The Java client leaves such a node by its own ti
 
 **Cause.** The node gave up only when it could reach no copy of a feed. It always reached its own, which was stale.
 
-**Fix.** It now judges by what happens. When the control state says that a result is decided, and reads for it have failed for 5 s in all, the subscription ends with `unavailable`.
+**Fix** (`27302594`). It now judges by what happens. When the control state says that a result is decided, and reads for it have failed for 5 s in all, the subscription ends with `unavailable`.
 The same limit ends one that waits for the node to learn whether its catalog is current, which also had none.
 
 What counts is failed reads, and not time since the last line: a large result can take longer than that to load at every node, and ending it would mean that it never came.

@@ -7,7 +7,7 @@ A Java subscriber with `CHANGES`, whose node restarted meanwhile, applied the ne
 
 **Cause.** A position was a `window_end` under a name. An open subscription did end when its task was deleted, but one that was between connections, or stored as an offset, could not know.
 
-**Fix.** The [opening line](resuming-subscriptions.md) names the task by an id that is marked with [its cluster](writers-and-clusters.md), and the client names it in every later request.
+**Fix** (`85b99068`, `27302594`). The [opening line](resuming-subscriptions.md) names the task by an id that is marked with [its cluster](writers-and-clusters.md), and the client names it in every later request.
 The node checks it before anything else about the task, or the other task's `gone` would hide the cause. Two connections that open at once could meet two tasks, so the client compares too.
 The Kafka source keeps the id in its offset, and fails with the remedy if the name now means another task. An offset with no id, as stored by an older release or set by hand, takes the task that it finds.
 
