@@ -40,14 +40,16 @@ final class OnlyShortSecondsAreHeld {
                         Place.of(history, attempt.reading(), attempt.slide()).partition();
                 long usual = mostUsual.getOrDefault(partition, 0L);
                 long oldest = Math.floorDiv(attempt.earliestClockMs() - outage.latenessMs(), 1000);
-                // A child's seconds also wait for its parent's.
+                // A child's seconds also wait for its imports, however long those take, and it counts those as usual.
+                boolean child =
+                        Place.of(history, attempt.reading(), Long.MIN_VALUE).partition() != partition;
                 CHECK.require(
-                        LongStream.rangeClosed(oldest, attempt.slide())
-                                .mapToObj(slide -> Place.of(history, attempt.reading(), slide))
-                                .anyMatch(place -> place.partition() != partition
-                                        || (usual >= LEAST_USUAL
+                        child
+                                || LongStream.rangeClosed(oldest, attempt.slide())
+                                        .mapToObj(slide -> Place.of(history, attempt.reading(), slide))
+                                        .anyMatch(place -> usual >= LEAST_USUAL
                                                 && leastWhenDue.getOrDefault(place, 0L)
-                                                        < outage.below() * (double) usual - Math.sqrt((double) usual))),
+                                                        < outage.below() * (double) usual - Math.sqrt((double) usual)),
                         "%s was saved past the lateness, though no second of partition %s was short of %s",
                         attempt,
                         partition,
