@@ -26,3 +26,7 @@ Even that would miss clients that obey "no session" in the CONNACK, and publish 
 **Cost.** A lookup under one lock for each message, and up to 1/64 of the heap.
 
 **Tests.** Two cases of `MappedFaultsTest` failed before. `aMessageThatIsSentAgainToAnotherNodeCountsOnce` is expected to fail.
+
+## Past `remember`
+
+An independent test of this fix set `remember: 10s`, and 54 of 60 resent messages counted twice. A resend's rows were `late` and forgotten, and were stamped anew, since the memory of an attempt with no answer belonged to one connection. It now belongs to the message. Such a resend is refused, with the detail that an earlier send may have counted. Disconnecting instead would have shut the device out for ten minutes. `MappedFaultsTest.aReadingThatMayHaveCountedGetsNoNewTime` failed before.

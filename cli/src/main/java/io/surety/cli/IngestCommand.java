@@ -16,6 +16,7 @@ import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
 import io.surety.server.text.Chunk;
+import io.surety.server.text.TextOptions;
 import io.surety.server.text.TextReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -136,9 +137,13 @@ final class IngestCommand implements Callable<Integer> {
             throws IOException, InterruptedException {
         TextReader.Format format = Objects.requireNonNullElse(layout.format, source.formatByName());
         // A row from a pipe must not go late while it waits for others. The client merges the small sends.
-        int chunkRows = source.live() && !replay ? 1 : CHUNK_ROWS;
+        boolean live = source.live() && !replay;
+        int chunkRows = live ? 1 : CHUNK_ROWS;
+        TextOptions options = layout.toOptions(source, refusedFile != null);
         try (InputStream in = source.open()) {
-            TextReader reader = TextReader.open(format, in, schema, layout.toOptions(source, refusedFile != null));
+            TextReader reader = live
+                    ? TextReader.openLive(format, in, schema, options)
+                    : TextReader.open(format, in, schema, options);
             for (Chunk chunk = reader.read(chunkRows); chunk.rows() > 0; chunk = reader.read(chunkRows)) {
                 load.add(file, chunk);
             }

@@ -211,6 +211,11 @@ class MappedFaultsTest {
         client.publish(1, "meter", "1,1");
         assertThat(client.readDisconnect()).isEqualTo(MqttReasonCodes.Disconnect.SERVER_BUSY);
         assertThat(gateway.saved).isEmpty();
+
+        MqttClient again = connect(server);
+        again.publishAgain(1, AT_LEAST_ONCE, "meter", "1,1");
+        assertThat(again.readAck().reasonCode()).isNotZero();
+        assertThat(gateway.saved).isEmpty();
     }
 
     @Test

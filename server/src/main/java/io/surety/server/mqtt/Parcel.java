@@ -39,7 +39,12 @@ final class Parcel {
     private BitSet needTime = new BitSet(0);
     private int[] messageRows = new int[0];
     private int rowsInMessage;
+    private boolean visited;
     private boolean streamIsGone;
+
+    /** Whether an earlier visit may have saved the rows under their present stamp. */
+    private boolean leftInDoubt;
+
     private @Nullable Refusal refusal;
 
     Parcel(Publisher publisher, StreamsView.Stream stream, MessageRows rows) {
@@ -96,6 +101,8 @@ final class Parcel {
         if (open == null) {
             return CompletableFuture.completedFuture(null);
         }
+        leftInDoubt = visited;
+        visited = true;
         Attempts attempts = new Attempts(visit);
         attempts.send();
         return attempts.over;
@@ -161,7 +168,8 @@ final class Parcel {
         private void settle(Chunk chunk, Verdicts verdicts) {
             BitSet missed = new BitSet(0);
             for (Verdicts.Run run : verdicts.runs()) {
-                boolean ofTime = run.verdict() == Verdict.LATE || run.verdict() == Verdict.FUTURE;
+                boolean ofTime = (run.verdict() == Verdict.LATE || run.verdict() == Verdict.FUTURE)
+                        && !(leftInDoubt && run.forgotten());
                 for (int row = run.first(); row <= run.last(); row++) {
                     if (ofTime && needTime.get(messageRows[row])) {
                         missed.set(row);
@@ -188,6 +196,7 @@ final class Parcel {
                     new long[again.length],
                     List.of());
             attemptAtLarge = false;
+            leftInDoubt = false;
             retry(0, this::stampAgain, tooSlow());
         }
 

@@ -28,6 +28,7 @@ final class CsvReadings implements TextReader {
     private final Lines lines;
     private final RowBuilder rows;
     private final TextOptions options;
+    private final boolean live;
     private final Fields fields = new Fields();
     private @Nullable Iterator<Boolean> records;
     private @Nullable CsvHeader header;
@@ -38,7 +39,9 @@ final class CsvReadings implements TextReader {
     private long linesBeforeParser;
     private long line;
 
-    CsvReadings(Lines lines, RowBuilder rows, TextOptions options) {
+    /** @param live whether rows go late while the reader waits for more text */
+    CsvReadings(Lines lines, RowBuilder rows, TextOptions options, boolean live) {
+        this.live = live;
         this.lines = lines;
         this.rows = rows;
         this.options = options;
@@ -52,7 +55,7 @@ final class CsvReadings implements TextReader {
         fields.plainFields = Arrays.stream(found.columnOfField())
                 .takeWhile(column -> column >= 0)
                 .toArray();
-        lines.giveUpOn(record -> isQuoteOpenOverRows(record, found));
+        lines.giveUpOn(record -> live && isQuoteOpenOverRows(record, found));
     }
 
     /** Rows from a pipe would go late while the parser waited for that quote to close. */

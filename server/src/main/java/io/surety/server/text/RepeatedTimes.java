@@ -16,13 +16,20 @@ final class RepeatedTimes {
     private static final class Trail {
         long timeMs;
         int rows;
-        long gapMs = Long.MAX_VALUE;
+        // Between its last three times; 0 while unknown.
+        long gapMs;
+        long gapBeforeMs;
+        int timesInRepeat;
         int rowsBefore;
         boolean turned;
         List<Object> lastRow = List.of();
 
-        void add(long nextMs) {
+        void add(long nextMs, boolean inRepeat) {
+            if (rows == 0 || nextMs != timeMs) {
+                timesInRepeat = inRepeat ? timesInRepeat + 1 : 0;
+            }
             if (rows > 0 && nextMs != timeMs) {
+                gapBeforeMs = gapMs;
                 gapMs = Math.abs(nextMs - timeMs);
                 rowsBefore = rows;
                 rows = 0;
@@ -50,8 +57,9 @@ final class RepeatedTimes {
      * Takes every reading in turn. One whose time occurs twice has the earlier, and gets the later if that is meant.
      *
      * @param repeatMs how far apart the two are; 0 if its time occurs once
+     * @return false if nothing so far tells which it is
      */
-    void place(ReadingBatch batch, int row, long repeatMs) {
+    boolean place(ReadingBatch batch, int row, long repeatMs) {
         StreamSchema schema = batch.schema();
         Trail trail = trails.computeIfAbsent(
                 fields(batch, row, schema.keyColumns().stream().mapToInt(Integer::intValue)), _ -> new Trail());
@@ -63,24 +71,30 @@ final class RepeatedTimes {
                     fields(batch, row, IntStream.range(0, schema.columns().size()));
             timesMs[row] += direction < 0 ? repeatMs : 0;
             long stepMs = direction * (timesMs[row] - trail.timeMs);
+            boolean sequenced = schema.sequenceColumn() >= 0;
+            if (trail.gapMs == 0 && whole.equals(trail.lastRow)) {
+                return false;
+            }
             trail.turned = trail.rows > 0
                     && Math.abs(stepMs) < 2 * repeatMs
                     && (trail.turned
                             || (stepMs < 0 && -stepMs < repeatMs)
-                            || (stepMs == 0 && startsOtherHour(trail, whole, repeatMs, schema)));
+                            || (stepMs == 0 && startsOtherHour(trail, repeatMs, sequenced)));
             trail.lastRow = whole;
             timesMs[row] += trail.turned ? direction * repeatMs : 0;
         }
-        trail.add(timesMs[row]);
+        trail.add(timesMs[row], repeatMs != 0);
+        return true;
     }
 
     /** For a row with the time of the one before. It may also be a repeated line, or the next in a sequence. */
-    private static boolean startsOtherHour(Trail trail, List<Object> row, long repeatMs, StreamSchema schema) {
-        if (trail.gapMs == repeatMs) {
-            // A key that reports hourly has as many rows each time.
-            return trail.rows >= trail.rowsBefore;
+    private static boolean startsOtherHour(Trail trail, long repeatMs, boolean sequenced) {
+        if (trail.timesInRepeat > 1 || (trail.gapMs > 0 && Math.max(trail.gapMs, trail.gapBeforeMs) <= repeatMs / 2)) {
+            // A key that reports more often than hourly would have turned back, and not stood still.
+            return false;
         }
-        return trail.gapMs > repeatMs && schema.sequenceColumn() < 0 && !row.equals(trail.lastRow);
+        // With a sequence, a key that reports hourly has as many rows each time.
+        return !sequenced || (trail.gapMs > 0 && trail.gapMs < repeatMs * 3 / 2 && trail.rows >= trail.rowsBefore);
     }
 
     private static List<Object> fields(ReadingBatch batch, int row, IntStream columns) {

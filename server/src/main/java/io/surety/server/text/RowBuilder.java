@@ -247,11 +247,17 @@ final class RowBuilder {
                 refuse(column, "is missing");
             }
         }
+        if (problem == null
+                && repeatedTimes != null
+                && !repeatedTimes.place(readings, reading, parser.times.repeatMs())) {
+            refuse(
+                    readings.schema().timeColumn(),
+                    Chunk.TWO_WAYS + ": the row repeats its key's first, in an hour that occurs twice;"
+                            + " remove it, or add an offset");
+        }
         if (problem != null) {
             readings.truncate(reading);
             invalid.add(new Verdicts.Run(rows, rows, Verdict.INVALID, problem));
-        } else if (repeatedTimes != null) {
-            repeatedTimes.place(readings, reading, parser.times.repeatMs());
         }
         if (keepText) {
             textOfRow.add(List.of(texts));

@@ -22,9 +22,19 @@ public interface TextReader {
     /** For a text of about so many bytes, from which the first chunk is sized. */
     static TextReader open(Format format, InputStream in, long bytes, StreamSchema schema, TextOptions options)
             throws IOException {
-        RowBuilder rows = new RowBuilder(schema, options, bytes);
+        return open(format, in, new RowBuilder(schema, options, bytes), options, false);
+    }
+
+    /** For rows that are sent as they come, so that one with a stray quote must not hold back the next. */
+    static TextReader openLive(Format format, InputStream in, StreamSchema schema, TextOptions options)
+            throws IOException {
+        return open(format, in, new RowBuilder(schema, options, 0), options, true);
+    }
+
+    private static TextReader open(Format format, InputStream in, RowBuilder rows, TextOptions options, boolean live)
+            throws IOException {
         return switch (format) {
-            case CSV -> new CsvReadings(new Lines(Decoding.rows(in, options.charset())), rows, options);
+            case CSV -> new CsvReadings(new Lines(Decoding.rows(in, options.charset())), rows, options, live);
             case NDJSON -> new NdjsonReadings(in, rows, NdjsonReadings.STREAM_BUFFER_BYTES);
         };
     }
@@ -39,7 +49,8 @@ public interface TextReader {
         return switch (format) {
             case CSV -> {
                 String text = new String(message, StandardCharsets.UTF_8);
-                yield new CsvReadings(new Lines(text.startsWith("\uFEFF") ? text.substring(1) : text), rows, options);
+                yield new CsvReadings(
+                        new Lines(text.startsWith("\uFEFF") ? text.substring(1) : text), rows, options, false);
             }
             case NDJSON -> new NdjsonReadings(new ByteArrayInputStream(message), rows, message.length + 1);
         };

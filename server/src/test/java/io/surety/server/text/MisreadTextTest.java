@@ -39,6 +39,7 @@ class MisreadTextTest {
     private DecimalMark mark = DecimalMark.UNSTATED;
     private @Nullable RepeatedHour order;
     private boolean sequence;
+    private boolean live;
 
     private TextReader open(TextReader.Format format, InputStream in) throws IOException {
         List<Column> all = List.of(
@@ -58,7 +59,7 @@ class MisreadTextTest {
                 600_000);
         TextOptions options =
                 new TextOptions(UTF_8, columns, separator, 0, mark, null, null, order, constants, sequence, true);
-        return TextReader.open(format, in, schema, options);
+        return live ? TextReader.openLive(format, in, schema, options) : TextReader.open(format, in, schema, options);
     }
 
     private Chunk read(TextReader.Format format, String text) throws IOException {
@@ -147,10 +148,16 @@ class MisreadTextTest {
     /** Each row is a local time and a load. Berlin's clocks go back at 01:00 UTC. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            OLDEST_FIRST | false | 02:05=1 02:05=1 02:35=1 02:06=2 | 00:05 00:05 00:35 01:06
+            OLDEST_FIRST | false | 01:50=1 02:05=1 02:05=1 02:35=1 02:06=2 | 23:50 00:05 00:05 00:35 01:06
             OLDEST_FIRST | false | 01:50=1 02:05=1 02:05=7 02:35=1 | 23:50 00:05 00:05 00:35
             OLDEST_FIRST | false | 02:00=1 02:00=2 03:00=1         | 00:00 01:00 02:00
             OLDEST_FIRST | false | 01:00=0 02:00=0 02:00=0         | 23:00 00:00 01:00
+            OLDEST_FIRST | false | 00:00=5 01:00=5 01:20=5 02:00=5 02:00=5 | 22:00 23:00 23:20 00:00 01:00
+            OLDEST_FIRST | false | 00:00=5 01:00=5 01:40=5 02:00=5 02:00=5 | 22:00 23:00 23:40 00:00 01:00
+            OLDEST_FIRST | false | 01:00=2 01:00=2 02:00=4 02:00=5 | 23:00 23:00 00:00 01:00
+            OLDEST_FIRST | false | 00:00=5 02:00=5 02:00=5         | 22:00 00:00 01:00
+            OLDEST_FIRST | false | 01:00=1 02:00=1 02:15=1 02:15=1 02:30=1 | 23:00 00:00 00:15 00:15 00:30
+            OLDEST_FIRST | true  | 01:01=0 02:00=1 02:00=2         | 23:01 00:00 01:00
             OLDEST_FIRST | true  | 01:00=0 02:00=1 02:00=2         | 23:00 00:00 01:00
             NEWEST_FIRST | true  | 03:00=0 02:00=1 02:00=2         | 02:00 01:00 00:00
             OLDEST_FIRST | true  | 01:00=0 01:00=1 02:00=2 02:00=3 02:00=4 02:00=5 | 23:00 23:00 00:00 00:00 01:00 01:00
@@ -168,6 +175,19 @@ class MisreadTextTest {
         assertThat(Arrays.stream(chunk.readings().longs(0), 0, chunk.readings().size())
                         .mapToObj(ms -> Instant.ofEpochMilli(ms).toString().substring(11, 16)))
                 .containsExactly(timesInUtc.split(" "));
+    }
+
+    @Test
+    void aKeysFirstTwoRowsCannotBeToldApartIfTheyAreEqualAndInTheRepeatedHour() throws IOException {
+        order = RepeatedHour.OLDEST_FIRST;
+        Chunk chunk = read(CSV, HEADER + "2026-10-25 02:00,a,5\n2026-10-25 02:00,a,5\n");
+        assertThat(chunk.invalid()).singleElement().matches(run -> run.detail().contains(Chunk.TWO_WAYS));
+    }
+
+    @Test
+    void aQuotedFieldInABodyThatPausesMayLookLikeRows() throws IOException {
+        TextReader reader = open(CSV, pipe("ts,device,load,note\n", "1,a,2,\"one\n", "b,c,d,e\n", "end\"\n"));
+        assertThat(describe(reader.read(1))).isEqualTo("a 2000");
     }
 
     /** Gives one line for each read, as a slow writer does, and fails where a pipe would block for good. */
@@ -197,6 +217,7 @@ class MisreadTextTest {
 
     @Test
     void aStrayQuoteInAPipeHoldsBackNoRow() throws IOException {
+        live = true;
         TextReader reader = open(CSV, pipe(HEADER, "1,a,\"41.5\n", "1,b,2\n"));
         assertThat(describe(reader.read(1))).contains("stray quote");
         assertThat(describe(reader.read(1))).isEqualTo("b 2000");
@@ -204,6 +225,7 @@ class MisreadTextTest {
 
     @Test
     void aQuotedFieldInAPipeMayStillSpanLines() throws IOException {
+        live = true;
         TextReader reader =
                 open(CSV, pipe("ts,device,load,note\n", "1,a,2,\"one, two, three, four\n", "five, six\n", "end\"\n"));
         assertThat(describe(reader.read(1))).isEqualTo("a 2000");
