@@ -34,7 +34,7 @@ methods of its `impl` classes, so the version is pinned and an upgrade needs the
 | a replica stops when it applies its own removal | no change is labelled a removal, so a node can be added again |
 | learns no term from a refused pre-vote | we do; without that a test's two live replicas never elected a leader |
 | commits on two of four voters | a leader's first commit needs three; see below |
-| logs exceptions and carries on | failures in our callbacks and in its append handler halt the node; its vote and acknowledgement handlers still only log |
+| logs exceptions and carries on | failures in our callbacks and in [its message handlers](swallowed-raft-failures.md) halt the node |
 
 ## Two of four is not always enough
 

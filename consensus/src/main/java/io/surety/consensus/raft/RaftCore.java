@@ -4,11 +4,9 @@ import io.microraft.RaftConfig;
 import io.microraft.RaftNode;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
-import io.microraft.impl.handler.AppendEntriesRequestHandler;
 import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
-import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.RaftMessage;
 import io.surety.consensus.model.Entry;
 import io.surety.consensus.model.Members;
@@ -23,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One MicroRaft node, as a state machine with no thread, timer or disk of its own. It decides votes, log matching,
- * commits and membership; its replica decides when. This is the one class that reaches into MicroRaft's internals.
+ * commits and membership; its replica decides when. Only it and {@link Handlers} reach into MicroRaft's internals.
  */
 public final class RaftCore {
     public static final int MAX_UNCOMMITTED_ENTRIES = 4096;
@@ -181,12 +179,7 @@ public final class RaftCore {
 
     /** Returns how far the log in memory now matches the leader's, or -1 if the append is rejected. */
     public long receive(String from, Message.Append append) {
-        run(new AppendEntriesRequestHandler(node, Models.request(from, append)) {
-            @Override
-            protected void handle(AppendEntriesRequest request) {
-                ports.keepingFailure(() -> super.handle(request));
-            }
-        });
+        handle(Models.request(from, append));
         return ports.acceptedIndex();
     }
 
@@ -296,7 +289,7 @@ public final class RaftCore {
     }
 
     private void handle(RaftMessage message) {
-        run(() -> node.handle(message));
+        run(Handlers.of(message, node, ports));
     }
 
     private void run(Runnable step) {
