@@ -16,4 +16,4 @@ took it to 1,024, and it halted at its next file.
 
 A larger fixed reserve only moves the fault, since a node's files grow with its partitions after the connections are in. So the node counts its
 open files every 100 ms, less often with many connections, and leaves itself as many again, and at least 256. If its own use up half of that room, it closes the newest connections.
-The same 1,100 now stop at 768 files, and the node takes on 24 more partitions. Files that more than double between two counts can still halt it.
+The same 1,100 now stop at 768 files, and the node takes on 24 more partitions. Files that more than double between two counts are [waited for](burst-of-files.md).

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
- * The clients' share of the process's open files. A node that cannot open a data file halts, so they get only what it
+ * The clients' share of the process's open files. A node that cannot open a data file waits, and then halts, so they get only what it
  * leaves, with room for its own files to double. Thread-safe.
  */
 final class ClientFiles {
@@ -66,13 +66,22 @@ final class ClientFiles {
                 () -> keepMeasuring(timer), LEAST_PERIOD_MS + held() / CONNECTIONS_PER_MS, TimeUnit.MILLISECONDS);
     }
 
+    /** Counting needs a file of its own, and the JDK throws an error if there is none. */
+    private long countOpenFiles() {
+        try {
+            return openFiles.getAsLong();
+        } catch (InternalError noneLeft) {
+            return maxFiles;
+        }
+    }
+
     /** Closes the newest connections if the node's own files have used up half of their room. */
     void measure() {
         long heldLessAdmitted;
         synchronized (this) {
             heldLessAdmitted = connections.size() - admitted;
         }
-        long open = openFiles.getAsLong();
+        long open = countOpenFiles();
         synchronized (this) {
             // Connections that come or go during the count must not pass for the node's files.
             long own = Math.max(0, open - (heldLessAdmitted + admitted));

@@ -10,8 +10,15 @@ import org.junit.jupiter.api.Test;
 class AdmissionTest {
     private final List<EmbeddedChannel> clients = new ArrayList<>();
     private long ownFiles = 200;
-    private final ClientFiles files = new ClientFiles(1024, () -> ownFiles + open());
+    private final ClientFiles files = new ClientFiles(1024, this::countAsTheJdkDoes);
     private final EmbeddedChannel port = new EmbeddedChannel(new Admission("test", 100, files));
+
+    private long countAsTheJdkDoes() {
+        if (ownFiles + open() >= 1024) {
+            throw new InternalError("errno: 24 error: Unable to open directory /proc/self/fd");
+        }
+        return ownFiles + open();
+    }
 
     private long open() {
         return clients.stream().filter(EmbeddedChannel::isOpen).count();
@@ -33,6 +40,14 @@ class AdmissionTest {
         connect(2);
         assertThat(clients.get(1000).isOpen()).isTrue();
         assertThat(clients.get(1001).isOpen()).isFalse();
+    }
+
+    @Test
+    void connectionsMakeWayEvenWhenNoFileIsLeftToCountWith() {
+        connect(1000);
+        ownFiles = 1024 - open();
+        files.measure();
+        assertThat(ownFiles + open()).isLessThan(1024 - 200);
     }
 
     @Test

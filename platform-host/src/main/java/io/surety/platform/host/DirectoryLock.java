@@ -6,15 +6,23 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps other processes out of a directory until it is closed or this process ends. */
 public final class DirectoryLock implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(DirectoryLock.class);
     static final String FILE_NAME = ".lock";
 
     /** A process that was just killed holds its lock while the kernel takes it apart. */
@@ -22,13 +30,15 @@ public final class DirectoryLock implements AutoCloseable {
 
     private static final Duration RETRY = Duration.ofMillis(50);
 
+    private static final int STICKY_BIT = 1 << 9;
+
     private final Path path;
     private final FileChannel channel;
 
-    /** Creates the directory if needed. Throws if another process still holds it after a few seconds. */
+    /** Creates the directory if needed, for its owner alone. Throws if another process still holds it after a few seconds. */
     public DirectoryLock(Path directory) {
-        Io.run("create", directory, () -> Files.createDirectories(directory));
         path = directory.resolve(FILE_NAME);
+        Io.run("create", directory, () -> makePrivate(Files.createDirectories(directory)));
         channel = Io.get("open", path, () -> FileChannel.open(path, CREATE, WRITE));
         if (!Io.get("lock", path, this::acquire)) {
             close();
@@ -47,6 +57,28 @@ public final class DirectoryLock implements AutoCloseable {
                 return Optional.empty();
             }
         });
+    }
+
+    /** One that holds other things is left as it is, and so is one that its owner shares with a group only. */
+    private static void makePrivate(Path directory) throws IOException {
+        boolean empty;
+        try (Stream<Path> entries = Files.list(directory)) {
+            empty = entries.allMatch(entry -> entry.endsWith("lost+found"));
+        }
+        boolean ours = empty || Files.exists(directory.resolve(FILE_NAME));
+        Set<PosixFilePermission> mode = Files.getPosixFilePermissions(directory);
+        if (ours && mode.contains(PosixFilePermission.OTHERS_EXECUTE) && !isShared(directory)) {
+            try {
+                Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+            } catch (FileSystemException notTheOwner) {
+                LOG.warn("Other users can read {}, and only its owner can change that", directory);
+            }
+        }
+    }
+
+    /** As /tmp is. */
+    private static boolean isShared(Path directory) throws IOException {
+        return ((int) Files.getAttribute(directory, "unix:mode") & STICKY_BIT) != 0;
     }
 
     private boolean acquire() throws IOException {

@@ -3,10 +3,18 @@ package io.surety.platform.host;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** Makes a file operation's failure unchecked, and has it say what was being done to which file. */
+/** Makes a file operation's failure unchecked, and has it say what was being done to which file. One that
+ * could not open its file for want of a descriptor is tried again. */
 final class Io {
+    /** The server sees within a count or two that files are short, and closes clients' connections to make room. */
+    private static final int ATTEMPTS = 750;
+
+    private static final Duration RETRY = Duration.ofMillis(20);
+
     interface Call<T extends @Nullable Object> {
         T call() throws IOException;
     }
@@ -18,10 +26,15 @@ final class Io {
     private Io() {}
 
     static <T extends @Nullable Object> T get(String verb, Path path, Call<T> call) {
-        try {
-            return call.call();
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot " + verb + " " + path + ": " + e, e);
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return call.call();
+            } catch (IOException e) {
+                if (attempt == ATTEMPTS || !String.valueOf(e.getMessage()).contains("Too many open files")) {
+                    throw new UncheckedIOException("cannot " + verb + " " + path + ": " + e, e);
+                }
+                LockSupport.parkNanos(RETRY.toNanos());
+            }
         }
     }
 

@@ -12,13 +12,16 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,6 +45,36 @@ class HostDiskTest {
     void close() {
         threads.close();
         disk.close();
+    }
+
+    @Test
+    void otherUsersCannotEnterADataDirectory(@TempDir Path directory) throws IOException {
+        Path data = directory.resolve("data");
+        new HostDisk(data, threads).close();
+        assertThat(modeOf(data)).isEqualTo("rwx------");
+
+        Files.setPosixFilePermissions(data, PosixFilePermissions.fromString("rwxr-xr-x"));
+        new HostDisk(data, threads).close();
+        assertThat(modeOf(data)).isEqualTo("rwx------");
+
+        Files.setPosixFilePermissions(data, PosixFilePermissions.fromString("rwxr-x---"));
+        new HostDisk(data, threads).close();
+        assertThat(modeOf(data)).isEqualTo("rwxr-x---");
+    }
+
+    private static String modeOf(Path path) throws IOException {
+        return PosixFilePermissions.toString(Files.getPosixFilePermissions(path));
+    }
+
+    @Test
+    void aFileIsOpenedOnceADescriptorIsFree() {
+        AtomicInteger attempts = new AtomicInteger();
+        Io.run("open", Path.of("file"), () -> {
+            if (attempts.incrementAndGet() < 3) {
+                throw new FileSystemException("file", null, "Too many open files");
+            }
+        });
+        assertThat(attempts).hasValue(3);
     }
 
     @Test

@@ -7,6 +7,8 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -27,6 +29,7 @@ public final class StatusLog {
     private Map<String, String> troubles = Map.of();
     private List<ClusterStatus.Decision> decisions = List.of();
     private List<String> reasons = List.of();
+    private CompletableFuture<?> look = CompletableFuture.completedFuture(true);
     private long remindAtMs;
     private int periodsToWait;
     private boolean serving;
@@ -40,18 +43,27 @@ public final class StatusLog {
     public static void start(Gateway gateway, ScheduledExecutorService executor) {
         StatusLog log = new StatusLog(
                 System.currentTimeMillis(), (level, line) -> LOG.atLevel(level).log(line));
-        var _ = executor.scheduleWithFixedDelay(() -> log.lookIfDue(gateway), 1, PERIOD_SECONDS, TimeUnit.SECONDS);
+        var _ = executor.scheduleWithFixedDelay(
+                () -> log.lookIfDue(gateway, executor), 1, PERIOD_SECONDS, TimeUnit.SECONDS);
     }
 
-    /** Each look is a call to the controller, so the other nodes of a large cluster look less often. */
-    private void lookIfDue(Gateway gateway) {
-        if (--periodsToWait > 0) {
+    /**
+     * Each look is a call to the controller, so the other nodes of a large cluster look less often. It does not wait for the
+     * answer, since the thread also makes room for files, which a stalled node may be waiting for.
+     */
+    private void lookIfDue(Gateway gateway, Executor executor) {
+        if (!look.isDone() || --periodsToWait > 0) {
             return;
         }
-        ClusterStatus status = gateway.status().join();
-        note(status, System.currentTimeMillis());
-        boolean controls = status.node().id().equals(status.controller());
-        periodsToWait = controls ? 1 : Math.ceilDiv(status.nodes().size(), LOOKS_A_PERIOD);
+        look = gateway.status()
+                .thenAcceptAsync(
+                        status -> {
+                            note(status, System.currentTimeMillis());
+                            boolean controls = status.node().id().equals(status.controller());
+                            periodsToWait =
+                                    controls ? 1 : Math.ceilDiv(status.nodes().size(), LOOKS_A_PERIOD);
+                        },
+                        executor);
     }
 
     void note(ClusterStatus status, long nowMs) {
