@@ -46,6 +46,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class AccessTest {
@@ -274,6 +276,26 @@ class AccessTest {
         }
         Files.setPosixFilePermissions(key, PosixFilePermissions.fromString("rw-r--r--"));
         assertThatThrownBy(() -> NodeSecrets.read(key.getParent())).hasMessageContaining("chmod 600");
+    }
+
+    /** A directory in a file's place stops the run there, as Ctrl-C would. */
+    @ParameterizedTest
+    @ValueSource(strings = {"read.token", "tokens.sha256", "ca.key", "nodes/h/tokens.sha256", "nodes/h/node.key"})
+    void anInterruptedRunIsFinishedByTheNext(String stoppedAt, @TempDir Path directory) throws IOException {
+        ClusterSecrets secrets = new ClusterSecrets(directory);
+        if (stoppedAt.startsWith("nodes")) {
+            secrets.provide("another.example");
+        }
+        Path obstacle = Files.createDirectories(directory.resolve(stoppedAt).resolve("obstacle"));
+        assertThatThrownBy(() -> secrets.provide("h")).isInstanceOf(IOException.class);
+        Files.delete(obstacle);
+        Files.delete(directory.resolve(stoppedAt));
+        String token = Files.readString(secrets.tokenFile(Role.values()[0]));
+
+        Path node = secrets.provide("h");
+
+        assertThat(NodeSecrets.read(node)).isNotNull();
+        assertThat(secrets.tokenFile(Role.values()[0])).hasContent(token);
     }
 
     @Test

@@ -4,18 +4,22 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The administrator's directory: the authority, the tokens, and what to copy to each node. No secret in it is ever replaced. */
+/** The administrator's directory: the authority, the tokens, and what to copy to each node. No secret in it is ever replaced,
+ * and each file appears whole, so that a run that was interrupted can be finished by the next. */
 public record ClusterSecrets(Path directory) {
     private static final String AUTHORITY_KEY = "ca.key";
     private static final String SHARED_NAMES = "shared-names";
+    private static final String NODES = "nodes";
     private static final int TOKEN_BYTES = 32;
 
     public Path authorityFile() {
@@ -30,12 +34,9 @@ public record ClusterSecrets(Path directory) {
     public void share(String name) throws IOException {
         requireHost(name);
         Path file = directory.resolve(SHARED_NAMES);
-        if (!Files.exists(file)) {
-            write(file, "");
-        }
         List<String> names = sharedNames();
         if (!names.contains(name)) {
-            Files.write(file, Stream.concat(names.stream(), Stream.of(name)).toList());
+            write(file, Stream.concat(names.stream(), Stream.of(name)).collect(Collectors.joining("\n", "", "\n")));
         }
     }
 
@@ -43,7 +44,7 @@ public record ClusterSecrets(Path directory) {
     public Path provide(String host) throws IOException {
         requireHost(host);
         List<String> shared = sharedNames();
-        Path node = directory.resolve("nodes").resolve(host);
+        Path node = directory.resolve(NODES).resolve(host);
         try {
             if (!Files.exists(authorityFile())) {
                 create();
@@ -81,28 +82,49 @@ public record ClusterSecrets(Path directory) {
     }
 
     private void create() throws IOException, GeneralSecurityException {
+        if (Files.exists(directory.resolve(NODES))) {
+            throw new IOException("the nodes in " + directory + " have certificates, but " + authorityFile()
+                    + " is missing; put it back, or use a new directory");
+        }
         StringBuilder hashes = new StringBuilder();
         for (Role role : Role.values()) {
-            byte[] random = new byte[TOKEN_BYTES];
-            new SecureRandom().nextBytes(random);
-            String token = HexFormat.of().formatHex(random);
-            write(tokenFile(role), token + "\n");
+            if (!Files.exists(tokenFile(role))) {
+                byte[] random = new byte[TOKEN_BYTES];
+                new SecureRandom().nextBytes(random);
+                write(tokenFile(role), HexFormat.of().formatHex(random) + "\n");
+            }
+            String token = Files.readString(tokenFile(role)).strip();
+            if (token.isEmpty()) {
+                throw new IOException(tokenFile(role) + " is empty; delete it, and run this again");
+            }
             hashes.append(role).append(' ').append(Access.hash(token)).append('\n');
         }
         write(directory.resolve(NodeSecrets.TOKEN_HASHES), hashes.toString());
-        Authority.Identity authority = Authority.create();
-        write(directory.resolve(AUTHORITY_KEY), authority.key);
-        write(authorityFile(), authority.certificate);
+        writePair(Authority.create(), directory.resolve(AUTHORITY_KEY), authorityFile());
     }
 
     private void issue(List<String> hosts, Path node) throws IOException, GeneralSecurityException {
         Authority.Identity authority = new Authority.Identity(
                 Files.readString(authorityFile()), Files.readString(directory.resolve(AUTHORITY_KEY)));
-        Authority.Identity identity = Authority.issue(authority, hosts);
         write(node.resolve(NodeSecrets.AUTHORITY), authority.certificate);
         write(node.resolve(NodeSecrets.TOKEN_HASHES), Files.readString(directory.resolve(NodeSecrets.TOKEN_HASHES)));
-        write(node.resolve(NodeSecrets.KEY), identity.key);
-        write(node.resolve(NodeSecrets.CERTIFICATE), identity.certificate);
+        writePair(
+                Authority.issue(authority, hosts),
+                node.resolve(NodeSecrets.KEY),
+                node.resolve(NodeSecrets.CERTIFICATE));
+    }
+
+    /** The certificate waits under another name while its key is written, so an earlier run's key still has it. */
+    private static void writePair(Authority.Identity identity, Path key, Path certificate) throws IOException {
+        Path waiting = certificate.resolveSibling(certificate.getFileName() + ".waiting");
+        if (!Files.exists(key)) {
+            write(waiting, identity.certificate);
+            write(key, identity.key);
+        } else if (!Files.exists(waiting)) {
+            throw new IOException(key + " exists, but the certificate that goes with it does not; put " + certificate
+                    + " back, or delete the key");
+        }
+        Files.move(waiting, certificate, StandardCopyOption.ATOMIC_MOVE);
     }
 
     /** The mode is set as the file is made, so there is no moment at which another user could open it. */
@@ -110,11 +132,10 @@ public record ClusterSecrets(Path directory) {
         Files.createDirectories(
                 file.toAbsolutePath().getParent(),
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        if (Files.exists(file)) {
-            throw new IOException(
-                    file + " exists, but the certificate that goes with it does not; use a new directory");
-        }
-        Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Files.writeString(file, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        Path draft = file.resolveSibling(file.getFileName() + ".new");
+        Files.deleteIfExists(draft);
+        Files.createFile(draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     }
 }
