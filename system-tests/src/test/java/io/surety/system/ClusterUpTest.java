@@ -68,6 +68,27 @@ class ClusterUpTest {
         assertThat(awaitServing(resumed.getFirst()).cluster()).isEqualTo(first.cluster());
     }
 
+    @Test
+    void resumesWithoutANodeThatWasRemoved() throws IOException, InterruptedException {
+        Process up = surety("cluster", "up", "--dir", clusterDirectory(), "--port", "" + RealCluster.freePorts());
+        List<Node> nodes = awaitDescription(up);
+        ProcessHandle first = ProcessHandle.of(nodes.getFirst().pid()).orElseThrow();
+        first.destroyForcibly();
+        first.onExit().join();
+        // It is refused while the node still seems to be running.
+        while (surety("remove", nodes.getFirst().id(), "--url", nodes.getLast().url())
+                        .waitFor()
+                != 0) {
+            assertThat(up.isAlive()).as(log()).isTrue();
+        }
+        up.destroy();
+        up.waitFor();
+
+        List<Node> resumed = awaitDescription(surety("cluster", "up", "--dir", clusterDirectory()));
+
+        assertThat(resumed).map(Node::id).containsExactly("node2", "node3");
+    }
+
     private String clusterDirectory() {
         return directory.resolve("cluster").toString();
     }

@@ -114,8 +114,8 @@ public final class ProcessCluster implements AutoCloseable {
         }
     }
 
-    public List<String> urls() {
-        return api.urls();
+    public synchronized List<String> urls() {
+        return nodes.stream().map(node -> node.address().url()).toList();
     }
 
     /** Waits for whatever its JVM does at exit, however long that takes. */
@@ -144,6 +144,10 @@ public final class ProcessCluster implements AutoCloseable {
             try {
                 ClusterStatus status =
                         Documents.status(api.at(List.of(next.address().url())));
+                if (dropRemoved(status)) {
+                    statuses.clear();
+                    continue;
+                }
                 if (condition.test(status)) {
                     statuses.add(status);
                     continue;
@@ -159,6 +163,20 @@ public final class ProcessCluster implements AutoCloseable {
             Thread.sleep(POLL);
         }
         return statuses;
+    }
+
+    /** Stops the nodes that have been removed from the cluster, since they never serve again. False if there are none. */
+    private synchronized boolean dropRemoved(ClusterStatus status) {
+        List<NodeProcess> removed = nodes.stream()
+                .filter(node -> status.nodes().stream()
+                        .anyMatch(listed -> listed.id().equals(node.address().id())
+                                && listed.state().equals("removed")))
+                .toList();
+        for (NodeProcess node : removed) {
+            notices.accept(node.address().id() + " was removed from this cluster, and is left stopped.");
+            node.process().destroyForcibly().onExit().join();
+        }
+        return nodes.removeAll(removed);
     }
 
     private synchronized void publish(String name, Object content) throws IOException {
