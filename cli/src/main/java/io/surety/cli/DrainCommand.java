@@ -53,7 +53,7 @@ final class DrainCommand implements Callable<Integer> {
         if (status.serving() && (state.equals("up") || state.equals("removed"))) {
             throw new IllegalStateException(id + " is no longer draining: it is " + state);
         }
-        return state.equals("drained");
+        return status.nodes().stream().anyMatch(node -> node.id().equals(id) && node.drained());
     }
 
     private String whatIsLeft(ClusterStatus status) {

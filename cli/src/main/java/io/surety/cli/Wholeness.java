@@ -39,8 +39,7 @@ final class Wholeness {
     private static List<String> problemsOfAll(ClusterApi api, ClusterStatus first) throws InterruptedException {
         List<String> problems = problemsOf(first);
         for (ClusterStatus.NodeStatus node : first.nodes()) {
-            // A drained node holds nothing, and may have been stopped.
-            if (problems.isEmpty() && !List.of("removed", "drained").contains(node.state())) {
+            if (problems.isEmpty() && !node.state().equals("removed")) {
                 problems = problemsOf(Documents.status(api.at(List.of(node.url()))));
             }
         }
@@ -54,7 +53,10 @@ final class Wholeness {
         }
         status.nodes().stream()
                 .filter(node -> node.state().equals("unreachable"))
-                .forEach(node -> problems.add(status.node().id() + " cannot reach " + node.id()));
+                .forEach(node -> problems.add(status.node().id() + " cannot reach " + node.id()
+                        + (node.drained()
+                                ? ", which is drained but counts towards the majority until it is removed"
+                                : "")));
         problems.addAll(status.missingReplicas());
         return problems;
     }

@@ -111,6 +111,19 @@ class RemovalTest {
         assertRecovers();
     }
 
+    @Test
+    void aDrainedNodeThatHasStoppedIsUnreachableUntilItIsRemoved() {
+        start(4, 0);
+        live.simulation.await(cluster.gateway(0).drainNode("n4", true));
+        live.runUntil("it is drained", 120, () -> live.stateOf(3).equals("drained"));
+
+        stop(3);
+
+        assertThat(live.stateOf(3)).isEqualTo("unreachable");
+        assertThat(remove(3)).isEqualTo(REMOVED);
+        assertRecovers();
+    }
+
     private void start(int nodes, int contact) {
         live = new LiveCluster(1, nodes);
         cluster = live.cluster;

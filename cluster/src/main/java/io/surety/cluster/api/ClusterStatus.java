@@ -32,13 +32,16 @@ public record ClusterStatus(
      * A node, whose state is up, unreachable, draining, drained or removed.
      *
      * @param cpu from 0 to 1, how busy it was at the last survey; null if it or the controller did not answer
+     * @param drained whether it has been drained of everything. If it is unreachable too, that is its state, since it
+     *     counts towards the majority until it is removed.
      */
     public record NodeStatus(
             String id,
             String url,
             String zone,
             String state,
-            @Nullable Double cpu) {}
+            @Nullable Double cpu,
+            boolean drained) {}
 
     /**
      * A stream's clock, refusals and placement.

@@ -122,21 +122,25 @@ public final class StatusReport {
                                         node.url(),
                                         node.zone(),
                                         stateOf(links, map, hosts, node.id()),
-                                        busy.get(node.id()))),
+                                        busy.get(node.id()),
+                                        isDrained(map, hosts, node.id()))),
                         identity.removed().stream()
-                                .map(id -> new ClusterStatus.NodeStatus(id, "", "", "removed", null)))
+                                .map(id -> new ClusterStatus.NodeStatus(id, "", "", "removed", null, false)))
                 .toList();
     }
 
     private static String stateOf(Links links, ClusterMap map, Set<String> hosts, String node) {
-        boolean draining = map.draining().contains(node);
-        if (draining && !hosts.contains(node)) {
-            return "drained";
-        }
         if (!links.peers().reachable(node)) {
             return "unreachable";
         }
-        return draining ? "draining" : "up";
+        if (isDrained(map, hosts, node)) {
+            return "drained";
+        }
+        return map.draining().contains(node) ? "draining" : "up";
+    }
+
+    private static boolean isDrained(ClusterMap map, Set<String> hosts, String node) {
+        return map.draining().contains(node) && !hosts.contains(node);
     }
 
     private static String stateOf(PartitionEntry partition) {
