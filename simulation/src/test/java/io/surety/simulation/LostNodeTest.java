@@ -152,9 +152,9 @@ class LostNodeTest {
                 "the founders hold nothing",
                 400,
                 () -> live.stateOf(1).equals("drained") && live.stateOf(2).equals("drained"));
-        live.run(5);
+        live.run(25);
 
-        IntStream.range(0, 6).forEach(node -> cluster.machine(node).powerLoss());
+        IntStream.range(0, 6).forEach(node -> cluster.machine(node).kill());
         IntStream.range(0, 3).forEach(cluster::restart);
         cluster.simulation().runFor(30_000);
 

@@ -107,7 +107,7 @@ final class TrafficMeter {
 
     private String causeOf(byte[] message) {
         return switch (KINDS[message[1]]) {
-            case ASK_IDENTITY, IDENTITY -> "forming";
+            case ASK_IDENTITY, IDENTITY, ASK_PROMISE, PROMISE -> "forming";
             case PING, PONG, NOT_THE_HOLDER -> "pings";
             case CONSENSUS -> "raft";
             case ENQUIRY -> "enquiries";

@@ -235,14 +235,14 @@ public final class ControlView implements FeedDirectory {
      */
     private boolean mayTakeOver(NodeAddress self) {
         List<NodeAddress> nodes = formation.identity().nodes();
-        if (nodes.stream()
-                .noneMatch(node -> node.id().equals(self.id()) && !node.peer().equals(self.peer()))) {
+        if (!formation.identity().hasMoved(self)) {
             return true;
         }
         long accepting = nodes.stream()
                 .filter(node -> !node.id().equals(self.id()) && links.peers().reachable(node.id()))
                 .count();
-        joinObstacle = "at a new address, and waits to be accepted by half of all nodes";
+        joinObstacle =
+                "at a new address, and waits to be accepted by half of all nodes, which it finds through --seeds";
         return 2 * accepting >= nodes.size();
     }
 
@@ -277,7 +277,7 @@ public final class ControlView implements FeedDirectory {
             NodeAddress node = nodes.get(links.platform().random().nextInt(nodes.size()));
             loop.when(links.rpc().call(node.id(), ControlCalls.PEEK, state.version()), this::adopt, Async::expected);
             // The election may need this node's vote, while its disk is too old to know that, or who has been removed.
-            formation.consult(node.id(), node.peer());
+            formation.consult(node.id());
         }
         // While the control group is down all nodes do this, and each look opens a link and fetches the members.
         loop.schedule(

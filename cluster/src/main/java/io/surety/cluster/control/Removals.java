@@ -68,7 +68,7 @@ final class Removals {
                                 loop,
                                 control.reached(inquiry.version),
                                 _ -> new Testimony(
-                                        links.peers().reachable(inquiry.node),
+                                        links.peers().answersDirectly(inquiry.node),
                                         links.consensus().voters())));
     }
 

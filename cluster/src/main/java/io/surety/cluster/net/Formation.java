@@ -4,18 +4,13 @@ import io.surety.cluster.api.NodeAddress;
 import io.surety.platform.Loop;
 import io.surety.platform.Network;
 import io.surety.platform.Platform;
-import io.surety.protocol.ErrorCode;
-import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.CheckedFile;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,17 +30,17 @@ public final class Formation {
     private static final int SEEDS_A_PERIOD = 3;
     private static final int SEED_BACK_OFF = 10;
     private static final int MAX_SEED_GAP_PERIODS = 25;
-    private static final long FORM_TIMEOUT_MS = 5_000;
-    private static final long FORM_TIMEOUT_PER_NODE_MS = 8;
+
+    /** A node at its old address asks its seeds only if it has not joined after this many periods. */
+    private static final int PERIODS_TO_JOIN = 25;
+
+    private static final Codec<SortedMap<String, String>> ADDRESSES = Codec.STRING.mapTo(Codec.STRING);
 
     private final Platform platform;
     private final Messenger messenger;
     private final List<String> seeds;
-    private final Waiters waiters;
+    private final Founding founding;
     private final List<Consumer<Identity>> listeners = new ArrayList<>();
-    private final Map<String, Boolean> formedByNode = new HashMap<>();
-    private final Set<String> consulted = new HashSet<>();
-    private List<NodeAddress> candidates = List.of();
     private int nextSeed;
     private int periods;
     private int nextSeedPeriod;
@@ -58,7 +53,7 @@ public final class Formation {
         this.platform = platform;
         this.messenger = messenger;
         this.seeds = seeds;
-        this.waiters = new Waiters(platform.mainLoop());
+        this.founding = new Founding(platform, messenger, () -> identity != null);
         messenger.handle(Messenger.Kind.ASK_IDENTITY, this::answer);
         messenger.handle(Messenger.Kind.IDENTITY, this::onAnswer);
         messenger.onInvitation(this::acceptInvitation);
@@ -80,7 +75,12 @@ public final class Formation {
                         + messenger.self().id());
             }
             encoded = in.getRaw(in.remaining());
-            announce(CODEC.decode(encoded));
+            Identity last = CODEC.decode(encoded);
+            if (last.hasMoved(messenger.self())) {
+                platform.mainLoop().when(update(last.doubtingAllBut(owner)), _ -> {});
+            } else {
+                announce(last);
+            }
         }
         // Nodes that were given one list of seeds start at different places in it.
         nextSeed = seeds.indexOf(messenger.self().peer());
@@ -111,58 +111,28 @@ public final class Formation {
 
     /** Forms a cluster, once every listed node has said that it belongs to none. */
     public CompletableFuture<Boolean> form(List<NodeAddress> nodes, boolean singleMachine) {
-        checkFounders(nodes, singleMachine);
-        formedByNode.clear();
-        formedByNode.put(messenger.self().id(), false);
-        candidates = List.copyOf(nodes);
-        askCandidates();
-        long timeoutMs = FORM_TIMEOUT_MS + FORM_TIMEOUT_PER_NODE_MS * nodes.size();
-        CompletableFuture<Boolean> allFree = waiters.await(timeoutMs, "every listed node to answer", () -> {
-            requireUnformed();
-            return nodes.stream().allMatch(node -> formedByNode.containsKey(node.id())) ? true : null;
-        });
-        return Async.then(platform.mainLoop(), allFree, _ -> {
-            requireUnformed();
+        Loop loop = platform.mainLoop();
+        CompletableFuture<Boolean> agreed = founding.agree(nodes, singleMachine, () -> {
             LOG.info("forming a cluster of {} nodes", nodes.size());
-            return update(Identity.founding(platform.random().nextLong() | 1, singleMachine, nodes));
+            loop.when(update(Identity.founding(platform.random().nextLong() | 1, singleMachine, nodes)), _ -> {});
         });
+        return Async.then(loop, agreed, _ -> lastWrite.copy());
     }
 
-    /** Asks a node of this cluster who the members and controllers are, and who has been removed, for when no controller can say. */
-    public void consult(String node, String address) {
-        consulted.add(node);
-        ask(address);
-    }
-
-    private void requireUnformed() {
-        if (identity != null || formedByNode.containsValue(true)) {
-            throw new SuretyException(
-                    ErrorCode.CONFLICT,
-                    "a listed node already belongs to a cluster, and a cluster is formed only once");
-        }
-    }
-
-    private void checkFounders(List<NodeAddress> nodes, boolean singleMachine) {
-        if (nodes.size() < Identity.REPLICAS
-                || nodes.stream().map(NodeAddress::id).distinct().count() < nodes.size()) {
-            throw new SuretyException(ErrorCode.BAD_REQUEST, "a cluster needs 3 or more nodes, each with its own id");
-        }
-        if (!nodes.contains(messenger.self())) {
-            throw new SuretyException(ErrorCode.BAD_REQUEST, "the list must include this node, " + messenger.self());
-        }
-        if (!singleMachine && nodes.stream().map(NodeAddress::host).distinct().count() < nodes.size()) {
-            throw new SuretyException(
-                    ErrorCode.BAD_REQUEST,
-                    "two nodes share a host, so their copies would not be on two machines; give each node its own, or form the cluster as single-machine");
+    /** Asks a node of this cluster who the members and controllers are, and where, for when no controller can say. */
+    public void consult(String node) {
+        String address = messenger.addressOf(node);
+        if (address != null) {
+            ask(address);
         }
     }
 
     private void askAround() {
-        if (identity == null) {
-            if (periods++ >= nextSeedPeriod) {
+        if (!messenger.generation().joined()) {
+            boolean lost = identity == null || identity.hasMoved(messenger.self()) || periods >= PERIODS_TO_JOIN;
+            if (periods++ >= nextSeedPeriod && lost) {
                 askSeeds();
             }
-            askCandidates();
             invited = false;
             platform.mainLoop().schedule(ASK_PERIOD_MS, this::askAround);
         }
@@ -175,10 +145,6 @@ public final class Formation {
             ask(seeds.get(nextSeed));
         }
         nextSeedPeriod = periods + Math.min(periods / SEED_BACK_OFF, MAX_SEED_GAP_PERIODS);
-    }
-
-    private void askCandidates() {
-        candidates.stream().filter(node -> !formedByNode.containsKey(node.id())).forEach(node -> ask(node.peer()));
     }
 
     /** One a period, since each answer lists all the members. */
@@ -201,27 +167,29 @@ public final class Formation {
     }
 
     private void answer(String from, ByteReader request) {
-        messenger.sendTo(
-                request.getString(),
-                from,
-                Network.Lane.URGENT,
-                Messenger.Kind.IDENTITY,
-                out -> out.putBoolean(identity != null).putRaw(encoded, 0, encoded.length));
+        if (identity != null) {
+            messenger.sendTo(
+                    request.getString(),
+                    from,
+                    Network.Lane.URGENT,
+                    Messenger.Kind.IDENTITY,
+                    out -> ADDRESSES.write(out.putRaw(encoded, 0, encoded.length), messenger.addressesHeard()));
+        }
     }
 
     private void onAnswer(String from, ByteReader answer) {
-        boolean formed = answer.getBoolean();
-        formedByNode.merge(from, formed, Boolean::logicalOr);
-        if (formed && identity == null) {
+        Identity theirs = CODEC.read(answer);
+        SortedMap<String, String> addresses = ADDRESSES.read(answer);
+        if (identity == null) {
             LOG.info("learnt of this node's cluster from {}", from);
-            platform.mainLoop().when(update(CODEC.read(answer)), _ -> {});
-        } else if (formed && consulted.remove(from)) {
-            Identity theirs = CODEC.read(answer);
-            if (theirs.clusterId() == identity().clusterId()) {
-                platform.mainLoop().when(update(identity().including(theirs)), _ -> {});
-            }
+        } else if (theirs.clusterId() != identity.clusterId()) {
+            return;
         }
-        waiters.wake();
+        Identity known = identity == null ? theirs : identity.including(theirs);
+        platform.mainLoop().when(update(known.confirmedBy(addresses)), _ -> {});
+        if (!messenger.generation().joined()) {
+            addresses.forEach(messenger::suggest);
+        }
     }
 
     private void announce(Identity current) {

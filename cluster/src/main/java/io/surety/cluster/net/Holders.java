@@ -42,6 +42,7 @@ final class Holders {
         String address;
 
         long floor;
+        boolean heard;
         boolean joined;
         long silentMs;
         long contestedAtMs = Hearsay.NEVER;
@@ -75,12 +76,29 @@ final class Holders {
     }
 
     /** Takes a member as the controller admitted it. Its own messages may have told of a later process already. */
-    void list(NodeAddress node) {
+    void list(NodeAddress node, boolean confirmed) {
         Holder holder = holderOf(node.id());
-        if (holder.address == null || node.generation() > holder.floor) {
+        if (confirmed && (holder.address == null || node.generation() > holder.floor)) {
             holder.address = node.peer();
         }
         raise(node.id(), node.generation());
+    }
+
+    void suggest(String node, String address) {
+        Holder holder = holderOf(node);
+        if (!holder.heard) {
+            holder.address = address;
+        }
+    }
+
+    SortedMap<String, String> addressesHeard() {
+        SortedMap<String, String> addresses = new TreeMap<>();
+        holders.forEach((node, holder) -> {
+            if (holder.heard && holder.address != null) {
+                addresses.put(node, holder.address);
+            }
+        });
+        return addresses;
     }
 
     void raise(String node, long generation) {
@@ -110,6 +128,7 @@ final class Holders {
             holder.defendedAtMs = clock.monotonicMs();
         }
         holder.address = message.address();
+        holder.heard = true;
         holder.joined = message.joined();
         holder.silentMs = 0;
         holder.contestedAtMs = Hearsay.NEVER;

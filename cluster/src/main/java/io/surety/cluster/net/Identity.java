@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.surety.cluster.api.NodeAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -16,6 +17,8 @@ import java.util.stream.Stream;
  * @param controllers the control group's replicas as last heard
  * @param version of the control state that named those replicas; 0 if they are the founders, or it was not stored
  * @param removed nodes that were declared lost for good
+ * @param unconfirmed members whose listed addresses are not to be called. This directory has been started at a new
+ *     address, so it may be a copy, and those may be the nodes of the cluster that it was copied from.
  */
 public record Identity(
         long clusterId,
@@ -24,11 +27,13 @@ public record Identity(
         List<NodeAddress> nodes,
         List<String> controllers,
         @JsonSetter(nulls = Nulls.AS_EMPTY) long version,
-        List<String> removed) {
+        List<String> removed,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> unconfirmed) {
     public static final int REPLICAS = 3;
 
     public static Identity founding(long clusterId, boolean singleMachine, List<NodeAddress> founders) {
-        return new Identity(clusterId, singleMachine, founders, founders, firstControllers(founders), 0, List.of());
+        return new Identity(
+                clusterId, singleMachine, founders, founders, firstControllers(founders), 0, List.of(), List.of());
     }
 
     public List<String> foundingControllers() {
@@ -56,6 +61,32 @@ public record Identity(
         return with(nodes, later.controllers, later.version, List.of()).including(other.nodes, other.removed);
     }
 
+    /** Whether a process is at another address than the one listed for its id. */
+    public boolean hasMoved(NodeAddress self) {
+        return nodes.stream()
+                .anyMatch(node -> node.id().equals(self.id()) && !node.peer().equals(self.peer()));
+    }
+
+    Identity doubtingAllBut(String self) {
+        return withUnconfirmed(nodes.stream()
+                .map(NodeAddress::id)
+                .filter(id -> !id.equals(self))
+                .toList());
+    }
+
+    /** One member that is still where it was shows that this is the cluster itself, and not a copy. */
+    Identity confirmedBy(Map<String, String> addressesHeard) {
+        return nodes.stream()
+                        .anyMatch(node ->
+                                node.peer().equals(addressesHeard.get(node.id())) && unconfirmed.contains(node.id()))
+                ? withUnconfirmed(List.of())
+                : this;
+    }
+
+    private Identity withUnconfirmed(List<String> ids) {
+        return new Identity(clusterId, singleMachine, founders, nodes, controllers, version, removed, ids);
+    }
+
     /** Removals are never forgotten, even when the membership that is passed is older than they are. */
     private Identity with(
             List<NodeAddress> newNodes, List<String> newControllers, long newVersion, List<String> newlyRemoved) {
@@ -64,7 +95,22 @@ public record Identity(
                 .toList();
         List<NodeAddress> members =
                 newNodes.stream().filter(node -> !gone.contains(node.id())).toList();
-        return new Identity(clusterId, singleMachine, founders, members, newControllers, newVersion, gone);
+        // A member that has joined since is part of this cluster, whichever that is.
+        Set<String> unchanged = unconfirmed.isEmpty()
+                ? Set.of()
+                : members.stream()
+                        .filter(Set.copyOf(nodes)::contains)
+                        .map(NodeAddress::id)
+                        .collect(Collectors.toSet());
+        return new Identity(
+                clusterId,
+                singleMachine,
+                founders,
+                members,
+                newControllers,
+                newVersion,
+                gone,
+                unconfirmed.stream().filter(unchanged::contains).toList());
     }
 
     private static List<String> firstControllers(List<NodeAddress> founders) {

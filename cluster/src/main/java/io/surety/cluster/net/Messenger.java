@@ -13,6 +13,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +44,9 @@ public final class Messenger {
         REPLY,
         ENQUIRY,
         /** Answers the ping of a process that does not hold its id. */
-        NOT_THE_HOLDER
+        NOT_THE_HOLDER,
+        ASK_PROMISE,
+        PROMISE
     }
 
     /** Takes the messages of one kind. */
@@ -106,14 +110,29 @@ public final class Messenger {
 
     void identify(Identity current) {
         identity = current;
+        Set<String> unconfirmed = Set.copyOf(current.unconfirmed());
         for (NodeAddress node : current.nodes()) {
-            holders.list(node);
+            holders.list(node, !unconfirmed.contains(node.id()));
             if (node.id().equals(self.id())) {
                 generation.hearOf(node.generation(), node.peer());
             }
         }
         if (current.controllers().contains(self.id())) {
             current.controllers().forEach(holders::store);
+        }
+    }
+
+    /** Where this node is, and those that it has heard from. */
+    SortedMap<String, String> addressesHeard() {
+        SortedMap<String, String> addresses = holders.addressesHeard();
+        addresses.put(self.id(), self.peer());
+        return addresses;
+    }
+
+    /** Takes another node's word for where one is, unless that one has been heard from. */
+    void suggest(String node, String address) {
+        if (!node.equals(self.id())) {
+            holders.suggest(node, address);
         }
     }
 
@@ -175,6 +194,8 @@ public final class Messenger {
             deliver(envelope, in);
         } else if (!envelope.to().equals(self.id()) || envelope.from().equals(self.id())) {
             return;
+        } else if (kind == Kind.ASK_PROMISE || kind == Kind.PROMISE) {
+            deliver(envelope, in);
         } else if (identity == null) {
             if (kind == Kind.PING) {
                 onInvitation.accept(envelope.address());

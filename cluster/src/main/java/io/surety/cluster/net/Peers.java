@@ -13,12 +13,10 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -77,7 +75,7 @@ public final class Peers {
     private volatile List<String> candidates = List.of();
     private Collection<String> standby = List.of();
     private Supplier<Stream<String>> awaited = Stream::of;
-    private BiConsumer<String, String> onStranger = (_, _) -> {};
+    private Consumer<String> onStranger = _ -> {};
     private boolean[] answeringByNumber = {};
     private volatile Set<String> answering = Set.of();
     private volatile long leaseEndMs = Hearsay.NEVER;
@@ -140,6 +138,11 @@ public final class Peers {
         return answering.contains(node) || node.equals(self());
     }
 
+    /** Whether a node answers this one's own pings. Hearsay of one that has stopped lingers for a second longer. */
+    public boolean answersDirectly(String node) {
+        return silentAtMs.containsKey(node) && reachable(node);
+    }
+
     /** The neighbours and spares that answer. Safe on any loop. */
     List<String> nearby() {
         return candidates.stream().filter(this::reachable).toList();
@@ -181,8 +184,8 @@ public final class Peers {
         cutOffListeners.add(listener);
     }
 
-    /** Takes the id and address of each unknown node that pings this one while it is cut off. */
-    void onStranger(BiConsumer<String, String> listener) {
+    /** Takes the id of each unknown node that pings this one while it is cut off. */
+    void onStranger(Consumer<String> listener) {
         onStranger = listener;
     }
 
@@ -286,7 +289,7 @@ public final class Peers {
     private void onPing(String from, ByteReader ping) {
         if (!isPeer(from)) {
             if (cutOff()) {
-                onStranger.accept(from, Objects.requireNonNull(messenger.addressOf(from)));
+                onStranger.accept(from);
             }
         } else if (platform.clock().monotonicMs()
                         - hearsay.heardAtMs(hearsay.roster().numberOf(from))

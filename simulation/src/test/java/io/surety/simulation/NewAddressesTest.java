@@ -1,0 +1,65 @@
+package io.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.cluster.api.Gateway;
+import io.surety.platform.sim.SimulatedDisk;
+import io.surety.platform.sim.SimulatedMachine;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Data directories are started on other machines, with seeds that name those. */
+class NewAddressesTest {
+    private SimulatedCluster cluster;
+
+    @ParameterizedTest
+    @CsvSource({"3, 1", "3, 2", "3, 3", "5, 3", "12, 12"})
+    void nodesThatHaveMovedFindEachOther(int nodes, int moved) {
+        cluster = new SimulatedCluster(1, nodes);
+        IntStream.range(0, nodes).forEach(node -> cluster.machine(node).kill());
+        IntStream.range(0, moved).forEach(this::copyToSpare);
+
+        IntStream.range(0, nodes).forEach(cluster::restart);
+
+        cluster.awaitServing();
+        assertThat(cluster.status(0).nodes().getFirst().url())
+                .isEqualTo(cluster.status(0).node().url());
+    }
+
+    /** The copy is a majority, so it serves, and lists the live addresses for the two nodes that it lacks. */
+    @Test
+    void aRestoredCopyLeavesTheLiveClusterAlone() {
+        cluster = new SimulatedCluster(1, 5);
+        List<SimulatedMachine> machines =
+                IntStream.range(0, 5).mapToObj(cluster::machine).toList();
+        List<Gateway> live = IntStream.range(0, 5).mapToObj(cluster::gateway).toList();
+        IntStream.range(0, 5).forEach(this::copyToSpare);
+
+        for (int start = 0; start < 2; start++) {
+            IntStream.range(0, 3).forEach(node -> cluster.machine(node).kill());
+            IntStream.range(0, 3).forEach(cluster::restart);
+            for (SimulatedMachine machine : machines) {
+                machine.pause(2_000);
+                cluster.simulation().runFor(4_000);
+            }
+        }
+
+        cluster.simulation().requireNoHalt();
+        assertThat(live).map(node -> cluster.simulation().await(node.status())).allSatisfy(status -> {
+            assertThat(status.serving()).isTrue();
+            assertThat(status.nodes()).allMatch(node -> node.url().equals("http://" + node.id() + ":7400"));
+        });
+        assertThat(cluster.status(0).nodes())
+                .map(node -> node.state())
+                .containsExactly("up", "up", "up", "unreachable", "unreachable");
+    }
+
+    private void copyToSpare(int node) {
+        SimulatedDisk.Copy copy = cluster.machine(node).disk().copy();
+        cluster.moveToSpare(node);
+        cluster.machine(node).disk().restore(copy);
+    }
+}
