@@ -52,6 +52,7 @@ final class Member {
     private final Replanner replanner;
     private final NodeServices services;
     private final Replicas replicas;
+    private final Gathers gathers;
     private final ClientRequests requests;
     private @Nullable ControlReplica controlReplica;
     private long standbyVersion = -1;
@@ -83,7 +84,7 @@ final class Member {
         links.rpc().serve(NodeReport.ASK, ceilingNear -> {
             pace.setCeilingNear(ceilingNear);
             return NodeReport.make(
-                    platform.mainLoop(),
+                    platform,
                     witness.report(),
                     services.guards().causes(),
                     replicas.health().load(controlReplica),
@@ -92,7 +93,7 @@ final class Member {
         control.onChange(() -> refusals.setStreams(
                 control.map().streams().stream().collect(Collectors.toMap(StreamEntry::id, StreamEntry::name))));
         control.onChange(this::followController);
-        Gathers.host(services);
+        this.gathers = Gathers.host(services);
         formation.onChange(_ -> placeControlReplica());
         placeControlReplica();
         control.start(address);
@@ -151,6 +152,7 @@ final class Member {
             parts.add(ReplicaHealth.ask(loop, "the control group", replica.loop(), replica::waitingFor));
         }
         parts.addAll(replicas.health().waitingFor());
+        parts.add(CompletableFuture.completedFuture(gathers.shortages()));
         return Async.all(loop, parts)
                 .thenApply(all -> all.stream().flatMap(List::stream).distinct().toList());
     }

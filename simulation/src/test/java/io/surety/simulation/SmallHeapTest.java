@@ -12,6 +12,7 @@ import io.surety.protocol.Verdict;
 import io.surety.sql.ManifestCompiler;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,28 @@ class SmallHeapTest {
         assertThat(results("medians", 1, 12))
                 .hasSize(12)
                 .allMatch(result -> result.get("rows").size() == rows);
+    }
+
+    /** Its columns are computed after the LIMIT, so only the merge holds them. */
+    @Test
+    void aMergeThatOutgrowsTheHeapIsNamedInTheStatus() {
+        createMeters("");
+        String columns = IntStream.range(0, 60)
+                .mapToObj(step -> "SUM(load) + " + step + " AS c" + step)
+                .collect(Collectors.joining(", "));
+        addTask(
+                "wide",
+                "SELECT meter, " + columns + " FROM %s GROUP BY window_end, meter ORDER BY SUM(load) LIMIT 1000000");
+        for (int second = 0; second < 4; second++) {
+            long first = second * 12_000L;
+            advanceTo(second);
+            assertThat(send(second, 12_000, row -> first + row)).isEqualTo(12_000);
+        }
+        advanceTo(20);
+        live.run(20);
+
+        assertOnlyItWaits("wide");
+        assertThat(live.status().reasons()).allMatch(reason -> reason.startsWith("the merged rows of wide"));
     }
 
     @Test

@@ -4,11 +4,13 @@ import io.surety.protocol.ErrorCode;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
+import io.surety.query.manifest.CatalogSize;
 import io.surety.query.manifest.Contract;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.Replanner;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;
+import io.surety.query.plan.QueryPlan;
 import io.surety.sql.bind.BoundQuery;
 import io.surety.sql.bind.Refusal;
 import io.surety.sql.lower.Planner;
@@ -29,6 +31,7 @@ public final class ManifestCompiler {
 
     private final Manifest current;
     private final Map<String, StreamDefinition> readable = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    private long plannedBytes;
 
     private ManifestCompiler(Manifest current) {
         this.current = current;
@@ -73,6 +76,9 @@ public final class ManifestCompiler {
     }
 
     private Manifest compile(Entry root) {
+        CatalogSize.requireCounts(
+                root.get("streams").entries().size(),
+                root.get("tasks").entries().size());
         List<StreamDefinition> streams = new ArrayList<>();
         for (Entry entry : root.get("streams").entries()) {
             StreamDefinition stream = StreamFields.read(entry);
@@ -111,11 +117,25 @@ public final class ManifestCompiler {
         try {
             BoundQuery query = BoundQuery.of(sql, List.copyOf(readable.values()));
             return new TaskDefinition(
-                    name, sql, contract, retainMs, query.stream().name(), Planner.plan(query));
+                    name, sql, contract, retainMs, query.stream().name(), requireRoom(Planner.plan(query)));
         } catch (Refusal refusal) {
             throw new SuretyException(
                     ErrorCode.UNSUPPORTED_QUERY, entry.get("sql").path() + ", " + refusal.getMessage());
         }
+    }
+
+    /** Measures each plan as it is made, so that too many large ones are never held or sent. */
+    private QueryPlan requireRoom(QueryPlan plan) {
+        long bytes = CatalogSize.bytesOf(plan, CatalogSize.MAX_PLAN_BYTES);
+        if (bytes > CatalogSize.MAX_PLAN_BYTES) {
+            throw new Refusal("a query's plan may take " + (CatalogSize.MAX_PLAN_BYTES >> 20)
+                    + " MiB, about 10,000 terms with names replaced by their definitions");
+        }
+        plannedBytes += bytes;
+        if (plannedBytes > CatalogSize.MAX_BYTES) {
+            throw CatalogSize.tooManyBytes();
+        }
+        return plan;
     }
 
     private void checkContract(TaskDefinition task, Entry root) {

@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogEdits {
     static final String UNCHANGED = "unchanged";
 
-    private static final int MAX_STREAMS = 64;
-    private static final int MAX_TASKS = 256;
-
     /** Time for the partitions to adopt a change. If one takes longer, the change only begins later. */
     private static final long NOTICE_SLIDES = 3;
 
@@ -40,16 +37,14 @@ public final class CatalogEdits {
     }
 
     public static Applied apply(Draft draft, Manifest manifest) {
+        ClusterMap before = draft.map();
+        Capacity.requireRoomOnNodes(before, manifest, draft.leastHeapBytes());
         List<Applied.Change> streams = manifest.streams().stream()
                 .map(stream -> applyStream(draft, stream))
                 .toList();
         List<Applied.Change> tasks =
                 manifest.tasks().stream().map(task -> applyTask(draft, task)).toList();
-        if (draft.map().streams().size() > MAX_STREAMS || draft.map().tasks().size() > MAX_TASKS) {
-            throw new SuretyException(
-                    ErrorCode.INVALID_MANIFEST,
-                    "a cluster holds at most " + MAX_STREAMS + " streams and " + MAX_TASKS + " tasks");
-        }
+        Capacity.requireRoomInMap(before, draft.map());
         return new Applied(streams, tasks);
     }
 

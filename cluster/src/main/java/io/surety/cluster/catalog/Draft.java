@@ -31,6 +31,7 @@ public final class Draft {
     private final SortedMap<String, Mark> marks;
     private final List<String> draining;
     private List<String> unreachable = List.of();
+    private long leastHeapBytes = Long.MAX_VALUE;
     private Overload overload;
     private Placement control;
     private CatalogHistory history;
@@ -153,6 +154,15 @@ public final class Draft {
     /** Nodes that new parts should avoid just now. This is advice to the draft alone, and is not committed. */
     public void setUnreachable(List<String> nodeIds) {
         unreachable = nodeIds;
+    }
+
+    /** The smallest heap of any node. Like the unreachable nodes, it is not committed. */
+    public void setLeastHeapBytes(long bytes) {
+        leastHeapBytes = bytes;
+    }
+
+    long leastHeapBytes() {
+        return leastHeapBytes;
     }
 
     public List<String> unreachable() {

@@ -27,12 +27,12 @@ public final class Placer {
     private Placer() {}
 
     static List<Placement> placePartitions(Draft draft) {
-        return spread(
-                draft,
-                Math.min(
-                        StreamDefinition.MAX_PARTITIONS,
-                        PARTITIONS_PER_NODE
-                                * Math.max(Identity.REPLICAS, nodesFor(draft).size())));
+        return spread(draft, partitionCount(nodesFor(draft).size()));
+    }
+
+    /** For a new stream that asks for no number. */
+    static int partitionCount(int nodes) {
+        return Math.min(StreamDefinition.MAX_PARTITIONS, PARTITIONS_PER_NODE * Math.max(Identity.REPLICAS, nodes));
     }
 
     /** How many value ranges a measure may grow to. */

@@ -201,6 +201,8 @@ final class Controller {
             throw SuretyException.unavailable("too few nodes agree on the time");
         }
         Draft draft = new Draft(replica.state(), nowMs);
+        draft.setLeastHeapBytes(
+                Math.min(links.platform().heapBytes(), survey == null ? Long.MAX_VALUE : survey.leastHeapBytes()));
         draft.setUnreachable(replica.state().map().nodes().stream()
                 .map(NodeAddress::id)
                 .filter(node -> !links.peers().reachable(node))

@@ -10,6 +10,7 @@ import io.surety.cluster.net.Codec;
 import io.surety.cluster.net.Method;
 import io.surety.platform.Loop;
 import io.surety.platform.Network;
+import io.surety.platform.Platform;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record NodeReport(
         NodeRun run,
+        long heapBytes,
         SortedMap<Long, String> stopped,
         NodeLoad load,
         @Nullable List<Holding> holdings) {
@@ -45,7 +47,7 @@ public record NodeReport(
             new Codec<>(
                     (out, report) -> {
                         NodeRun.CODEC.write(out, report.run);
-                        STOPPED.write(out, report.stopped);
+                        STOPPED.write(out.putVarint(report.heapBytes), report.stopped);
                         NodeLoad.CODEC.write(out, report.load);
                         if (report.holdings != null) {
                             HOLDINGS.write(out, report.holdings);
@@ -53,22 +55,30 @@ public record NodeReport(
                     },
                     in -> new NodeReport(
                             NodeRun.CODEC.read(in),
+                            in.getVarint(),
                             STOPPED.read(in),
                             NodeLoad.CODEC.read(in),
                             in.remaining() == 0 ? null : HOLDINGS.read(in))));
 
     /** The load comes first, so that a replica which says that it is whole has then been forced to disk. */
     public static CompletableFuture<NodeReport> make(
-            Loop loop,
+            Platform platform,
             NodeRun run,
             SortedMap<Long, String> stopped,
             CompletableFuture<NodeLoad> load,
             FeedStore feeds) {
+        Loop loop = platform.mainLoop();
         CompletableFuture<NodeReport> full = Async.then(
                 loop,
                 load,
-                measured -> Async.map(loop, feeds.secure(), held -> new NodeReport(run, stopped, measured, held)));
+                measured -> Async.map(
+                        loop,
+                        feeds.secure(),
+                        held -> new NodeReport(run, platform.heapBytes(), stopped, measured, held)));
         CompletableFuture<NodeReport> inTime = Async.within(loop, PATIENCE_MS, "the feeds", full);
-        return Async.then(loop, load, measured -> Async.orElse(inTime, new NodeReport(run, stopped, measured, null)));
+        return Async.then(
+                loop,
+                load,
+                measured -> Async.orElse(inTime, new NodeReport(run, platform.heapBytes(), stopped, measured, null)));
     }
 }

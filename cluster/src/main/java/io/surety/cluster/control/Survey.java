@@ -37,6 +37,7 @@ final class Survey {
     private final Map<String, NodeRun> runs = new TreeMap<>();
     private final Map<Long, String> stopped = new TreeMap<>();
     private List<String> missing = List.of();
+    private long leastHeapBytes = Long.MAX_VALUE;
     private long missingAtVersion = -1;
 
     private Survey(ClusterMap map, Map<String, NodeReport> reports) {
@@ -54,6 +55,7 @@ final class Survey {
     private void note(String node, NodeReport report) {
         runs.put(node, report.run());
         stopped.putAll(report.stopped());
+        leastHeapBytes = Math.min(leastHeapBytes, report.heapBytes());
         busy.put(node, report.load().busy());
         if (report.holdings() != null) {
             loads.put(node, report.load());
@@ -75,6 +77,10 @@ final class Survey {
     /** The exceptions that have stopped work on some node, by the id of its task or counts. */
     Map<Long, String> stopped() {
         return stopped;
+    }
+
+    long leastHeapBytes() {
+        return leastHeapBytes;
     }
 
     /** The longest of a stream's partitions. */

@@ -41,8 +41,18 @@ public final class Gathers {
     }
 
     /** Called on the main loop. */
-    public static void host(NodeServices services) {
-        new Gathers(services).listen();
+    public static Gathers host(NodeServices services) {
+        Gathers gathers = new Gathers(services);
+        gathers.listen();
+        return gathers;
+    }
+
+    /** A line for each that is stopped for want of heap. */
+    public List<String> shortages() {
+        return gathers.values().stream()
+                .map(known -> known.gather.shortage())
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private void listen() {

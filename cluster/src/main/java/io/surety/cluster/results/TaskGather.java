@@ -57,8 +57,10 @@ final class TaskGather {
         this.wanted = decided;
     }
 
-    Loop loop() {
-        return loop;
+    /** Null unless it is stopped for want of heap. Any loop may call. */
+    @Nullable
+    String shortage() {
+        return heap.isStopped() ? heap.shortage() : null;
     }
 
     /** A copy that is behind goes straight to the newest decided result, to be ready for the next. */

@@ -1,0 +1,119 @@
+package io.surety.cluster.catalog;
+
+import io.surety.cluster.net.Identity;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import io.surety.query.manifest.CatalogSize;
+import io.surety.query.manifest.Manifest;
+import io.surety.query.manifest.StreamDefinition;
+import io.surety.query.manifest.TaskDefinition;
+import java.util.List;
+
+/**
+ * Refuses a change that the cluster cannot hold. Replicas cost heap and files before they have any readings, and nodes cannot
+ * turn them down. Only growth is refused, so a cluster that is past a limit can still change and shrink.
+ */
+final class Capacity {
+    private static final int MAX_PARTITIONS_A_NODE = 1_024;
+
+    /** Each keeps a file open. */
+    private static final int MAX_FEEDS_A_NODE = 8_192;
+
+    // Measured on replicas with next to no readings, and rounded up.
+    private static final long PARTITION_BYTES = 200 << 10;
+    private static final long KEYED_TASK_BYTES = 48 << 10;
+    private static final long RANGE_BYTES = 64 << 10;
+    private static final long RANGE_BYTES_A_PARTITION = 3 << 10;
+
+    private static final int SHARE_OF_HEAP = 3;
+    private static final long LEAST_LIMIT_BYTES = 32 << 20;
+
+    /** A change of terms or contract adds a little, and must stay possible. */
+    private static final long BYTES_THAT_ARE_NO_GROWTH = 4 << 10;
+
+    /** What the average node holds. */
+    private record Share(long partitions, long feeds, long heapBytes) {}
+
+    private Capacity() {}
+
+    /** Comes before anything is placed, which takes long for many parts. {@code heapBytes} is the least of any node. */
+    static void requireRoomOnNodes(ClusterMap map, Manifest manifest, long heapBytes) {
+        Manifest before = map.manifest();
+        Manifest after = before.with(manifest);
+        CatalogSize.requireCounts(after.streams().size(), after.tasks().size());
+        Share had = shareOf(map, before);
+        Share share = shareOf(map, after);
+        if (share.partitions > Math.max(had.partitions, MAX_PARTITIONS_A_NODE)) {
+            throw refusal(share.partitions + " partitions, and the limit is " + MAX_PARTITIONS_A_NODE, "");
+        }
+        if (share.feeds > Math.max(had.feeds, MAX_FEEDS_A_NODE)) {
+            throw refusal(
+                    share.feeds + " feeds (one for each partition, value range, and keyed task at a partition),"
+                            + " and the limit is " + MAX_FEEDS_A_NODE,
+                    "");
+        }
+        long mostBytes = Math.max(LEAST_LIMIT_BYTES, heapBytes / SHARE_OF_HEAP);
+        if (share.heapBytes > Math.max(had.heapBytes, mostBytes)) {
+            throw refusal(
+                    Math.ceilDiv(share.heapBytes, 1 << 20) + " MiB of replicas before any readings, and the limit is "
+                            + (mostBytes >> 20) + " MiB, a third of the smallest heap",
+                    " or memory");
+        }
+    }
+
+    static void requireRoomInMap(ClusterMap before, ClusterMap after) {
+        long bytes = bytesOf(after);
+        if (bytes > CatalogSize.MAX_BYTES && bytes > bytesOf(before) + BYTES_THAT_ARE_NO_GROWTH) {
+            throw CatalogSize.tooManyBytes();
+        }
+    }
+
+    /** Counts the partitions that splits have yet to make. */
+    private static Share shareOf(ClusterMap map, Manifest catalog) {
+        int nodes =
+                Math.max(Identity.REPLICAS, map.nodes().size() - map.draining().size());
+        long allPartitions = 0;
+        long feeds = 0;
+        long bytes = 0;
+        for (StreamDefinition stream : catalog.streams()) {
+            long partitions = Math.max(
+                    stream.partitions(),
+                    map.stream(stream.name())
+                            .map(placed -> placed.currentPartitions().size())
+                            .orElse(stream.partitions() > 0 ? 0 : Placer.partitionCount(nodes)));
+            List<TaskDefinition> tasks = catalog.tasks().stream()
+                    .filter(task -> task.stream().equals(stream.name()))
+                    .toList();
+            long keyed =
+                    tasks.stream().filter(task -> task.plan().keyed() != null).count();
+            long ranges = rangesOf(map, tasks);
+            allPartitions += partitions;
+            feeds += partitions * (1 + keyed) + ranges;
+            bytes += partitions * (PARTITION_BYTES + keyed * KEYED_TASK_BYTES)
+                    + ranges * (RANGE_BYTES + partitions * RANGE_BYTES_A_PARTITION);
+        }
+        return new Share(
+                Math.ceilDiv(allPartitions * Identity.REPLICAS, nodes),
+                Math.ceilDiv(feeds * Identity.REPLICAS, nodes),
+                bytes * Identity.REPLICAS / nodes);
+    }
+
+    private static long rangesOf(ClusterMap map, List<TaskDefinition> tasks) {
+        return tasks.stream()
+                .flatMap(task -> GlobalWindow.allOf(task.plan()).stream())
+                .map(GlobalWindow::measure)
+                .distinct()
+                .mapToLong(measure -> measure.value() == null ? 1 : Placer.rangeCount(map))
+                .sum();
+    }
+
+    private static long bytesOf(ClusterMap map) {
+        return CatalogSize.bytesOf(List.of(map.streams(), map.tasks()), Long.MAX_VALUE);
+    }
+
+    private static SuretyException refusal(String load, String remedy) {
+        return new SuretyException(
+                ErrorCode.INVALID_MANIFEST,
+                "each node would hold " + load + "; ask for fewer partitions or tasks, or add nodes" + remedy);
+    }
+}
