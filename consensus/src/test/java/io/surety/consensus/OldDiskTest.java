@@ -61,6 +61,18 @@ class OldDiskTest {
     }
 
     @Test
+    void anUnreadableSectorInTheLogIsRepairedFromAPeer() {
+        cluster.found().run(2000);
+        cluster.machine("a").kill();
+        SimulatedDisk disk = cluster.machine("a").disk();
+        disk.paths().stream()
+                .filter(path -> path.startsWith("raft/log/"))
+                .forEach(path -> disk.makeUnreadable(path, 100));
+        cluster.start("a", false);
+        cluster.assertConverges(FOUNDERS);
+    }
+
+    @Test
     void twoNewFoundersStartWithoutTheThird() {
         cluster.start("b", true);
         cluster.start("c", true);

@@ -1,13 +1,37 @@
 package io.surety.platform;
 
+import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** An open file, used from one loop. Power loss may drop or tear whatever was written since the last force. */
 public interface DiskFile extends AutoCloseable {
+    int PAGE_BYTES = 4096;
+
     long size();
 
     /** Reads exactly {@code length} bytes, which must lie within the file. */
     void read(long position, byte[] into, int offset, int length);
+
+    /** The same, with zeros for each page that cannot be read, so that a checksum finds it as it does other damage. */
+    default byte[] readOrZeros(long position, int length, Consumer<String> onUnreadable) {
+        byte[] bytes = new byte[length];
+        try {
+            read(position, bytes, 0, length);
+        } catch (UncheckedIOException someIsUnreadable) {
+            for (int done = 0, count; done < length; done += count) {
+                count = Math.min(length - done, PAGE_BYTES - (int) ((position + done) % PAGE_BYTES));
+                try {
+                    read(position + done, bytes, done, count);
+                } catch (UncheckedIOException e) {
+                    onUnreadable.accept(e.toString());
+                    Arrays.fill(bytes, done, done + count, (byte) 0);
+                }
+            }
+        }
+        return bytes;
+    }
 
     void write(long position, byte[] from, int offset, int length);
 

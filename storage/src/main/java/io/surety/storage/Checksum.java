@@ -10,6 +10,10 @@ final class Checksum {
     private Checksum() {}
 
     static int of(byte[] bytes, int offset, int length, long slide, int part) {
-        return Crc32c.of(bytes, offset, length) ^ (int) HashCommon.murmurHash3(HashCommon.murmurHash3(slide) + part);
+        return Crc32c.of(bytes, offset, length) ^ place(slide, part);
+    }
+
+    static int place(long slide, int part) {
+        return (int) HashCommon.murmurHash3(HashCommon.murmurHash3(slide) + part);
     }
 }

@@ -109,6 +109,12 @@ final class Coverage {
         put(slide, extent.through, extent.segment);
     }
 
+    void cutAfter(long slide) {
+        List<Extent> later = List.copyOf(past(slide));
+        past(slide).clear();
+        later.forEach(extent -> put(extent.after, slide, extent.segment));
+    }
+
     void remove(List<Segment> segments) {
         if (!segments.isEmpty()) {
             byThrough.values().removeIf(extent -> segments.contains(extent.segment));

@@ -13,7 +13,7 @@ final class Records {
     static final int CHUNK_BYTES = 4096;
     static final int STORED_CHUNK_BYTES = CHUNK_BYTES + Checksum.BYTES;
 
-    private static final int HEADER_PART = -1;
+    static final int HEADER_PART = -1;
 
     /** Says that the slides since the last record are empty, up to this one, which has a value or none. */
     record Header(long slide, int valueBytes) {}

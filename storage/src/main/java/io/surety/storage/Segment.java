@@ -25,6 +25,7 @@ final class Segment {
     private final LoadedIndexes loaded;
     private int sizeBytes;
     private boolean sealed;
+    private long cutAfter = Long.MAX_VALUE;
 
     Segment(
             long sequence,
@@ -60,17 +61,38 @@ final class Segment {
     /** Brings the index's items to the heap, until another segment is loaded. False if the file has lost them. */
     boolean load() {
         if (!index.isLoaded()) {
-            var file = files.get(path);
-            try {
-                index.reload(SegmentFormat.inspect(path, file, index.after()).index());
-            } catch (UncheckedIOException e) {
-                LOG.warn("Cannot read {}: {}", path, e.getMessage());
-            }
+            index.reload(
+                    SegmentFormat.inspect(path, files.get(path), index.after()).index());
         }
         if (sealed && index.isLoaded()) {
             loaded.used(index);
         }
         return index.isLoaded();
+    }
+
+    /** Its slides past this one no longer count, and it takes no more. */
+    void cutAfter(long slide) {
+        cutAfter = Math.min(cutAfter, slide);
+    }
+
+    boolean isCut() {
+        return cutAfter != Long.MAX_VALUE;
+    }
+
+    /** The last slide that counts. */
+    long through() {
+        return Math.min(index.through(), cutAfter);
+    }
+
+    /** A sealed file is opened unchecked, so its footer must tell of the damage. Returns whether it wrote to the file. */
+    boolean markDamaged(long slide) {
+        index.markDamaged(slide);
+        if (sealed) {
+            // The mark is one bit, so the footer keeps its length. If it is torn, the next start checks every record.
+            byte[] footer = SegmentFormat.footer(index);
+            files.get(path).write(sizeBytes - footer.length, footer, 0, footer.length);
+        }
+        return sealed;
     }
 
     int sizeBytes() {

@@ -4,11 +4,14 @@ import io.surety.platform.DiskFile;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A segment's file: a header, {@link Records}, and once it is sealed a footer that holds its index. */
 final class SegmentFormat {
     static final int VERSION = 1;
 
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentFormat.class);
     private static final int HEADER_BYTES = CheckedFile.ENVELOPE_BYTES;
     private static final int FOOTER_MAGIC = 'S' | 'E' << 8 | 'A' << 16 | 'L' << 24;
     private static final int TRAILER_BYTES = 12;
@@ -48,9 +51,7 @@ final class SegmentFormat {
     }
 
     private static ByteReader read(DiskFile file, int position, int length) {
-        byte[] bytes = new byte[length];
-        file.read(position, bytes, 0, length);
-        return new ByteReader(bytes);
+        return new ByteReader(file.readOrZeros(position, length, LOG::warn));
     }
 
     private static @Nullable SegmentIndex readFooter(DiskFile file, int size, long after) {
@@ -65,22 +66,41 @@ final class SegmentFormat {
         return intact ? SegmentIndex.read(in, after) : null;
     }
 
-    /** Checks every record. A damaged value costs one slide, and a damaged record header the rest of the file. */
+    /** Checks every record. A damaged value costs one slide, and a damaged header those up to the next intact record. */
     private static Contents scan(ByteReader in, long after) {
         SegmentIndex index = new SegmentIndex(after);
         in.skip(HEADER_BYTES);
         long intactThrough = after;
         int intactBytes = 0;
-        Records.Header header = Records.readHeader(in, after);
+        Records.Header header = nextHeader(in, after, index);
         while (header != null && Records.storedBytes(header.valueBytes()) <= in.remaining()) {
             if (header.valueBytes() == Records.NO_VALUE || scanValue(in, header, index)) {
                 intactThrough = header.slide();
                 intactBytes = in.skip(0);
             }
-            header = Records.readHeader(in, header.slide());
+            header = nextHeader(in, header.slide(), index);
         }
         index.endAt(intactThrough);
         return new Contents(index, intactBytes, false);
+    }
+
+    /** Any slide that is passed over may have had a value, so each is listed as damaged. */
+    private static Records.@Nullable Header nextHeader(ByteReader in, long reached, SegmentIndex index) {
+        int start = in.skip(0);
+        long previous = reached;
+        if (in.remaining() > 0
+                && Records.readHeader(new ByteReader(in.array(), start, in.remaining()), reached) == null) {
+            RecordSearch.Found found = RecordSearch.after(in.array(), start, reached);
+            if (found == null) {
+                return null;
+            }
+            while (previous < found.previous()) {
+                index.add(++previous, start, 0);
+                index.markDamaged(previous);
+            }
+            in.skip(found.position() - start);
+        }
+        return Records.readHeader(in, previous);
     }
 
     private static boolean scanValue(ByteReader in, Records.Header header, SegmentIndex index) {

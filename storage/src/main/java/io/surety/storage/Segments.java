@@ -21,6 +21,9 @@ final class Segments {
     private static final Logger LOG = LoggerFactory.getLogger(Segments.class);
     private static final Pattern NAME = Pattern.compile("(\\d{1,18})_(-?\\d{1,19})\\.slides");
 
+    /** An empty file, which says that the segments with lower numbers count only up to a slide. */
+    private static final Pattern CUT_NAME = Pattern.compile("(\\d{1,18})_(-?\\d{1,19})\\.cut");
+
     /** Enough for the head of the log and a few holes that are being filled. */
     private static final int MAX_GROWING = 4;
 
@@ -28,6 +31,8 @@ final class Segments {
     private static final int LOADED_INDEXES = 8;
 
     private record Found(long sequence, String path, SegmentFormat.Contents contents) {}
+
+    private record Cut(long sequence, long slide, String path) {}
 
     private final String directory;
     private final Loop loop;
@@ -37,6 +42,7 @@ final class Segments {
     private final NavigableMap<Long, Segment> bySequence = new TreeMap<>();
     private final SequencedSet<Segment> growingByLastUse = new LinkedHashSet<>();
     private final Set<Segment> unforced = new LinkedHashSet<>();
+    private final List<Cut> cuts = new ArrayList<>();
     private CompletableFuture<Void> startedForces = CompletableFuture.completedFuture(null);
     private long nextSequence;
 
@@ -49,6 +55,7 @@ final class Segments {
         try {
             // All files are inspected first, so that a log from a newer release is refused untouched.
             inspect(disk.list(directory)).forEach(this::adopt);
+            cuts.forEach(this::secure);
         } catch (RuntimeException e) {
             files.close();
             throw e;
@@ -58,6 +65,10 @@ final class Segments {
     private List<Found> inspect(List<String> names) {
         List<Found> found = new ArrayList<>();
         for (String name : names) {
+            Matcher cut = CUT_NAME.matcher(name);
+            if (cut.matches()) {
+                cuts.add(new Cut(Long.parseLong(cut.group(1)), Long.parseLong(cut.group(2)), directory + "/" + name));
+            }
             Matcher parts = NAME.matcher(name);
             if (parts.matches()) {
                 String path = directory + "/" + name;
@@ -89,10 +100,32 @@ final class Segments {
             return;
         }
         Segment segment = new Segment(sequence, found.path, files, loop, loaded, found.contents);
+        cuts.stream().filter(cut -> cut.sequence > found.sequence).forEach(cut -> segment.cutAfter(cut.slide));
         bySequence.put(sequence, segment);
         if (!found.contents.sealed()) {
             // A killed process may have left this in the page cache alone.
             changed(segment);
+        }
+    }
+
+    /** No segment is changed, so a crash leaves either all that was held or what the cut keeps. */
+    void cutAfter(long slide) {
+        long sequence = nextSequence;
+        Cut cut = new Cut(sequence, slide, directory + "/" + sequence + "_" + slide + ".cut");
+        bySequence.values().forEach(segment -> segment.cutAfter(slide));
+        cuts.add(cut);
+        secure(cut);
+    }
+
+    private void secure(Cut cut) {
+        nextSequence = Math.max(nextSequence, cut.sequence + 1);
+        startedForces =
+                CompletableFuture.allOf(startedForces, files.get(cut.path).force());
+    }
+
+    void markDamaged(Segment segment, long slide) {
+        if (segment.markDamaged(slide)) {
+            unforced.add(segment);
         }
     }
 
@@ -103,6 +136,7 @@ final class Segments {
     /** Writes the start of a span, or all of it, and returns the segment that now ends with what was written. */
     Segment append(Span span) {
         Segment segment = growingByLastUse.reversed().stream()
+                .filter(candidate -> !candidate.isCut())
                 .filter(candidate -> candidate.index().through() == span.after() && !shadowed(candidate, span))
                 .findFirst()
                 .orElseGet(() -> start(span.after()));
@@ -170,6 +204,12 @@ final class Segments {
             unforced.remove(segment);
             loaded.forget(segment.index());
             files.delete(segment.path());
+        }
+        for (Cut cut : List.copyOf(cuts)) {
+            if (bySequence.headMap(cut.sequence).isEmpty()) {
+                cuts.remove(cut);
+                files.delete(cut.path);
+            }
         }
         return dropped;
     }

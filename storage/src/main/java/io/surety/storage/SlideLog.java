@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SlideLog implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SlideLog.class);
-    private static final int SCRUB_STEP_BYTES = 1 << 20;
+    private static final int STEP_BYTES = 1 << 20;
 
     private final String directory;
     private final Segments segments;
@@ -32,13 +32,16 @@ public final class SlideLog implements AutoCloseable {
         for (Segment segment : segments.newestFirst()) {
             long after = segment.index().after();
             for (long damaged : segment.index().damagedSlides()) {
+                if (damaged > segment.through()) {
+                    break;
+                }
                 coverage.fill(after, damaged - 1, segment);
                 if (heldThrough(damaged - 1) < damaged) {
                     warnDamaged(segment, damaged);
                 }
                 after = damaged;
             }
-            coverage.fill(after, segment.index().through(), segment);
+            coverage.fill(after, segment.through(), segment);
         }
     }
 
@@ -58,6 +61,41 @@ public final class SlideLog implements AutoCloseable {
         for (long at = heldThrough(span.after()); at < span.through(); at = heldThrough(at)) {
             Segment segment = segments.append(span.slice(at, holeEnd(at)));
             coverage.fill(at, segment.index().through(), segment);
+        }
+    }
+
+    /** Appends a span that overrules the log: if that holds other values for its slides, it is first cut back. */
+    public void overrule(Span span) {
+        if (!agreesWith(span)) {
+            LOG.warn(
+                    "{} holds slides after {} that the replicated log does not; dropping them",
+                    directory,
+                    span.after());
+            cutAfter(span.after());
+        }
+        append(span);
+    }
+
+    private boolean agreesWith(Span span) {
+        for (long at = holeEnd(span.after()); at < span.through(); at = holeEnd(at)) {
+            try {
+                Span held = read(at, span.through(), STEP_BYTES);
+                if (!held.hasSameItems(span.slice(at, held.through()))) {
+                    return false;
+                }
+                at = held.through();
+            } catch (MissingSlidesException nowAHole) {
+                at++;
+            }
+        }
+        return true;
+    }
+
+    /** Forgets every slide past this one, for good after {@link #force}. Others can then take their place. */
+    public void cutAfter(long slide) {
+        if (holeEnd(slide) != Long.MAX_VALUE) {
+            segments.cutAfter(slide);
+            coverage.cutAfter(slide);
         }
     }
 
@@ -176,7 +214,7 @@ public final class SlideLog implements AutoCloseable {
                 return;
             }
             try {
-                Span span = read(slide - 1, Long.MAX_VALUE, (int) Math.min(budgetBytes, SCRUB_STEP_BYTES));
+                Span span = read(slide - 1, Long.MAX_VALUE, (int) Math.min(budgetBytes, STEP_BYTES));
                 budgetBytes -= span.items().stream()
                         .mapToLong(item -> item.value().length)
                         .sum();
@@ -220,7 +258,7 @@ public final class SlideLog implements AutoCloseable {
 
     private void discard(Extent extent, long slide) {
         warnDamaged(extent.segment(), slide);
-        extent.segment().index().markDamaged(slide);
+        segments.markDamaged(extent.segment(), slide);
         coverage.punch(extent, slide);
     }
 

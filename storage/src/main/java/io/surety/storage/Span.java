@@ -3,7 +3,9 @@ package io.surety.storage;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A run of slides, (after, through], with a value for each slide that has one. The other slides are known to be empty,
@@ -27,6 +29,13 @@ public record Span(long after, long through, List<Item> items) {
                 items.stream()
                         .filter(item -> item.slide > start && item.slide <= end)
                         .toList());
+    }
+
+    boolean hasSameItems(Span other) {
+        return items.size() == other.items.size()
+                && IntStream.range(0, items.size())
+                        .allMatch(i -> items.get(i).slide == other.items.get(i).slide
+                                && Arrays.equals(items.get(i).value, other.items.get(i).value));
     }
 
     public void write(ByteWriter out) {

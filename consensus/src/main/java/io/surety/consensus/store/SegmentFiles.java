@@ -82,8 +82,7 @@ final class SegmentFiles {
     }
 
     private static boolean isZeroFrom(DiskFile stored, long offset) {
-        byte[] rest = new byte[Math.toIntExact(stored.size() - offset)];
-        stored.read(offset, rest, 0, rest.length);
+        byte[] rest = stored.readOrZeros(offset, Math.toIntExact(stored.size() - offset), LOG::warn);
         return Arrays.equals(rest, new byte[rest.length]);
     }
 
@@ -92,16 +91,13 @@ final class SegmentFiles {
         if (available <= 0) {
             return null;
         }
-        byte[] header = new byte[HEADER_BYTES];
-        stored.read(offset, header, 0, HEADER_BYTES);
-        ByteReader in = new ByteReader(header);
+        ByteReader in = new ByteReader(stored.readOrZeros(offset, HEADER_BYTES, LOG::warn));
         int checksum = in.getInt();
         int length = in.getInt();
         if (length <= 0 || length > available) {
             return null;
         }
-        byte[] frame = new byte[length];
-        stored.read(offset + HEADER_BYTES, frame, 0, length);
+        byte[] frame = stored.readOrZeros(offset + HEADER_BYTES, length, LOG::warn);
         return Crc32c.of(frame, 0, length) == checksum ? frame : null;
     }
 

@@ -56,7 +56,7 @@ final class HostDisk implements Disk {
         deleteTree(scratch);
         Io.run("create", scratch, () -> Files.createDirectory(scratch));
         // A mount point also holds lost+found, which only root may read.
-        PageCache.evictNewest(
+        PageCache.evictAll(
                 list("").stream().map(root::resolve).filter(Files::isReadable).toList());
     }
 

@@ -11,8 +11,6 @@ import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -21,14 +19,9 @@ import java.util.stream.Stream;
  * bytes that its disk lacks. Once they are evicted, it reads what the disk has, and its checksums find the gap.
  */
 final class PageCache {
-    /** Several times what a node writes between two forces of a file. */
-    private static final long NEWEST_BYTES = 256 << 20;
-
     private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
     private static final int O_RDONLY = 0;
     private static final int POSIX_FADV_DONTNEED = 4;
-
-    private record Stored(Path path, BasicFileAttributes attributes) {}
 
     /** Linked on first use. */
     private static final class Libc {
@@ -47,21 +40,12 @@ final class PageCache {
 
     private PageCache() {}
 
-    /** Evicts the files that were written last: their process may have been killed before it heard of a failure. */
-    static void evictNewest(List<Path> trees) {
-        List<Stored> newestFirst = trees.stream()
+    /** Evicts every file: the last process may have been killed inside a failing force of any of them. */
+    static void evictAll(List<Path> trees) {
+        trees.stream()
                 .flatMap(top -> walk(top).stream())
-                .map(PageCache::examine)
-                .filter(stored -> stored.attributes.isRegularFile())
-                .sorted(Comparator.comparing((Stored stored) -> stored.attributes.lastModifiedTime())
-                        .reversed())
-                .toList();
-        long bytes = 0;
-        for (int next = 0; next < newestFirst.size() && bytes < NEWEST_BYTES; next++) {
-            Path file = newestFirst.get(next).path;
-            Io.run("evict", file, () -> evict(file));
-            bytes += newestFirst.get(next).attributes.size();
-        }
+                .filter(Files::isRegularFile)
+                .forEach(file -> Io.run("evict", file, () -> evict(file)));
     }
 
     /** Drops a file's clean pages. Dirty ones stay, and the next force writes them or fails. */
@@ -88,9 +72,5 @@ final class PageCache {
                 return tree.toList();
             }
         });
-    }
-
-    private static Stored examine(Path path) {
-        return new Stored(path, Io.get("examine", path, () -> Files.readAttributes(path, BasicFileAttributes.class)));
     }
 }

@@ -106,6 +106,7 @@ final class ProcessDisk implements Disk {
             if (position + length > size()) {
                 throw new UncheckedIOException(new IOException(path + " ends before byte " + (position + length)));
             }
+            device().requireReadable(path, position, length);
             device().countRead(length);
             file.content().read(Math.toIntExact(position), into, offset, length);
         }

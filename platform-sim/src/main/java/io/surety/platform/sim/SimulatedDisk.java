@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -20,6 +21,15 @@ public final class SimulatedDisk {
         private final SortedMap<String, byte[]> files = new TreeMap<>();
 
         private Copy() {}
+
+        /** This copy with one directory taken from another, as a backup of a running node may be. */
+        public Copy with(String directory, Copy other) {
+            Copy mixed = new Copy();
+            mixed.files.putAll(files);
+            mixed.files.keySet().removeIf(path -> path.startsWith(directory));
+            mixed.files.putAll(other.files.subMap(directory, directory + Character.MAX_VALUE));
+            return mixed;
+        }
     }
 
     private record Deleted(String path, StoredFile file, long atUs) {}
@@ -28,6 +38,7 @@ public final class SimulatedDisk {
     private final RandomGenerator random;
     private final NavigableMap<String, StoredFile> files = new TreeMap<>();
     private final ArrayDeque<Deleted> unsettledDeletes = new ArrayDeque<>();
+    private final Map<String, Long> unreadable = new TreeMap<>();
     private long capacityBytes = ROOMY_BYTES;
     private long minForceUs;
     private long maxForceUs;
@@ -78,6 +89,18 @@ public final class SimulatedDisk {
     public void restore(Copy copy) {
         wipe();
         copy.files.forEach(this::replace);
+    }
+
+    /** Fails every read of an open file that covers one byte. */
+    public void makeUnreadable(String path, long position) {
+        unreadable.put(path, position);
+    }
+
+    void requireReadable(String path, long position, int length) {
+        long bad = unreadable.getOrDefault(path, -1L);
+        if (position <= bad && bad < position + length) {
+            throw new UncheckedIOException(new IOException("cannot read " + path + ": Input/output error"));
+        }
     }
 
     /** Changes one byte of a file, silently and for good. */

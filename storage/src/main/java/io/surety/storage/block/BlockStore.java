@@ -213,23 +213,18 @@ public final class BlockStore implements BlockSource {
         if (slide <= closedThrough) {
             return;
         }
-        long held = log.get().heldThrough(closedThrough);
         List<Span.Item> items = new ArrayList<>();
         while (!open.isEmpty() && open.firstLongKey() <= slide) {
             long closing = open.firstLongKey();
             SlideReadings readings = open.remove(closing).unpacked();
             lastClosedRows = readings.size();
-            // A replay after a restart finds most of its blocks already there.
-            if (closing > held) {
-                PagedBlock block = readings.seal(buffers());
-                items.add(new Span.Item(closing, block.bytes()));
-                cache(closing, block);
-            }
+            PagedBlock block = readings.seal(buffers());
+            items.add(new Span.Item(closing, block.bytes()));
+            cache(closing, block);
             readings.retire();
         }
-        if (held < slide) {
-            log.get().append(new Span(held, slide, items));
-        }
+        // A replay finds most of its blocks already there, but a restored disk may have those of a longer history.
+        log.get().overrule(new Span(closedThrough, slide, items));
         closedThrough = slide;
     }
 
