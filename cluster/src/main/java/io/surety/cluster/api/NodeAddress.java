@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  * @param peer host:port for other nodes
  * @param zone empty if it declares none
  * @param generation of the last process that the controller admitted under this id; 0 outside the list of members
+ * @param firstGeneration of the first that it admitted since the whole cluster last stopped; 0 if none
  */
 public record NodeAddress(
         String id,
@@ -24,7 +25,10 @@ public record NodeAddress(
         String zone,
 
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        long generation) {
+        long generation,
+
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        long firstGeneration) {
     private static final int MAX_NODES_NAMED = 5;
 
     public NodeAddress {
@@ -33,7 +37,7 @@ public record NodeAddress(
     }
 
     public NodeAddress(String id, String url, String ingest, String peer, String zone) {
-        this(id, url, ingest, peer, zone, 0);
+        this(id, url, ingest, peer, zone, 0, 0);
     }
 
     public NodeAddress(String id, String url, String ingest, String peer) {
@@ -41,11 +45,15 @@ public record NodeAddress(
     }
 
     public NodeAddress inZone(String newZone) {
-        return new NodeAddress(id, url, ingest, peer, newZone, generation);
+        return new NodeAddress(id, url, ingest, peer, newZone, generation, firstGeneration);
     }
 
     public NodeAddress withGeneration(long newGeneration) {
-        return new NodeAddress(id, url, ingest, peer, zone, newGeneration);
+        return new NodeAddress(id, url, ingest, peer, zone, newGeneration, firstGeneration);
+    }
+
+    public NodeAddress withFirstGeneration(long first) {
+        return new NodeAddress(id, url, ingest, peer, zone, generation, first);
     }
 
     /** What fails together: its zone, or else this node alone. */

@@ -189,6 +189,7 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
         }
         history = in.remaining() == 0 ? History.EMPTY : History.CODEC.read(in);
         feeds().forEach(Feed::repair);
+        feeds().forEach(Feed::grown);
         onStateChange.run();
     }
 
@@ -202,7 +203,8 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
         for (Decision decision : decisions) {
             Decided entry = of(decision.feed);
             entry.through = decision.span.through();
-            entry.feed.append(decision.span);
+            entry.feed.log().overrule(decision.span);
+            entry.feed.grown();
         }
         return true;
     }

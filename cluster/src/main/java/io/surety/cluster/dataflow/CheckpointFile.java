@@ -6,6 +6,7 @@ import io.surety.platform.Platform;
 import io.surety.storage.CheckedFile;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Saves an operator's state now and then, so that a restart replays minutes of its input, not a whole window. */
@@ -38,6 +39,14 @@ public final class CheckpointFile {
     public byte @Nullable [] read() {
         byte[] stored = CheckedFile.read(platform.disk(), path, FORMAT_VERSION);
         return stored != null && isFree((EXPANSION + 1L) * stored.length) ? stored : null;
+    }
+
+    /** Deletes a checkpoint that has counted slides past this one. */
+    public void dropIfPast(long slide, ToLongFunction<byte[]> slideOf) {
+        byte[] stored = CheckedFile.read(platform.disk(), path, FORMAT_VERSION);
+        if (stored != null && slideOf.applyAsLong(stored) > slide) {
+            platform.disk().delete(path);
+        }
     }
 
     /** Notes the slide of what was read. */

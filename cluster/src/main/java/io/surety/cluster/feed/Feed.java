@@ -49,6 +49,9 @@ public final class Feed {
     /** The last slide of the latest snapshot that the owner was offered. */
     private long offeredThrough = Long.MIN_VALUE;
 
+    private long inheritedThrough = Long.MAX_VALUE;
+    private long comparedThrough = Long.MIN_VALUE;
+
     private boolean repairing;
     private boolean growing = true;
     private boolean deleted;
@@ -72,8 +75,22 @@ public final class Feed {
         }
         if (log == null) {
             log = store.openLog(id, loop);
+            Mark mark = store.mark(id);
+            if (id.isDerived() && mark != null) {
+                inheritedThrough = mark.safe();
+                log.cutAfter(inheritedThrough);
+            }
         }
         return log;
+    }
+
+    /**
+     * What an earlier run derived counts only up to this slide, and the rest is computed again. A disk that was restored
+     * may have results of readings that no log holds any more.
+     */
+    public long inheritedThrough() {
+        var _ = log();
+        return inheritedThrough;
     }
 
     /** Where the owner keeps a file that goes when the feed does. */
@@ -115,7 +132,13 @@ public final class Feed {
 
     /** At least one slide of (after, through], once there is one, as far as {@link #withoutLargeValues} allows. */
     public CompletableFuture<Span> read(long after, long through) {
-        return whenPast(after, _ -> withoutLargeValues(log().read(after, through, MAX_READ_BYTES)));
+        return whenPast(after, _ -> {
+            // What an earlier run wrote may yet be overruled, until the replicated log has been replayed that far.
+            long vouched = id.isDerived() ? Long.MAX_VALUE : owner.writtenThrough();
+            return vouched > after
+                    ? withoutLargeValues(log().read(after, Math.min(through, vouched), MAX_READ_BYTES))
+                    : null;
+        });
     }
 
     /** Ends a span before any value that must be fetched in pieces. That may leave it with no slide. */
@@ -133,7 +156,29 @@ public final class Feed {
      */
     public CompletableFuture<Boolean> maySkipTo(long slide, String sender, List<String> replicas) {
         offeredThrough = slide;
-        return store.skip(this, sender, replicas, owner.writtenThrough(), slide).secure();
+        long after = owner.writtenThrough();
+        return Async.then(
+                loop,
+                compareWith(sender, after, slide),
+                _ -> store.skip(this, sender, replicas, after, slide).secure());
+    }
+
+    /** No replay will check the slides that a snapshot skips, so those that are here are held against its sender's. */
+    private CompletableFuture<Boolean> compareWith(String sender, long after, long through) {
+        long from = deleted ? through : log().holeEnd(Math.max(after, comparedThrough));
+        if (from >= through) {
+            return CompletableFuture.completedFuture(true);
+        }
+        CompletableFuture<Span> theirs =
+                Async.within(loop, WAIT_MS, sender, store.reader().readFrom(sender, id, from));
+        return Async.then(loop, Async.orElse(theirs, Span.empty(from, from)), span -> {
+            if (deleted || span.through() == from) {
+                return CompletableFuture.completedFuture(false);
+            }
+            log().overrule(span);
+            comparedThrough = span.through();
+            return compareWith(sender, after, through);
+        });
     }
 
     /** Why this copy is not whole, or null. */
@@ -165,8 +210,9 @@ public final class Feed {
         if (deleted || mark == null) {
             return Async.unavailable(id + " is not here");
         }
-        Holding holding = new Holding(id, log().heldThrough(mark.safe()), waitingFor() == null);
-        return onceForced(holding);
+        long held = log().heldThrough(mark.floor());
+        long lostAfter = id.isDerived() && held < Math.min(inheritedThrough, mark.safe()) ? held : Holding.NONE;
+        return onceForced(new Holding(id, log().heldThrough(mark.safe()), waitingFor() == null, lostAfter));
     }
 
     boolean isDeleted() {

@@ -47,6 +47,11 @@ public record FeedId(Kind kind, long owner, int part) {
         return new FeedId(Kind.RESULTS, task, 0);
     }
 
+    /** Whether each replica computes it from other feeds. The rest are written by a replicated log. */
+    boolean isDerived() {
+        return kind == Kind.COUNTS || kind == Kind.ROWS;
+    }
+
     /** The name that all parts share, and with it their {@link Mark}. */
     public String family() {
         return kind.name().toLowerCase(Locale.ROOT) + "-" + owner;

@@ -112,6 +112,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         this.copier = new RowCopier(services, loop, rows.id(), this);
         this.checkpoints = new CheckpointFile(
                 services.links().platform(), loop, rows.sideFile("operators"), windowSeconds / CHECKPOINTS_PER_WINDOW);
+        checkpoints.dropIfPast(rows.inheritedThrough(), KeyedOperators::slideOf);
         byte[] checkpoint = checkpoints.read();
         if (checkpoint != null) {
             checkpoints.restoredAt(KeyedOperators.slideOf(checkpoint));

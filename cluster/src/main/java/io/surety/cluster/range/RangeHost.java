@@ -130,12 +130,14 @@ public final class RangeHost implements Hosted, Feed.Owner {
     }
 
     private WindowReplica newWindow(RangeCalls.Window id) {
+        String checkpoint = ring.sideFile((id.ranks() ? "tree-" : "total-") + id.seconds());
+        new WindowCheckpoints(services.links().platform(), loop, checkpoint).dropIfPast(ring.inheritedThrough());
         return new WindowReplica(
                 (guard, mayHoldBytes) -> new WindowOperator(
                         services.links().platform(),
                         guard.over(loop),
                         new Ring(ring.id(), ring.log(), start, collector::position),
-                        ring.sideFile((id.ranks() ? "tree-" : "total-") + id.seconds()),
+                        checkpoint,
                         floor,
                         id.seconds(),
                         id.ranks(),

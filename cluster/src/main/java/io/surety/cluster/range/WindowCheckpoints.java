@@ -33,6 +33,14 @@ final class WindowCheckpoints {
         return window;
     }
 
+    void dropIfPast(long slide) {
+        file.dropIfPast(slide, stored -> {
+            ByteReader in = new ByteReader(stored);
+            var _ = in.getSigned();
+            return RangeWindow.slideOf(in.getBytes());
+        });
+    }
+
     /** The window has counted no slide up to this one. */
     long origin() {
         return origin;

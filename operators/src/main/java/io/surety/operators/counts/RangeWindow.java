@@ -214,6 +214,16 @@ public final class RangeWindow {
         return out.toBytes();
     }
 
+    /** The newest slide that a checkpoint has counted. */
+    public static long slideOf(byte[] checkpoint) {
+        ByteReader in = new ByteReader(checkpoint);
+        // The version, whether it keeps ranks, and the window's two ends come first.
+        in.skip(2);
+        var _ = in.getSigned();
+        var _ = in.getSigned();
+        return WindowTotal.read(in).slide();
+    }
+
     /** Takes the state from a checkpoint of the same ring, and returns its slide. A refused one changes nothing. */
     public long restore(byte[] checkpoint) {
         ByteReader in = new ByteReader(checkpoint);

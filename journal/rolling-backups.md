@@ -1,0 +1,18 @@
+# Tasks never yielded after a rolling backup was restored
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** Five nodes were stopped and copied in turn, and later all restored. Readings were saved, but global tasks never yielded again, and four nodes said "copying from a peer" for ever.
+
+**Cause.** The newest copy of the control group called slides safe that the older copies of some counts and rows did not have. Safe slides are only ever copied.
+
+**Fix.** A node reports a hole that it started with. When every host of a feed reports the same one, the controller deletes the stream's tasks and adds them again, and lists that among its decisions.
+
+Computing the hole from the blocks was the obvious fix, and would be wrong. A partition whose three copies are all old has lost readings that other ranges' counts, and decided results, still include.
+Lowering the marks would need every node, even one that is down, to cut its feeds. New ids make all of them unused at once.
+
+**Test.** `RestoreTest.tasksStartAfreshWhereCopiesOfDifferentAgesLeaveAHole`.
+
+**Cost.** The tasks' retained results go, and subscribers find a new task under the old name. The same happens if one slide of counts or rows is damaged on all three replicas and all then restart.
+
+**What is left.** If a partition has lost readings but no feed has a hole, nothing is noticed. Every node then gives the same results, but global values may count readings that the rows do not, for one window's length. This comes from reading the code.
