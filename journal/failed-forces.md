@@ -25,4 +25,4 @@ After `posix_fadvise`, reads show what the disk has. A gap is then ordinary dama
 ## What is not known
 
 No real device was made to fail. The tests fail the step after the force, and check with `mincore` that the file's clean page has left the cache.
-If a node is killed inside a failing force after it has written over 256 MiB to other files, that file is missed.
+A node that was killed inside a failing force, after writing over 256 MiB to other files, missed that file. So a start [now evicts them all](copies-that-were-not-safe.md).

@@ -54,7 +54,7 @@ Two more cases were designed for from the start. Answers are refreshed while the
 position may be an unforced tail that its holder then loses. And a newcomer needs only a majority to say that it was never
 a voter, so a dead member can be replaced without being declared lost.
 
-## A known gap
+## A lone founder
 
-MicroRaft makes a lone founder with an empty log leader before the guard can ask anyone. A cluster cannot meet that: it is formed of three nodes or more,
+MicroRaft made a lone founder with an empty log leader before the guard could ask anyone, which has [since been mended](copies-that-were-not-safe.md). A cluster could not meet that: it is formed of three nodes or more,
 and founds a group on two at least, since with one node left the control group decides nothing.

@@ -70,9 +70,7 @@ the damage, even if that file happens to end at the right slide.
 
 ## What is still weak
 
-- A damaged record header in a segment with no footer loses the rest of that segment at the next start. Peers refill it.
-- Damage found in a sealed segment is remembered only in memory. After a restart, an unrepaired slide looks held until it
-  is read or scrubbed again.
+- Two more weak points have [since been mended](copies-that-were-not-safe.md): a bad header, and damage that a restart forgot.
 - Scrubbing reads through the page cache, so it does not see damage under a cached page.
 
 The model test runs 120 random appends, reads, trims, kills, power losses and byte flips for each seed. It passed 4,000

@@ -73,6 +73,21 @@ class OldDiskTest {
     }
 
     @Test
+    void aLoneFounderWithAnEmptyDiskAsksThoseWhoHoldTheGroup() {
+        TestCluster grown = new TestCluster(1, List.of("a")).found();
+        grown.start("b", false);
+        grown.start("c", false);
+        grown.steer(FOUNDERS, "a");
+        grown.awaitCurrent(FOUNDERS);
+        grown.run(1000);
+        grown.holders = FOUNDERS;
+        grown.machine("a").kill();
+        grown.machine("a").disk().wipe();
+        grown.start("a", false);
+        grown.assertConverges(FOUNDERS);
+    }
+
+    @Test
     void twoNewFoundersStartWithoutTheThird() {
         cluster.start("b", true);
         cluster.start("c", true);

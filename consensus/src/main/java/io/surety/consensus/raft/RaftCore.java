@@ -2,6 +2,7 @@ package io.surety.consensus.raft;
 
 import io.microraft.RaftConfig;
 import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.log.RaftLog;
@@ -75,8 +76,13 @@ public final class RaftCore {
     }
 
     /** Events begin here. */
-    public void start() {
-        check(node.start());
+    public void start(boolean guarded) {
+        if (guarded && last().index() == 0 && founders.voters().equals(List.of(self))) {
+            // MicroRaft would make it leader at once, before the guard has asked whether the group has grown.
+            run(() -> node.setStatus(RaftNodeStatus.ACTIVE));
+        } else {
+            check(node.start());
+        }
     }
 
     public int term() {
@@ -201,7 +207,7 @@ public final class RaftCore {
         // MicroRaft's own installation visits every index that it skips, and there can be billions.
         var leader = node.state().leader();
         node = build(vote(), snapshot, List.of());
-        start();
+        start(false);
         node.leader(leader);
         node.leaderHeartbeatReceived();
         return true;

@@ -62,7 +62,7 @@ public final class Replica<R> implements Group<R> {
         }
         // What was read back counts as durable only once a write after it has been forced.
         seat.durability().saveVote(core.vote(), core.last().index());
-        core.start();
+        core.start(!guard.isLifted() && !spec.holders().equals(List.of(host.self())));
         if (stored.damaged()) {
             reportDamage();
         }

@@ -32,7 +32,7 @@ class RaftCoreTest {
     void anExceptionInAHandlerIsThrownAndNotOnlyLogged() {
         RaftCore core = new RaftCore(
                 "g", "a", Members.founders(List.of("a", "b", "c")), Vote.NONE, null, List.of(), new Unheard());
-        core.start();
+        core.start(false);
         core.standAtLeadersRequest();
         core.receive("b", new Message.VoteReply(core.term(), false, true));
         assertThat(core.isLeader()).isTrue();

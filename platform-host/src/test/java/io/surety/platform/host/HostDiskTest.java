@@ -9,12 +9,14 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.surety.platform.DiskFile;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Random;
@@ -114,6 +116,19 @@ class HostDiskTest {
     @EnabledOnOs(OS.LINUX)
     void whatTheLastRunWroteIsReadFromTheDisk(@TempDir Path directory) throws IOException {
         Path path = cachedFileIn(Files.createDirectory(directory.resolve("log")));
+        new HostDisk(directory, threads).close();
+        assertThat(isCached(path)).isFalse();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void soIsAFileThatMuchWasWrittenAfter(@TempDir Path directory) throws IOException {
+        Path path = cachedFileIn(directory);
+        Files.setLastModifiedTime(path, FileTime.fromMillis(0));
+        try (RandomAccessFile later =
+                new RandomAccessFile(directory.resolve("later").toFile(), "rw")) {
+            later.setLength(1 << 30);
+        }
         new HostDisk(directory, threads).close();
         assertThat(isCached(path)).isFalse();
     }
