@@ -14,3 +14,5 @@ readings may be missing, the bound is at least 1e-9, so the label is `approximat
 **Cost.** Any arithmetic counts as able to fail, even `load * 2` and the mirror of a descending percentile. Such tasks no longer get `exact` from a tie. An owner's answer has one more field.
 
 **Tests.** `TrueLabelsTest.anEarlyAnswerFailsWhereItsWindowHoldsAReadingThatFails` and `aTieMakesNoEarlyAnswerExactIfAMissingReadingCouldFailIt`. Both failed before.
+
+**Commit.** `9d43271`.

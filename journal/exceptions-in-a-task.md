@@ -22,3 +22,5 @@ A contained exception could also hide a bug from the tests, so in the simulation
 
 **Test.** `DefectTest` damages a plan in six places, one for each kind of work, restarts every node and deletes the task. With the exceptions thrown on, all six halt nodes,
 and so do its two drafts.
+
+**Commit.** `c933825`.

@@ -17,3 +17,5 @@ the gap to that entry. Followers that refuse a header past its deadline would no
 **Cost.** One more commit of the control group for each live result, before it can be read. Backfills have none.
 
 **Test.** `TrueLabelsTest.aResultThatWaitedForTheMajorityIsDelayed`, which failed before.
+
+**Commit.** `9d43271`.

@@ -16,3 +16,5 @@ so the test demands the true cause.
 **Cost.** A stream's `start` in the map has a new field. A stream that went live under an earlier release has none, and its results are decided already.
 
 **Tests.** `TrueLabelsTest`: `aBackfillHasNoCeilingsHoweverSoonItsStreamGoesLive`, `secondsThatWereCompleteAreNotPutDownToAnOutage` and `aControllerThatWasPausedBlamesNothingElse`. All failed before.
+
+**Commit.** `9d43271`.

@@ -11,3 +11,5 @@
 **Cost.** A reply that takes over 15 s to download is now given up.
 
 **Test.** `ClusterApiTest.aNodeThatGoesSilentInMidReplyIsGivenUp`, which times out with the released client.
+
+**Commit.** `7e0762c`.

@@ -20,3 +20,5 @@ The map holds up to 256 receipts in place of 64. A program that retries plain HT
 Removing a node takes no ticket, since it must work while there is no controller.
 
 **Tests.** `TicketTest`, whose late-copy cases fail when the controller ignores the ticket, and `ClusterApiTest`, which fails with the released client.
+
+**Commit.** `7e0762c`.

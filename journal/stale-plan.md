@@ -26,3 +26,5 @@ It misses a stale plan that reads the right columns in each other's places, if t
 
 **Tests.** `TicketTest.aPlanForAnEarlierStreamIsRefused` and `anEarlyContractAndTheEndOfItsMaxRateCannotBothBeApplied`, which fail when the controller ignores the ticket.
 `StalePlanTest` stores six kinds of stale plan, and all six fail without the check.
+
+**Commit.** `7e0762c`, and `eb2016a` for stored plans.

@@ -9,3 +9,5 @@
 **Fix.** A merge that is stopped is one of the node's reasons, as a task's groups and trees are. **Cost.** None.
 
 **Test.** `SmallHeapTest.aMergeThatOutgrowsTheHeapIsNamedInTheStatus`, which failed before. Its query computes 60 columns after its `LIMIT`, so the merge is always the claim that is evicted.
+
+**Commit.** `d6e8f1f`.

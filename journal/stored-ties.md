@@ -20,3 +20,5 @@ The overflows fail aloud, and adding the task again mends both.
 **Cost.** An upgraded `LIMIT` reads `window_end`, so it keeps its input rows once more.
 
 **Tests.** `FirstReleasePlansTest` runs plans that `7152a46` wrote. Its two cases of ties assert that the stored plan gives another answer. `aMeanDoesNotOverflowWithItsSum` is expected to fail.
+
+**Commit.** `eb2016a`.

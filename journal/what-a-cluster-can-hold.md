@@ -28,3 +28,5 @@ I first allowed a catalog 4 MiB. Near that, 72 tasks with long `IN` lists kept t
 **Cost.** Some manifests that were accepted, and may have run on large machines, are now refused. What is stored already runs on.
 
 **Tests.** `CapacityTest`. Five of its six cases failed before. The sixth is the manifest that exhausts a heap, and was not run on the old code.
+
+**Commit.** `d6e8f1f`.
