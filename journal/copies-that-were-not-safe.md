@@ -13,3 +13,5 @@
 **Cost.** Every start reads from a cold cache. That was not measured.
 
 **What is left.** No real device was made to fail: the tests use the simulated disk, and `mincore`. An unreadable sector in a file that is read whole, such as a snapshot or a checkpoint, still halts the start until the file is deleted.
+
+Fixed in 69bc406f and e824d32c.

@@ -16,3 +16,5 @@ Lowering the marks would need every node, even one that is down, to cut its feed
 **Cost.** The tasks' retained results go, and subscribers find a new task under the old name. The same happens if one slide of counts or rows is damaged on all three replicas and all then restart.
 
 **What is left.** If a partition has lost readings but no feed has a hole, nothing is noticed. Every node then gives the same results, but global values may count readings that the rows do not, for one window's length. This comes from reading the code.
+
+Fixed in bb279928.
