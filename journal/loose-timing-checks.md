@@ -9,7 +9,7 @@
 | `remember` | the lesser, for the whole run | the earlier one only for what it had forgotten by the reply |
 | a save past the lateness, under `outage` | always accepted | `OnlyShortSecondsAreHeld` asks for a second of that partition that can have been short |
 | the audit, for a change whose reply was lost | either value for 15 s on both sides | the slide that the next reply names |
-| a degraded result more than 1 s before its ceiling | always a failure | accepted if its cause is an overload, it has all its rows, and its slide has closed |
+| a degraded result more than 1 s before its ceiling | always a failure | accepted if a status shows that the task was moved to its fallback in an overload, its cause says so, it has all its rows, and its slide has closed |
 
 The last was seed 7104034. In an overload a task stays on its fallback and decides at once, as [Scaling](../docs/scaling.md) says, so the check was wrong.
 

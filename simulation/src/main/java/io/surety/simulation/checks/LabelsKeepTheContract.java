@@ -28,7 +28,8 @@ final class LabelsKeepTheContract {
         evidence.results.forEach((task, results) -> results.values().forEach(result -> {
             checkForm(task, result);
             Contract contract = evidence.history.contractOf(task).at(result.windowEnd());
-            CHECK.require(keeps(evidence.history, contract, result), "%s: %s breaks %s", task.name(), result, contract);
+            CHECK.require(
+                    keeps(evidence.history, task, contract, result), "%s: %s breaks %s", task.name(), result, contract);
             Map<List<Long>, List<Long>> rows = result.rows();
             if (!result.label().complete() && rows != null) {
                 checkCoverage(evidence, task, result, rows);
@@ -60,7 +61,7 @@ final class LabelsKeepTheContract {
         CHECK.require(sound, "%s: the label contradicts itself in %s", task.name(), result);
     }
 
-    private static boolean keeps(History history, Contract contract, Result result) {
+    private static boolean keeps(History history, Task task, Contract contract, Result result) {
         Result.Label label = result.label();
         long decidedAtMs = result.heading().decidedAtMs();
         long dueMs = result.windowEnd() * 1000 + contract.ceilingMs();
@@ -75,6 +76,7 @@ final class LabelsKeepTheContract {
                 + history.schema.at(result.windowEnd()).latenessMs();
         boolean mayDegrade = decidedAtMs >= dueMs - HEAD_START_MS
                 || (label.cause().startsWith("overload")
+                        && history.wasOnFallback(task, decidedAtMs)
                         && label.complete()
                         && decidedAtMs >= closeMs - History.CLOCK_ERROR_MS);
         boolean underCeiling = label.delayed() == (decidedAtMs > dueMs)

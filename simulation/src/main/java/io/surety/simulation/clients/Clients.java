@@ -154,6 +154,7 @@ public final class Clients {
                     gateway.status(),
                     status -> {
                         history.layout.learn(status);
+                        history.decisions.addAll(status.decisions());
                         calls.after(
                                 History.REACTION_MS,
                                 () -> history.listedMembers.put(

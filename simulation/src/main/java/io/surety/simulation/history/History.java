@@ -8,8 +8,10 @@ import io.surety.simulation.setup.Setup;
 import io.surety.simulation.setup.Task;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Everything that a scenario's clients sent and got. Times are true wall times. */
 public final class History {
@@ -47,6 +49,9 @@ public final class History {
     /** Only its lateness waits for the slide. The rest changes while the call is under way. */
     public Changing<StreamSchema> schema;
 
+    /** All that any status has listed. */
+    public final Set<ClusterStatus.Decision> decisions = new LinkedHashSet<>();
+
     public final Layout layout = new Layout();
     /** When the stream was first asked to follow the wall clock, and when that was confirmed. */
     public long liveAskedMs = Long.MAX_VALUE;
@@ -60,6 +65,17 @@ public final class History {
         this.setup = setup;
         this.maxRate = Changing.never(setup.stream().maxRate());
         this.schema = Changing.never(setup.schema());
+    }
+
+    /** Whether the controller had moved a task to its fallback by a time, in an overload that it had not ended well before. */
+    public boolean wasOnFallback(Task task, long atMs) {
+        return decisions.stream()
+                .filter(moved -> moved.action().equals("moved " + task.name() + " to its fallback")
+                        && moved.atMs() <= atMs + CLOCK_ERROR_MS)
+                .anyMatch(moved -> decisions.stream()
+                        .noneMatch(ended -> ended.action().equals("ended the overload")
+                                && ended.atMs() > moved.atMs()
+                                && ended.atMs() < atMs - CUT_OFF_MS));
     }
 
     public long longestLatenessMs() {
