@@ -59,17 +59,15 @@ final class ResultLines {
 
     /** With every row of a selection, with none, or with those that changed since the view's result before. */
     byte[] line(Selection selection, ResultQuery.Rows rows) {
-        return written.computeIfAbsent(new Form(selection, rows), _ -> {
-            byte[] line = write(out -> {
-                switch (rows) {
-                    case ALL -> selection.writeAll(out.putByte(','));
-                    case CHANGES -> selection.writeChanges(null, withheld, out.putByte(','));
-                    case NONE -> {}
-                }
-            });
-            writtenBytes += line.length;
-            return line;
-        });
+        return written.computeIfAbsent(
+                new Form(selection, rows),
+                _ -> write(out -> {
+                    switch (rows) {
+                        case ALL -> selection.writeAll(out.putByte(','));
+                        case CHANGES -> selection.writeChanges(null, withheld, out.putByte(','));
+                        case NONE -> {}
+                    }
+                }));
     }
 
     /** With the changes that one subscriber has yet to be sent. */
@@ -84,7 +82,9 @@ final class ResultLines {
     private byte[] write(Consumer<ByteWriter> rows) {
         ByteWriter out = new ByteWriter().putRaw(opening, 0, opening.length);
         rows.accept(out);
-        return out.putByte('}').putByte('\n').toBytes();
+        byte[] line = out.putByte('}').putByte('\n').toBytes();
+        writtenBytes += line.length;
+        return line;
     }
 
     private String quality(ResultHeader header, Globals globals) {

@@ -12,6 +12,7 @@ import io.surety.cluster.net.Defects;
 import io.surety.cluster.net.Nudge;
 import io.surety.operators.rows.NetChanges;
 import io.surety.operators.rows.Selection;
+import io.surety.operators.rows.ViewTooLargeException;
 import io.surety.platform.HeapBudget;
 import io.surety.platform.Loop;
 import io.surety.protocol.HashRange;
@@ -51,6 +52,7 @@ final class SharedView {
                 .platform()
                 .heap()
                 .claim(HeapBudget.Use.SUBSCRIBERS, () -> views.loop().execute(advance));
+        assembler.view().growOnlyIf(this::holdsWith);
     }
 
     /** The newest result that it has made, or Long.MIN_VALUE. */
@@ -100,6 +102,8 @@ final class SharedView {
     private void advance() {
         try {
             makeWanted();
+        } catch (ViewTooLargeException _) {
+            giveUp();
         } catch (RuntimeException defect) {
             SuretyException failure =
                     Defects.contain(services.links().platform(), "the results of " + task.name(), defect);
@@ -119,8 +123,8 @@ final class SharedView {
         if (readers.isEmpty()) {
             return;
         }
-        if (!claim.hold(heapBytes(), views.priorityOf(this))) {
-            readers().forEach(reader -> reader.fail(views.shortage()));
+        if (!holdsWith(0)) {
+            giveUp();
         } else if (readers.stream().anyMatch(Reader::wantsMore)) {
             stopIdling();
             if (assembler.awaitsHeader()) {
@@ -129,6 +133,14 @@ final class SharedView {
         } else if (idle == null) {
             idle = views.loop().schedule(IDLE_MS, () -> readers().forEach(Reader::leave));
         }
+    }
+
+    private boolean holdsWith(long moreBytes) {
+        return claim.hold(heapBytes() + moreBytes, views.priorityOf(this));
+    }
+
+    private void giveUp() {
+        readers().forEach(reader -> reader.fail(views.shortage()));
     }
 
     /** Says whether it came to an end with a result, well or not. */

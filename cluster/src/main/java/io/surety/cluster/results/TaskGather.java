@@ -10,6 +10,7 @@ import io.surety.cluster.dataflow.OperatorHeap;
 import io.surety.cluster.feed.Feed;
 import io.surety.cluster.net.Nudge;
 import io.surety.cluster.net.Waiters;
+import io.surety.operators.rows.ViewTooLargeException;
 import io.surety.platform.Loop;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.SuretyException;
@@ -107,15 +108,24 @@ final class TaskGather {
             return;
         }
         if (!heap.isStopped()) {
-            rows = Objects.requireNonNullElseGet(
-                    rows, () -> new TaskRows(new TaskFeeds(services, loop, task.id(), work), task, HashRange.ALL));
+            rows = Objects.requireNonNullElseGet(rows, this::newRows);
             advance(rows, stream);
         }
         if (rows != null && !heap.hold(rows.heapBytes())) {
-            rows = null;
-            heap.hold(0);
+            dropRows();
         }
         waiters.wake();
+    }
+
+    private TaskRows newRows() {
+        TaskRows fresh = new TaskRows(new TaskFeeds(services, loop, task.id(), work), task, HashRange.ALL);
+        fresh.view().growOnlyIf(bytes -> heap.hold(fresh.heapBytes() + bytes));
+        return fresh;
+    }
+
+    private void dropRows() {
+        rows = null;
+        heap.hold(0);
     }
 
     private void advance(TaskRows input, StreamEntry stream) {
@@ -129,6 +139,8 @@ final class TaskGather {
                 settle(input, windowEnd);
                 work.run();
             }
+        } catch (ViewTooLargeException _) {
+            dropRows();
         } catch (SuretyException outOfReach) {
             loop.schedule(RETRY_DELAY_MS, work);
         }

@@ -18,12 +18,14 @@ final class FeedCopy {
     private final int keyCount;
     private final int[] textKeys;
     private final Predicate<Row> wanted;
+    private final Growth growth;
     private final Map<Integer, RowMap> partitions = new HashMap<>();
     private Changes pending = new Changes();
     private long size;
     private long textBytes;
 
-    FeedCopy(KeyedPlan.Feed feed, Predicate<Row> wanted) {
+    FeedCopy(KeyedPlan.Feed feed, Predicate<Row> wanted, Growth growth) {
+        this.growth = growth;
         this.wanted = wanted;
         this.keyCount = feed.keyCount();
         this.textKeys = IntStream.range(0, keyCount)
@@ -41,6 +43,7 @@ final class FeedCopy {
             if (!wanted.test(row)) {
                 continue;
             }
+            growth.expect(2 * row.heapBytes());
             int number = rows.find(row);
             if (number == RowMap.ABSENT) {
                 pending.add(row, 1);
@@ -63,6 +66,7 @@ final class FeedCopy {
     private void remove(RowMap rows, int number) {
         if (number != RowMap.ABSENT && rows.has(number)) {
             Row row = rows.get(number);
+            growth.expect(row.heapBytes());
             pending.add(row, -1);
             textBytes -= textBytesOf(row);
             rows.remove(number);
@@ -72,17 +76,19 @@ final class FeedCopy {
 
     /** With the keys' texts, which the stages' rows share with these. */
     long heapBytes() {
-        return partitions.values().stream().mapToLong(RowMap::heapBytes).sum()
-                + textBytes
-                + pending.size() * pending.rowBytes();
+        return partitions.values().stream().mapToLong(RowMap::heapBytes).sum() + textBytes + pending.heapBytes();
     }
 
     private long textBytesOf(Row row) {
         long bytes = 0;
         for (int column : textKeys) {
-            bytes += row.isNull(column) ? 0 : STRING_BYTES + row.text(column).length();
+            bytes += row.isNull(column) ? 0 : bytesOf(row.text(column));
         }
         return bytes;
+    }
+
+    static long bytesOf(String text) {
+        return STRING_BYTES + text.length();
     }
 
     boolean isEmpty() {

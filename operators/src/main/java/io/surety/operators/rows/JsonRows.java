@@ -15,10 +15,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a result's rows and keys as JSON. */
 final class JsonRows {
+    private static final int MAX_LINE_BYTES = Integer.MAX_VALUE - 64;
+    /** Room for the end of the line, so that the writer need not grow again. */
+    private static final int TAIL_BYTES = 8;
+
+    private record Field(String name, List<? extends byte @Nullable []> items) {}
+
+    private final Growth growth;
     private final List<ColumnType> keyTypes;
     private final List<ColumnType> columnTypes;
 
-    JsonRows(QueryPlan plan) {
+    JsonRows(QueryPlan plan, Growth growth) {
+        this.growth = growth;
         keyTypes = plan.gather().keys().stream().map(Column::type).toList();
         columnTypes = plan.columns().stream().map(Column::type).toList();
     }
@@ -29,9 +37,13 @@ final class JsonRows {
 
     /** Writes {@code "rows":[...],"removed":[...],"withheld":[...]}. */
     void writeChanges(RowChanges.Delta changes, Predicate<Row> withheld, ByteWriter json) {
-        writeList("\"rows\":", changes.upserted().stream().map(this::render).toList(), json);
-        writeKeys(",\"removed\":", changes.removedKeys().stream(), json);
-        writeKeys(",\"withheld\":", changes.removedKeys().stream().filter(withheld), json);
+        writeFields(
+                json,
+                field("\"rows\":", changes.upserted().stream().map(this::render)),
+                field(",\"removed\":", changes.removedKeys().stream().map(this::renderKey)),
+                field(
+                        ",\"withheld\":",
+                        changes.removedKeys().stream().filter(withheld).map(this::renderKey)));
     }
 
     /** Rows that are written again and again. Each is rendered once, and then only copied. */
@@ -52,13 +64,15 @@ final class JsonRows {
                 if (number == rows.size()) {
                     rows.add(null);
                 }
-                set(number, render(row));
+                byte[] text = render(row);
+                growth.expect(row.heapBytes() + HeapSize.of(text));
+                set(number, text);
             }
         }
 
         /** Writes {@code "rows":[...]}. */
         void write(ByteWriter json) {
-            writeList("\"rows\":", rows, json);
+            writeFields(json, new Field("\"rows\":", rows));
         }
 
         boolean isEmpty() {
@@ -78,14 +92,42 @@ final class JsonRows {
         return JsonValues.array(row, keyCount(), columnTypes);
     }
 
-    private void writeKeys(String field, Stream<Row> keys, ByteWriter json) {
-        writeList(field, keys.map(key -> JsonValues.array(key, 0, keyTypes)).toList(), json);
+    private byte[] renderKey(Row key) {
+        return JsonValues.array(key, 0, keyTypes);
     }
 
-    private static void writeList(String field, List<? extends byte @Nullable []> items, ByteWriter json) {
-        JsonValues.write(json, field + "[");
+    private Field field(String name, Stream<byte[]> texts) {
+        List<byte[]> items = new ArrayList<>();
+        texts.forEach(text -> {
+            growth.borrow(HeapSize.of(text) + 2 * HeapSize.REFERENCE);
+            items.add(text);
+        });
+        return new Field(name, items);
+    }
+
+    private void writeFields(ByteWriter json, Field... fields) {
+        long bytes = TAIL_BYTES;
+        for (Field field : fields) {
+            bytes += field.name.length() + "[]".length();
+            for (byte[] item : field.items) {
+                bytes += item == null ? 0 : item.length + 1;
+            }
+        }
+        if (json.size() + bytes > MAX_LINE_BYTES) {
+            throw new ViewTooLargeException();
+        }
+        // The writer's array, and the line that is copied from it.
+        growth.expect(2 * bytes);
+        json.reserve((int) bytes);
+        for (Field field : fields) {
+            writeList(field, json);
+        }
+    }
+
+    private static void writeList(Field field, ByteWriter json) {
+        JsonValues.write(json, field.name + "[");
         int start = json.size();
-        for (byte[] item : items) {
+        for (byte[] item : field.items) {
             if (item != null) {
                 JsonValues.write(json.size() == start ? json : json.putByte(','), item);
             }

@@ -19,9 +19,9 @@ public final class NetChanges {
     private long entryBytes;
 
     /** {@code replaced} has the earlier form of each row that changes or leaves, in key order. */
-    void add(RowChanges.Delta changes, List<Row> replaced, int keyCount) {
-        changes.removedKeys().forEach(key -> set(key, null, replaced));
-        changes.upserted().forEach(row -> set(row.key(keyCount), row, replaced));
+    void add(RowChanges.Delta changes, List<Row> replaced, int keyCount, Growth growth) {
+        changes.removedKeys().forEach(key -> set(key, null, replaced, growth));
+        changes.upserted().forEach(row -> set(row.key(keyCount), row, replaced, growth));
     }
 
     RowChanges.Delta take() {
@@ -45,7 +45,7 @@ public final class NetChanges {
         return byKey.size() * entryBytes;
     }
 
-    private void set(Row key, @Nullable Row after, List<Row> replaced) {
+    private void set(Row key, @Nullable Row after, List<Row> replaced, Growth growth) {
         Change known = byKey.get(key);
         Row before = known != null
                 ? known.before
@@ -53,10 +53,11 @@ public final class NetChanges {
         if (Objects.equals(before, after)) {
             byKey.remove(key);
         } else {
-            byKey.put(key, new Change(before, after));
             entryBytes = Math.max(
                     entryBytes,
                     ENTRY_BYTES + 3 * Objects.requireNonNullElse(after, key).heapBytes());
+            growth.expect(entryBytes);
+            byKey.put(key, new Change(before, after));
         }
     }
 }

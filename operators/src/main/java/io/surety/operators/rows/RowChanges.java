@@ -7,6 +7,7 @@ import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.MalformedBytesException;
 import io.surety.protocol.bytes.PackedLongs;
 import io.surety.query.plan.KeyedPlan;
+import io.surety.storage.HeapSize;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -70,6 +71,10 @@ public record RowChanges(boolean base, int rowCount, List<String> failures, List
     }
 
     public static RowChanges decode(KeyedPlan plan, byte[] encoded) {
+        return decode(plan, encoded, new Growth());
+    }
+
+    static RowChanges decode(KeyedPlan plan, byte[] encoded, Growth growth) {
         ByteReader in = new ByteReader(encoded);
         RowChanges header = readHeader(in);
         List<String> failures = encoded[0] == VERSION
@@ -77,8 +82,8 @@ public record RowChanges(boolean base, int rowCount, List<String> failures, List
                 : Stream.generate(in::getString).limit(plan.feeds().size()).toList();
         List<Delta> feeds = new ArrayList<>();
         for (KeyedPlan.Feed feed : plan.feeds()) {
-            List<Row> upserted = readRows(in, feed.columns());
-            feeds.add(new Delta(upserted, readRows(in, feed.columns().subList(0, feed.keyCount()))));
+            List<Row> upserted = readRows(in, feed.columns(), growth);
+            feeds.add(new Delta(upserted, readRows(in, feed.columns().subList(0, feed.keyCount()), growth)));
         }
         return new RowChanges(header.base, header.rowCount, failures, feeds);
     }
@@ -140,9 +145,11 @@ public record RowChanges(boolean base, int rowCount, List<String> failures, List
         }
     }
 
-    private static List<Row> readRows(ByteReader in, List<ColumnType> types) {
+    private static List<Row> readRows(ByteReader in, List<ColumnType> types, Growth growth) {
         // With no columns there is nothing to tell two rows apart.
-        Row[] rows = new Row[types.isEmpty() ? in.getCount(1) : PackedLongs.readCount(in)];
+        int count = types.isEmpty() ? in.getCount(1) : PackedLongs.readCount(in);
+        growth.borrow(count * (Row.mostBytes(types.size()) + HeapSize.REFERENCE + 2 * Long.BYTES));
+        Row[] rows = new Row[count];
         Arrays.setAll(rows, _ -> new Row(types.size()));
         long[] nulls = new long[rows.length];
         long[] numbers = new long[rows.length];
@@ -158,7 +165,9 @@ public record RowChanges(boolean base, int rowCount, List<String> failures, List
                 if (nulls[index] != 0) {
                     rows[index].setNull(column);
                 } else if (text) {
-                    rows[index].set(column, in.getString());
+                    String value = in.getString();
+                    growth.borrow(FeedCopy.bytesOf(value));
+                    rows[index].set(column, value);
                 } else {
                     rows[index].set(column, numbers[next++]);
                 }

@@ -18,6 +18,8 @@ final class RowTable {
     /** A row's places in the lists and bit sets that hold it while it is written out. */
     private static final int LISTED_BYTES = 16;
 
+    private static final int TAKEN_BYTES = 32;
+
     private final int keyCount;
     // Also holds the rows that have left since the last take.
     private final RowMap rows;
@@ -40,7 +42,17 @@ final class RowTable {
 
     /** With room for all its rows as objects, which they are whenever they are written out. */
     long heapBytes() {
-        return rows.heapBytes() + Math.max(size, taken.size()) * (rowBytes + LISTED_BYTES);
+        return rows.heapBytes() + listedBytes();
+    }
+
+    /** The earlier forms of the rows that have changed since the last take. */
+    long replacedBytes() {
+        return taken.size() * (rowBytes + TAKEN_BYTES);
+    }
+
+    /** What a list of all its rows takes. */
+    long listedBytes() {
+        return Math.max(size, taken.size()) * (rowBytes + LISTED_BYTES);
     }
 
     void apply(Changes changes) {
@@ -117,16 +129,21 @@ final class RowTable {
     }
 
     /** The rows that start with some columns, as they were when the changes were last taken. */
-    List<Row> takenRows(Row prefix) {
+    List<Row> takenRows(Row prefix, Growth growth) {
         IntStream numbers =
                 prefix.width() == keyCount ? IntStream.of(rows.find(prefix)) : IntStream.range(0, rows.limit());
         Stream<Row> unchanged = numbers.filter(number ->
                         number != RowMap.ABSENT && rows.has(number) && !added.get(number) && !altered.get(number))
                 .mapToObj(rows::get);
-        return Stream.concat(unchanged, taken.stream().map(Taken::row))
+        List<Row> found = new ArrayList<>();
+        Stream.concat(unchanged, taken.stream().map(Taken::row))
                 .filter(row -> prefix.compareTo(row) == 0)
-                .sorted()
-                .toList();
+                .forEach(row -> {
+                    growth.borrow(rowBytes + LISTED_BYTES);
+                    found.add(row);
+                });
+        Collections.sort(found);
+        return found;
     }
 
     /** The rows that may have changed or left since the changes were last taken, as they were then, in key order. */

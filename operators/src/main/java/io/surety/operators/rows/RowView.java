@@ -13,7 +13,6 @@ import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.query.Json;
 import io.surety.query.plan.Gather;
-import io.surety.query.plan.KeyedPlan;
 import io.surety.query.plan.QueryPlan;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +30,7 @@ public final class RowView {
     private static final int MAX_PENDING_CHANGES = 1 << 18;
 
     private final QueryPlan plan;
+    private final Growth growth = new Growth();
     private final List<FeedCopy> feeds = new ArrayList<>();
     private final Map<Integer, RowChanges> failingPartitions = new TreeMap<>();
     private final List<BranchRows> summaries = new ArrayList<>();
@@ -46,15 +47,23 @@ public final class RowView {
         this.plan = plan;
         Gather gather = plan.gather();
         if (plan.keyed() != null) {
-            plan.keyed().feeds().forEach(feed -> feeds.add(new FeedCopy(feed, RowKeys.within(feed, share))));
+            plan.keyed().feeds().forEach(feed -> feeds.add(new FeedCopy(feed, RowKeys.within(feed, share), growth)));
         }
 
-        gather.summaries().forEach(summary -> summaries.add(new BranchRows(summary.branch(), 0)));
-        rows = new BranchRows(gather.rows(), gather.keys().size());
-        json = new JsonRows(plan);
+        gather.summaries().forEach(summary -> summaries.add(new BranchRows(summary.branch(), 0, growth)));
+        rows = new BranchRows(gather.rows(), gather.keys().size(), growth);
+        json = new JsonRows(plan, growth);
         columnsJson = Json.MAPPER.writeValueAsString(
                 plan.columns().stream().map(Column::name).toList());
         scalars = new Scalars(0, Globals.ofEmptyWindows(plan).values());
+    }
+
+    /**
+     * Has it ask before it takes more heap than {@link #heapBytes} says. If refused, it throws {@link ViewTooLargeException}
+     * and must be discarded.
+     */
+    public void growOnlyIf(LongPredicate mayGrowBy) {
+        growth.onlyIf(mayGrowBy);
     }
 
     /** Throws unless a task's rows can be picked by these leading key columns, and by this share. */
@@ -69,16 +78,21 @@ public final class RowView {
 
     /** Applies one item that {@link PartitionRows} made. Each partition's items come in order, from a base slide on. */
     public void apply(int partition, byte[] changes) {
-        KeyedPlan keyed = Objects.requireNonNull(plan.keyed());
-        RowChanges item = RowChanges.decode(keyed, changes);
+        try (var _ = growth.step()) {
+            growth.borrow(changes.length);
+            copy(partition, RowChanges.decode(Objects.requireNonNull(plan.keyed()), changes, growth));
+        }
+        if (feeds.stream().anyMatch(feed -> feed.pendingChanges() > MAX_PENDING_CHANGES)) {
+            digest();
+        }
+    }
+
+    private void copy(int partition, RowChanges item) {
         failingPartitions.compute(
                 partition,
                 (_, _) -> item.failure() == null ? null : new RowChanges(false, 0, item.failures(), List.of()));
         for (int feed = 0; feed < feeds.size(); feed++) {
             feeds.get(feed).apply(partition, item.base(), item.feeds().get(feed));
-        }
-        if (feeds.stream().anyMatch(feed -> feed.pendingChanges() > MAX_PENDING_CHANGES)) {
-            digest();
         }
     }
 
@@ -121,9 +135,11 @@ public final class RowView {
     /** Makes the settled result, which has not failed, the one that is written. It stays so while later changes are applied. */
     public void publish() {
         boolean summed = selections.values().stream().anyMatch(Selection::needsReplacedRows);
-        List<Row> replaced = summed ? rows.replacedRows() : List.of();
-        RowChanges.Delta changes = rows.takeChanges();
-        selections.values().forEach(selection -> selection.update(changes, replaced));
+        try (var _ = growth.step()) {
+            List<Row> replaced = summed ? rows.replacedRows() : List.of();
+            RowChanges.Delta changes = rows.takeChanges();
+            selections.values().forEach(selection -> selection.update(changes, replaced));
+        }
         heading = "\"globals\":" + renderGlobals() + ",\"columns\":" + columnsJson;
     }
 
@@ -134,7 +150,7 @@ public final class RowView {
      */
     public Selection select(List<String> key, @Nullable NetChanges sum) {
         Selection selection = selections.computeIfAbsent(
-                RowKeys.prefixOf(plan.gather().keys(), key), prefix -> new Selection(plan, rows, json, prefix));
+                RowKeys.prefixOf(plan.gather().keys(), key), prefix -> new Selection(plan, rows, json, growth, prefix));
         selection.join(sum);
         return selection;
     }
@@ -164,6 +180,13 @@ public final class RowView {
 
     private void advance(long windowEnd, List<@Nullable Long> globals) {
         List<Changes> changes = feeds.stream().map(FeedCopy::takeChanges).toList();
+        try (var _ = growth.step()) {
+            growth.borrow(changes.stream().mapToLong(Changes::heapBytes).sum());
+            advance(changes, windowEnd, globals);
+        }
+    }
+
+    private void advance(List<Changes> changes, long windowEnd, List<@Nullable Long> globals) {
         List<@Nullable Long> values = new ArrayList<>(globals);
         scalars = new Scalars(windowEnd, values);
         for (int index = 0; index < summaries.size(); index++) {

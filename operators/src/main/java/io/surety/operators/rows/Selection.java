@@ -16,6 +16,7 @@ public final class Selection {
     private final QueryPlan plan;
     private final BranchRows source;
     private final JsonRows json;
+    private final Growth growth;
     private final Row prefix;
     private final List<NetChanges> sums = new ArrayList<>();
     private RowChanges.Delta latest = new RowChanges.Delta(List.of(), List.of());
@@ -24,7 +25,8 @@ public final class Selection {
 
     private int users;
 
-    Selection(QueryPlan plan, BranchRows source, JsonRows json, Row prefix) {
+    Selection(QueryPlan plan, BranchRows source, JsonRows json, Growth growth, Row prefix) {
+        this.growth = growth;
         this.plan = plan;
         this.source = source;
         this.json = json;
@@ -48,7 +50,15 @@ public final class Selection {
      * @param withheld the keys of the partitions that the result goes without
      */
     public void writeChanges(@Nullable NetChanges sum, List<HashRange> withheld, ByteWriter out) {
-        json.writeChanges(sum == null ? latest : sum.take(), RowKeys.withheld(plan, withheld), out);
+        try (var _ = growth.step()) {
+            RowChanges.Delta changes = latest;
+            if (sum != null) {
+                long takenBytes = sum.heapBytes();
+                changes = sum.take();
+                growth.borrow(takenBytes);
+            }
+            json.writeChanges(changes, RowKeys.withheld(plan, withheld), out);
+        }
     }
 
     /** Adds one more user, and from now on each result's changes to its sum, if it has one. */
@@ -76,7 +86,7 @@ public final class Selection {
     void update(RowChanges.Delta all, List<Row> replaced) {
         latest = new RowChanges.Delta(
                 RowKeys.startingWith(prefix, all.upserted()), RowKeys.startingWith(prefix, all.removedKeys()));
-        sums.forEach(sum -> sum.add(latest, replaced, json.keyCount()));
+        sums.forEach(sum -> sum.add(latest, replaced, json.keyCount(), growth));
         // Every row is kept rendered only while they are written at each result. A few would take a scan to find again.
         if (prefix.width() == 0 && !writtenWhole) {
             rendered = null;
@@ -94,7 +104,9 @@ public final class Selection {
     private JsonRows.Rendered rendered() {
         if (rendered == null) {
             rendered = json.new Rendered();
-            rendered.update(new RowChanges.Delta(source.takenRows(prefix), List.of()));
+            try (var _ = growth.step()) {
+                rendered.update(new RowChanges.Delta(source.takenRows(prefix), List.of()));
+            }
         }
         return rendered;
     }

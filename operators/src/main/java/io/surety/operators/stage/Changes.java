@@ -1,5 +1,6 @@
 package io.surety.operators.stage;
 
+import io.surety.storage.HeapSize;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -41,6 +42,23 @@ public final class Changes {
 
     public int sign(int index) {
         return leaving.get(index) ? -1 : 1;
+    }
+
+    /** The changes from one index up to another. */
+    public Changes part(int from, int to) {
+        if (from == 0 && to == size()) {
+            return this;
+        }
+        Changes part = new Changes();
+        for (int index = from; index < to; index++) {
+            part.add(row(index), sign(index));
+        }
+        return part;
+    }
+
+    /** Without the rows' texts. */
+    public long heapBytes() {
+        return size() * (rowBytes() + 2 * HeapSize.REFERENCE);
     }
 
     /** The heap that each of its rows takes, or 0 if it has none. */

@@ -93,6 +93,11 @@ public final class Row implements Comparable<Row> {
                 + (texts == null ? 0 : HeapSize.ofArray(texts.length, HeapSize.REFERENCE));
     }
 
+    /** The most that {@link #heapBytes} can be for so many columns. */
+    public static long mostBytes(int width) {
+        return OBJECT_BYTES + HeapSize.ofArray(width, Long.BYTES) + HeapSize.ofArray(width, HeapSize.REFERENCE);
+    }
+
     @Override
     public int compareTo(Row other) {
         for (int column = 0; column < numbers.length; column++) {

@@ -139,7 +139,7 @@ class HeapChargeTest {
         assertThat((double) charged / measured).isBetween(0.9, mostTimes);
     }
 
-    private static long liveBytes() {
+    static long liveBytes() {
         ManagementFactory.getMemoryMXBean().gc();
         return ManagementFactory.getMemoryPoolMXBeans().stream()
                 .filter(pool -> pool.getCollectionUsage() != null)

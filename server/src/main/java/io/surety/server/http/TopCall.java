@@ -46,11 +46,12 @@ record TopCall(Gateway gateway, Executor executor) {
                         .next()
                         .copy()
                         .completeOnTimeout(new byte[0], PATIENCE_SECONDS, TimeUnit.SECONDS)
+                        .thenApplyAsync(line -> top(line, by, ascending, limit), executor)
+                        // The line is charged to the heap only while its subscription is open.
                         .whenComplete((_, _) -> subscription.close()))
                 .thenCombineAsync(
                         manifest,
-                        (line, defined) ->
-                                Reply.ok(top(line, by, ascending, limit).set("types", types(defined, request.name()))),
+                        (top, defined) -> Reply.ok(top.set("types", types(defined, request.name()))),
                         executor);
     }
 
