@@ -40,6 +40,7 @@ public final class Consensus {
     private Set<String> lost = Set.of();
     private boolean mayLead = true;
     private boolean warm = true;
+    private boolean diskLow;
     private LongSupplier roundTripMs = () -> 0;
 
     /** Reads what the node stored, under the directory {@code raft}. */
@@ -63,6 +64,7 @@ public final class Consensus {
                         || excused.getOrDefault(group, Set.of()).contains(node),
                 () -> mayLead,
                 () -> warm,
+                () -> diskLow,
                 () -> roundTripMs.getAsLong(),
                 replicas::size);
         watch = new LeaderWatch(platform, self, host.mail(), replicas.values());
@@ -146,6 +148,11 @@ public final class Consensus {
     /** While false, this node's replicas are not handed the lead by a healthy leader. They still stand if it fails. */
     public void setWarm(boolean warm) {
         this.warm = warm;
+    }
+
+    /** While true, this node's replicas leave the lead to a majority that has room, where there is one. */
+    public void setDiskLow(boolean diskLow) {
+        this.diskLow = diskLow;
     }
 
     /** Takes the source of the usual round trip to this node's nearest peer. A node whose own is far the longest gives up leading. */

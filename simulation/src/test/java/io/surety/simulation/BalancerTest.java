@@ -8,12 +8,14 @@ import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.Draft;
 import io.surety.cluster.catalog.NodeEdits;
 import io.surety.cluster.catalog.Part;
+import io.surety.cluster.load.DiskWatch;
 import io.surety.cluster.load.NodeLoad;
 import io.surety.cluster.load.Weight;
 import io.surety.cluster.net.Identity;
 import io.surety.cluster.planning.Loads;
 import io.surety.cluster.planning.Shortfall;
 import io.surety.cluster.planning.Steward;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,13 +23,18 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** When a move is worth its copying, on made-up surveys of six nodes, 2 s apart. */
 class BalancerTest {
-    private static final Weight HOUR = new Weight(800_000, 3_600);
+    private static final Weight HOUR = new Weight(800_000, 3_600, 0);
 
+    private static final long LARGE = 400 << 20;
+
+    private final Map<String, Long> mostKeyBytes = new HashMap<>();
+    private final Map<String, DiskWatch.State> disks = new HashMap<>();
     private final Steward steward = new Steward();
     private final Draft draft = new Draft(
             ControlState.founding(Identity.founding(
@@ -47,7 +54,7 @@ class BalancerTest {
                         && part.placement().replicas().contains("n0"))
                 .map(Part::name)
                 .toList();
-        Function<Part, Weight> burst = part -> hot.contains(part.name()) ? new Weight(2 * HOUR.work(), 3_600) : HOUR;
+        Function<Part, Weight> burst = part -> hot.contains(part.name()) ? new Weight(2 * HOUR.work(), 3_600, 0) : HOUR;
 
         for (int round = 0; round < 5; round++) {
             assertThat(secondsUntilAMove(burst, 40)).isEqualTo(40);
@@ -63,6 +70,48 @@ class BalancerTest {
         assertThat(secondsUntilAMove(_ -> HOUR, 600)).isLessThan(60);
     }
 
+    @Test
+    void aNewNodeGetsNoKeysThatItsHeapCannotHold() {
+        NodeEdits.admit(draft, node(6));
+        mostKeyBytes.put("n6", LARGE / 20);
+        assertThat(secondsUntilAMove(_ -> keys(LARGE / 20), 600)).isEqualTo(600);
+    }
+
+    @Test
+    void aNewNodeWithASmallHeapGetsKeysThatFit() {
+        NodeEdits.admit(draft, node(6));
+        mostKeyBytes.put("n6", LARGE / 20);
+        assertThat(secondsUntilAMove(_ -> keys(LARGE / 100), 600)).isLessThan(60);
+    }
+
+    @Test
+    void aNodeWhoseHeapFillsGivesPartitionsAway() {
+        mostKeyBytes.put("n0", LARGE / 10);
+        assertThat(secondsUntilAMove(_ -> keys(LARGE / 1000), 600)).isEqualTo(600);
+        assertThat(secondsUntilAMove(_ -> keys(LARGE / 20), 600)).isLessThan(10);
+        assertThat(Part.allOf(draft.map()).stream()
+                        .filter(part -> part.kind() == Part.Kind.PARTITION)
+                        .flatMap(part -> Stream.ofNullable(part.placement().move())))
+                .isNotEmpty()
+                .allMatch(move -> move.from().equals("n0"));
+    }
+
+    @Test
+    void heapsThatAreEquallyFullMoveNothing() {
+        assertThat(secondsUntilAMove(_ -> keys(LARGE / 7), 600)).isEqualTo(600);
+    }
+
+    @Test
+    void aNewNodeWithANearlyFullDiskGetsNothing() {
+        NodeEdits.admit(draft, node(6));
+        disks.put("n6", DiskWatch.State.LOW);
+        assertThat(secondsUntilAMove(_ -> HOUR, 600)).isEqualTo(600);
+    }
+
+    private static Weight keys(long bytes) {
+        return new Weight(HOUR.work(), HOUR.historySeconds(), bytes);
+    }
+
     private static NodeAddress node(int number) {
         return new NodeAddress("n" + number, "host" + number + ":7402", "", "", "");
     }
@@ -74,7 +123,16 @@ class BalancerTest {
             SortedMap<String, NodeLoad> nodes = new TreeMap<>();
             draft.map()
                     .nodes()
-                    .forEach(node -> nodes.put(node.id(), new NodeLoad(0, 2, 0.2, new TreeMap<>(), new TreeMap<>())));
+                    .forEach(node -> nodes.put(
+                            node.id(),
+                            new NodeLoad(
+                                    0,
+                                    2,
+                                    0.2,
+                                    mostKeyBytes.getOrDefault(node.id(), LARGE),
+                                    disks.getOrDefault(node.id(), DiskWatch.State.WELL),
+                                    new TreeMap<>(),
+                                    new TreeMap<>())));
             for (Part part : Part.allOf(draft.map())) {
                 List<String> replicas = part.placement().replicas();
                 Weight weight = part.kind() == Part.Kind.PARTITION ? weights.apply(part) : Weight.NONE;

@@ -10,6 +10,7 @@ import io.surety.cluster.catalog.Partitioning;
 import io.surety.cluster.catalog.SplitPlan;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
+import io.surety.cluster.load.DiskWatch;
 import io.surety.cluster.load.NodeLoad;
 import io.surety.cluster.net.Identity;
 import io.surety.cluster.planning.Loads;
@@ -189,7 +190,14 @@ class ReliefTest {
         for (String node : backgroundCores == 0 ? List.<String>of() : List.of("a", "b", "c")) {
             nodes.put(
                     node,
-                    new NodeLoad(0, 1, busy, new TreeMap<>(), new TreeMap<>(Map.of(background.id(), backgroundCores))));
+                    new NodeLoad(
+                            0,
+                            1,
+                            busy,
+                            1,
+                            DiskWatch.State.WELL,
+                            new TreeMap<>(),
+                            new TreeMap<>(Map.of(background.id(), backgroundCores))));
         }
         Loads loads =
                 new Loads(nodes, scene == Scene.SILENT ? Map.of() : Map.of("a", busy, "b", busy, "c", busy), Set.of());

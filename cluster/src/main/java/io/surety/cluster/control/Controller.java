@@ -48,7 +48,7 @@ final class Controller {
     private final Edits edits;
     private final Adoptions adoptions;
     private final Recorder recorder;
-    private final Map<String, Long> unreachableSinceMs = new TreeMap<>();
+    private final Map<String, Long> downSinceMs = new TreeMap<>();
     private final Steward steward = new Steward();
     private final TaskStops stops = new TaskStops();
     private final Admissions admissions = new Admissions();
@@ -270,7 +270,7 @@ final class Controller {
         Shortfall shortfall = Strain.of(draft, replica.machine(), replica.held());
         splitter.advance(draft, taken, shortfall);
         // A replica's word that it is whole counts only if it knew the marks that it must be whole up to.
-        Loads loads = new Loads(taken.loadsSince(marksVersion), taken.busy(), absent(draft, nowMs));
+        Loads loads = new Loads(taken.loadsSince(marksVersion), taken.busy(), absent(taken, draft, nowMs));
         marksVersion = draft.version();
         return () -> {
             steward.plan(draft, loads, shortfall, nowMs);
@@ -278,10 +278,12 @@ final class Controller {
         };
     }
 
-    private Set<String> absent(Draft draft, long nowMs) {
-        unreachableSinceMs.keySet().retainAll(draft.unreachable());
-        return draft.unreachable().stream()
-                .filter(node -> nowMs - unreachableSinceMs.computeIfAbsent(node, _ -> nowMs) > REBUILD_AFTER_MS)
+    private Set<String> absent(Survey taken, Draft draft, long nowMs) {
+        Set<String> down = new TreeSet<>(draft.unreachable());
+        down.addAll(taken.hung());
+        downSinceMs.keySet().retainAll(down);
+        return down.stream()
+                .filter(node -> nowMs - downSinceMs.computeIfAbsent(node, _ -> nowMs) > REBUILD_AFTER_MS)
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 }

@@ -8,6 +8,7 @@ import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.Holding;
 import io.surety.cluster.history.NodeRun;
+import io.surety.cluster.load.DiskWatch;
 import io.surety.cluster.load.NodeLoad;
 import io.surety.cluster.net.Identity;
 import io.surety.cluster.net.Links;
@@ -22,6 +23,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,6 +40,7 @@ final class Survey {
     private final Map<String, Double> busy = new TreeMap<>();
     private final Map<String, NodeRun> runs = new TreeMap<>();
     private final Map<Long, String> stopped = new TreeMap<>();
+    private final Set<String> hung = new TreeSet<>();
     private List<String> missing = List.of();
     private long leastHeapBytes = Long.MAX_VALUE;
     private long missingAtVersion = -1;
@@ -59,7 +62,9 @@ final class Survey {
         stopped.putAll(report.stopped());
         leastHeapBytes = Math.min(leastHeapBytes, report.heapBytes());
         busy.put(node, report.load().busy());
-        if (report.holdings() != null) {
+        if (report.load().disk() == DiskWatch.State.HUNG) {
+            hung.add(node);
+        } else if (report.holdings() != null) {
             loads.put(node, report.load());
             for (Holding holding : report.holdings()) {
                 holdings.computeIfAbsent(holding.feed(), _ -> new HashMap<>()).put(node, holding);
@@ -77,6 +82,11 @@ final class Survey {
     /** How busy each node was, even one that was too busy to say more in time. */
     Map<String, Double> busy() {
         return busy;
+    }
+
+    /** The nodes whose disks hang. They count as not having answered. */
+    Set<String> hung() {
+        return hung;
     }
 
     Map<String, NodeRun> runs() {

@@ -95,6 +95,10 @@ public final class PartitionHeap {
             accounts.decrementAndGet();
         }
 
+        public Amount held() {
+            return held;
+        }
+
         public void hold(Amount amount) {
             budget.charge(HeapBudget.Use.READINGS, amount.bytes - held.bytes);
             keyBytes.addAndGet(amount.keyBytes - held.keyBytes);
@@ -128,7 +132,8 @@ public final class PartitionHeap {
                 (long) (FLOOR_SHARE * budget.limitBytes()) / Math.max(1, accounts.get()));
     }
 
-    private long mostKeyBytes() {
+    /** What the keys of all partitions may take, as a {@link Amount} counts them. */
+    public long mostKeyBytes() {
         return (long) (KEYS_SHARE * budget.limitBytes());
     }
 

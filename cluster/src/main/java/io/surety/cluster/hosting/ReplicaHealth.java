@@ -4,6 +4,7 @@ import io.surety.cluster.catalog.Part;
 import io.surety.cluster.control.ControlReplica;
 import io.surety.cluster.dataflow.Hosted;
 import io.surety.cluster.dataflow.NodeServices;
+import io.surety.cluster.load.DiskWatch;
 import io.surety.cluster.load.LoadMeter;
 import io.surety.cluster.load.NodeLoad;
 import io.surety.cluster.load.Weight;
@@ -25,12 +26,14 @@ public final class ReplicaHealth {
 
     private final NodeServices services;
     private final LoadMeter meter;
+    private final DiskWatch disk;
     private final Map<String, Hosted> hosted;
     private final Set<String> inTransit;
 
     ReplicaHealth(NodeServices services, LoadMeter meter, Map<String, Hosted> hosted, Set<String> inTransit) {
         this.services = services;
         this.meter = meter;
+        this.disk = new DiskWatch(services.links());
         this.hosted = hosted;
         this.inTransit = inTransit;
     }
@@ -39,6 +42,10 @@ public final class ReplicaHealth {
     public List<CompletableFuture<List<String>>> waitingFor() {
         Loop main = services.links().platform().mainLoop();
         List<CompletableFuture<List<String>>> answers = new ArrayList<>();
+        if (disk.state() == DiskWatch.State.HUNG) {
+            answers.add(
+                    CompletableFuture.completedFuture(List.of("its disk, which has not finished a write for 10 s")));
+        }
         hosted.forEach((name, host) -> {
             if (!inTransit.contains(name)) {
                 answers.add(ask(main, name, host.loop(), () -> troublesOf(host)));
@@ -55,6 +62,8 @@ public final class ReplicaHealth {
                 services.control().state().version(),
                 services.links().platform().cpu().cores(),
                 usage.busy(),
+                services.partitionHeap().mostKeyBytes(),
+                disk.state(),
                 new TreeMap<>(),
                 usage.taskCores());
         List<CompletableFuture<Boolean>> noted = new ArrayList<>();

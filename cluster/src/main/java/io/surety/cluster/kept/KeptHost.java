@@ -6,12 +6,12 @@ import io.surety.cluster.catalog.KeptEntry;
 import io.surety.cluster.catalog.Placement;
 import io.surety.cluster.dataflow.Hosted;
 import io.surety.cluster.dataflow.NodeServices;
+import io.surety.cluster.load.DiskWatch;
 import io.surety.cluster.net.Answer;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.ClusterClock;
 import io.surety.cluster.net.Leaders;
 import io.surety.cluster.net.Links;
-import io.surety.cluster.partition.DiskSpace;
 import io.surety.consensus.Group;
 import io.surety.consensus.GroupSpec;
 import io.surety.platform.Loop;
@@ -87,7 +87,7 @@ public final class KeptHost implements Hosted {
         if (!keep.space().displacing() && !machine.hasRoom(keep)) {
             return CompletableFuture.completedFuture(false);
         }
-        DiskSpace.requireRoom(links.platform());
+        DiskWatch.requireRoom(links);
         long clusterTimeMs = links.clock().nowMs();
         if (clusterTimeMs == ClusterClock.UNKNOWN) {
             throw SuretyException.unavailable("too few nodes agree on the time");

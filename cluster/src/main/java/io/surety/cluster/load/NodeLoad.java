@@ -9,18 +9,27 @@ import java.util.SortedMap;
  *
  * @param version of the control state that it acts on
  * @param busy from 0 to 1: the share of its cores in use, or of its busiest worker's time if that is more
+ * @param mostKeyBytes the heap that the keys of all its partitions may take
  * @param replicas by the name of their part
  * @param taskCores how many workers each task's keyed operators occupy, by task id
  */
 public record NodeLoad(
-        long version, int cores, double busy, SortedMap<String, Replica> replicas, SortedMap<Long, Double> taskCores) {
+        long version,
+        int cores,
+        double busy,
+        long mostKeyBytes,
+        DiskWatch.State disk,
+        SortedMap<String, Replica> replicas,
+        SortedMap<Long, Double> taskCores) {
     private static final Codec<SortedMap<String, Replica>> REPLICAS = Codec.STRING.mapTo(new Codec<>(
             (out, replica) -> {
-                out.putVarint(replica.weight.work()).putVarint(replica.weight.historySeconds());
+                out.putVarint(replica.weight.work())
+                        .putVarint(replica.weight.historySeconds())
+                        .putVarint(replica.weight.keyBytes());
                 Codec.STRING.list().write(out.putBoolean(replica.ready), replica.voters);
             },
             in -> new Replica(
-                    new Weight(in.getVarint(), in.getVarint()),
+                    new Weight(in.getVarint(), in.getVarint(), in.getVarint()),
                     in.getBoolean(),
                     Codec.STRING.list().read(in))));
     private static final Codec<SortedMap<Long, Double>> TASKS = Codec.LONG.mapTo(Codec.DOUBLE);
@@ -28,6 +37,7 @@ public record NodeLoad(
     public static final Codec<NodeLoad> CODEC = new Codec<>(
             (out, load) -> {
                 Codec.DOUBLE.write(out.putVarint(load.version).putVarint(load.cores), load.busy);
+                out.putVarint(load.mostKeyBytes).putVarint(load.disk.ordinal());
                 REPLICAS.write(out, load.replicas);
                 TASKS.write(out, load.taskCores);
             },
@@ -35,6 +45,8 @@ public record NodeLoad(
                     in.getVarint(),
                     in.getCount(Integer.MAX_VALUE),
                     Codec.DOUBLE.read(in),
+                    in.getVarint(),
+                    DiskWatch.State.values()[in.getCount(DiskWatch.State.values().length - 1)],
                     REPLICAS.read(in),
                     TASKS.read(in)));
 

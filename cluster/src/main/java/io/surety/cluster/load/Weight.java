@@ -6,10 +6,11 @@ package io.surety.cluster.load;
  *
  * @param work for each second, in bytes of stored readings, each counted once more for every two keyed tasks
  * @param historySeconds how many seconds of its readings a move would have to copy and load
+ * @param keyBytes the heap that its keys count as, with what their tasks need
  */
-public record Weight(long work, long historySeconds) {
+public record Weight(long work, long historySeconds, long keyBytes) {
     /** A value range, whose load is evened out by moving boundaries, or an idle partition. */
-    public static final Weight NONE = new Weight(0, 0);
+    public static final Weight NONE = new Weight(0, 0, 0);
 
     /** Copying and loading a second of history costs about what this share of a second's imbalance does. */
     private static final double COST_OF_HISTORY = 1 / 20.0;

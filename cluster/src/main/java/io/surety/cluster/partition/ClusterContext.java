@@ -125,6 +125,10 @@ final class ClusterContext implements PartitionContext {
         heap.hold(new PartitionHeap.Amount(bytes, (long) keys * bytesPerKey));
     }
 
+    long keyBytes() {
+        return heap.held().keyBytes();
+    }
+
     void close() {
         heap.close();
     }

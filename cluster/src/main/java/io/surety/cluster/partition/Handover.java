@@ -7,6 +7,7 @@ import io.surety.cluster.dataflow.PartitionCalls;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.FeedReader;
 import io.surety.cluster.load.BackgroundPace;
+import io.surety.cluster.load.DiskWatch;
 import io.surety.cluster.load.PartLoop;
 import io.surety.cluster.net.Answer;
 import io.surety.cluster.net.Async;
@@ -165,7 +166,7 @@ final class Handover {
                                 partition.closedThrough(),
                                 partition.readingsIn(partition.closedThrough() + 1)));
         return Async.then(loop, asked, answer -> {
-            DiskSpace.requireRoom(services.links().platform());
+            DiskWatch.requireRoom(services.links());
             Extract extract = answer.value();
             long startedMs = nowMs();
             return Async.then(

@@ -12,6 +12,7 @@ import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.dataflow.PartitionCalls;
 import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.load.DiskWatch;
 import io.surety.cluster.load.PartLoop;
 import io.surety.cluster.load.Weight;
 import io.surety.cluster.net.Async;
@@ -97,7 +98,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         loop.execute(this::shrinkIfIdle);
         Leaders.Office office = links.leaders().open(groupName, partition.group(), loop);
         office.serve(PartitionCalls.INGEST, send -> {
-            DiskSpace.requireRoom(links.platform());
+            DiskWatch.requireRoom(links);
             return partition.ingest(send.batch(), send.stamp());
         });
         office.serve(PartitionOrders.FENCE, handover::fence);
@@ -280,7 +281,10 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
     private void weigh() {
         long newest = partition.closedThrough();
         long bytes = blocks.log().valueBytes(newest - WEIGHED_SLIDES, newest) / WEIGHED_SLIDES;
-        weight = new Weight(bytes + bytes * producers.size() / 2, blocks.log().diskBytes() / Math.max(1, bytes));
+        weight = new Weight(
+                bytes + bytes * producers.size() / 2,
+                blocks.log().diskBytes() / Math.max(1, bytes),
+                context.keyBytes());
     }
 
     @Override

@@ -75,6 +75,10 @@ final class Balancer {
                                 weights.getOrDefault(part.name(), Weight.NONE).work();
     }
 
+    long keyBytes(Part part) {
+        return weights.getOrDefault(part.name(), Weight.NONE).keyBytes();
+    }
+
     /** @param nodeAway whether some node is unreachable, but not yet for so long that its copies are rebuilt */
     void balance(Layout layout, boolean nodeAway, long nowMs) {
         // An overload can unseat each controller before it has seen enough, and leaves replicas too busy to answer.
@@ -98,6 +102,7 @@ final class Balancer {
                         .filter(part -> part.placement().move() != null)
                         .count();
         int atRest = movable.size();
+        HeapRelief.shed(layout, movable, mayStart);
         Map<String, Integer> missesByZone = new HashMap<>();
         for (String to : layout.usable().stream()
                 .sorted(Comparator.comparingDouble(layout::load))
@@ -159,6 +164,7 @@ final class Balancer {
                                         GAP_IN_PARTS
                                                 * weight(part)
                                                 / layout.loads().cores(to)))
+                        .filter(from -> layout.fits(part, from, to))
                         .filter(from -> layout.zonesAfter(part, from, to)
                                 >= layout.zones(part.placement().replicas()))
                         .map(from -> new Choice(part, from)))

@@ -15,28 +15,35 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** One round's placements as they are being changed, with the load that each node will have once all moves are done. */
 final class Layout {
+    /** Keys may be moved to a node up to this share of its room for them. Past it, the node slows its partitions' growth. */
+    private static final double ROOMY = 0.5;
+
     private final Draft draft;
     private final Loads loads;
     private final ToDoubleFunction<Part> weights;
+    private final ToLongFunction<Part> keyBytes;
     private final Map<String, Part> parts = new LinkedHashMap<>();
     private final Map<String, String> domains = new HashMap<>();
     private final Map<String, String> zoneByNode = new HashMap<>();
     private final Map<String, Double> carried = new HashMap<>();
+    private final Map<String, Long> keysCarried = new HashMap<>();
     private final Map<String, Integer> copiesArriving = new HashMap<>();
     private final List<String> draining;
     private final List<String> usable;
     private final Set<String> usableDomains = new HashSet<>();
     private final boolean lightened;
 
-    Layout(Draft draft, Loads loads, ToDoubleFunction<Part> weights) {
+    Layout(Draft draft, Loads loads, ToDoubleFunction<Part> weights, ToLongFunction<Part> keyBytes) {
         ClusterMap map = draft.map();
         this.draft = draft;
         this.loads = loads;
         this.weights = weights;
+        this.keyBytes = keyBytes;
         this.lightened = !map.overload().lightened().isEmpty();
         this.draining = map.draining();
         this.usable = map.nodes().stream()
@@ -73,6 +80,10 @@ final class Layout {
         return draining.contains(node);
     }
 
+    String whyAbsent(String node) {
+        return draft.unreachable().contains(node) ? "it is unreachable" : "its disk hangs";
+    }
+
     boolean overloaded() {
         return lightened;
     }
@@ -91,6 +102,23 @@ final class Layout {
     /** The weight that a node's replicas will have, for each of its cores. */
     double load(String node) {
         return carried.getOrDefault(node, 0.0) / loads.cores(node);
+    }
+
+    /** The share of its room for keys that a node's replicas will take. */
+    double fullness(String node) {
+        return (double) keysCarried.getOrDefault(node, 0L) / loads.mostKeyBytes(node);
+    }
+
+    /** What a part adds to a node's {@link #fullness}. */
+    double shareOf(Part part, String node) {
+        return (double) keyBytes.applyAsLong(part) / loads.mostKeyBytes(node);
+    }
+
+    /** Whether a part leaves a node room on its disk, and either room for keys or no less than the node that it came from. */
+    boolean fits(Part part, String from, String to) {
+        return !loads.diskIsLow(to)
+                && (shareOf(part, to) == 0
+                        || fullness(to) + shareOf(part, to) <= Math.max(ROOMY, fullness(from) - shareOf(part, from)));
     }
 
     /** The rate limit: a node fills one new copy at a time. */
@@ -119,7 +147,7 @@ final class Layout {
         return !nodes.stream().map(domains::get).toList().containsAll(usableDomains);
     }
 
-    /** The best node to take the place of {@code from}: in a zone of its own, free to start now, and least loaded. */
+    /** The best node to take the place of {@code from}: in a zone of its own, with room, free to start now, and least loaded. */
     Optional<String> replacementFor(Part part, String from) {
         List<String> taken = part.placement().replicas().stream()
                 .filter(node -> !node.equals(from))
@@ -128,6 +156,9 @@ final class Layout {
         return usable.stream()
                 .filter(node -> !part.placement().replicas().contains(node))
                 .min(Comparator.<String, Boolean>comparing(node -> taken.contains(domains.get(node)))
+                        .thenComparing(loads::diskIsLow)
+                        .thenComparingDouble(node ->
+                                shareOf(part, node) == 0 ? 0 : Math.max(ROOMY, fullness(node) + shareOf(part, node)))
                         .thenComparing(this::receiving)
                         .thenComparingDouble(this::load));
     }
@@ -158,7 +189,10 @@ final class Layout {
     }
 
     private void count(Part part, int sign) {
-        part.placement().destination().forEach(node -> carried.merge(node, sign * weight(part), Double::sum));
+        for (String node : part.placement().destination()) {
+            carried.merge(node, sign * weight(part), Double::sum);
+            keysCarried.merge(node, sign * keyBytes.applyAsLong(part), Long::sum);
+        }
         Placement.Move move = part.placement().move();
         if (move != null && !move.retiring()) {
             copiesArriving.merge(move.to(), sign, Integer::sum);

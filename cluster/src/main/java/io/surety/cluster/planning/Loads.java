@@ -1,6 +1,7 @@
 package io.surety.cluster.planning;
 
 import io.surety.cluster.catalog.Part;
+import io.surety.cluster.load.DiskWatch;
 import io.surety.cluster.load.NodeLoad;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nodes those that answered, and that act on a state no older than the survey before
  * @param busyByNode also has the nodes that were too busy to answer in full
- * @param absent those that have been unreachable for so long that their copies should be rebuilt
+ * @param absent those that have been unreachable, or had a disk that hangs, for so long that their copies should be rebuilt
  */
 public record Loads(SortedMap<String, NodeLoad> nodes, Map<String, Double> busyByNode, Set<String> absent) {
     /** A node that is busier than this is short of CPU. */
@@ -58,6 +59,16 @@ public record Loads(SortedMap<String, NodeLoad> nodes, Map<String, Double> busyB
 
     double sum(ToDoubleFunction<String> ofNode) {
         return nodes.keySet().stream().mapToDouble(ofNode).sum();
+    }
+
+    boolean diskIsLow(String node) {
+        NodeLoad load = nodes.get(node);
+        return load != null && load.disk() == DiskWatch.State.LOW;
+    }
+
+    long mostKeyBytes(String node) {
+        NodeLoad load = nodes.get(node);
+        return load == null ? Long.MAX_VALUE : load.mostKeyBytes();
     }
 
     int cores(String node) {

@@ -59,7 +59,7 @@ final class Moves {
                     part,
                     placement.retire(move.to(), move.from()),
                     "gave up moving " + part.title() + " to " + move.to(),
-                    layout.draining(move.to()) ? "it is draining" : "it is unreachable");
+                    layout.draining(move.to()) ? "it is draining" : layout.whyAbsent(move.to()));
         } else if (lost.isPresent() && loads.answered(move.extra())) {
             // The copy that was to go, or the one that is filling, is needed in place of the lost one.
             layout.startMove(part, lost.get(), move.extra(), "lost " + lost.get());

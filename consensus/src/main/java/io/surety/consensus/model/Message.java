@@ -37,6 +37,7 @@ public sealed interface Message {
      * @param busy whether it is still saving an append, or cannot take one
      * @param current whether it has caught up since it started
      * @param warm whether its node has finished starting, so that a healthy leader may hand it the lead
+     * @param diskLow whether its disk is nearly full, so that it would refuse new data as leader
      * @param lagMs how long its disk or its machine keeps work waiting
      */
     record Pulse(
@@ -46,6 +47,7 @@ public sealed interface Message {
             boolean current,
             boolean mayLead,
             boolean warm,
+            boolean diskLow,
             long lagMs,
             long slownessMs)
             implements Message {}

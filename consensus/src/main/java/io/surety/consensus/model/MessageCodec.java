@@ -48,6 +48,7 @@ public final class MessageCodec {
                 out.putBoolean(m.current())
                         .putBoolean(m.mayLead())
                         .putBoolean(m.warm())
+                        .putBoolean(m.diskLow())
                         .putVarint(m.lagMs())
                         .putVarint(m.slownessMs());
             }
@@ -81,6 +82,7 @@ public final class MessageCodec {
                 new Pulse(
                         term,
                         in.getVarint(),
+                        in.getBoolean(),
                         in.getBoolean(),
                         in.getBoolean(),
                         in.getBoolean(),

@@ -67,6 +67,10 @@ final class FollowerLink {
         return pulse != null && pulse.warm();
     }
 
+    boolean hasRoom() {
+        return pulse != null && !pulse.diskLow();
+    }
+
     long lagMs() {
         return pulse == null ? 0 : pulse.lagMs();
     }

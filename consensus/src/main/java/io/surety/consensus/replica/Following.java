@@ -85,6 +85,7 @@ final class Following {
                             hasCaughtUp(),
                             elections.mayStand(),
                             seat.host().warm().getAsBoolean(),
+                            seat.host().diskLow().getAsBoolean(),
                             seat.lagMs(),
                             seat.host().slownessMs()));
         }

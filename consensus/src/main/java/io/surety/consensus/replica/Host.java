@@ -26,6 +26,7 @@ public record Host(
         BiPredicate<String, String> isLost,
         BooleanSupplier mayLead,
         BooleanSupplier warm,
+        BooleanSupplier diskLow,
         LongSupplier roundTripMs,
         IntSupplier groupCount) {
     /**

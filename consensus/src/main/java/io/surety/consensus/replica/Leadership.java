@@ -112,8 +112,11 @@ final class Leadership {
             resign(voters, "it may not lead");
         } else if (othersWouldDoBetter(voters)) {
             resign(voters, "its disk or its machine has stalled");
-        } else if (seat.nowMs() - electedMs >= LEAST_TENURE_MS
-                && othersAre(voters, link -> seat.host().slownessMs() > LIMP_MS + 2 * link.slownessMs())) {
+        } else if (seat.host().diskLow().getAsBoolean()
+                && seat.nowMs() - electedMs >= FIRST_CONTACT_MS
+                && othersAre(voters, link -> link.hasRoom() && link.steadyMs() >= FIRST_CONTACT_MS)) {
+            resign(voters, "its disk is nearly full");
+        } else if (seat.nowMs() - electedMs >= LEAST_TENURE_MS && othersAre(voters, this::isClearlyFaster)) {
             resign(voters, "its disk or its network is slow");
         } else if (successor != null && seat.nowMs() >= handoverDeadlineMs) {
             successor = null;
@@ -149,6 +152,10 @@ final class Leadership {
                 seat.nowMs() + HANDOVER_STEP_MS + 4 * seat.host().log().latencyMs();
     }
 
+    private boolean isClearlyFaster(FollowerLink link) {
+        return seat.host().slownessMs() > LIMP_MS + 2 * link.slownessMs();
+    }
+
     private boolean othersWouldDoBetter(List<FollowerLink> voters) {
         long toleratedLagMs = (seat.stalledMs() - MAX_STALL_MS) / 2;
         return othersAre(voters, link -> link.lagMs() < toleratedLagMs);
@@ -167,6 +174,7 @@ final class Leadership {
         voters.stream()
                 .filter(FollowerLink::couldLead)
                 .max(Comparator.comparing(FollowerLink::isResponsive)
+                        .thenComparing(FollowerLink::hasRoom)
                         .thenComparingLong(FollowerLink::savedIndex)
                         .thenComparingLong(link -> -link.silentMs()))
                 .ifPresent(link -> seat.send(link.node(), new Message.Invitation(term)));

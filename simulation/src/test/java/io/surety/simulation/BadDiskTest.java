@@ -1,0 +1,89 @@
+package io.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.surety.cluster.api.ClusterStatus;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamRoute;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The other nodes take the work of one whose disk is nearly full, or hangs. */
+class BadDiskTest {
+    private static final long LOW_BYTES = 200 << 20;
+    private static final long HANG_MS = 3_600_000;
+
+    @Test
+    void aNodeWithANearlyFullDiskLeadsNothingUntilItHasRoom() {
+        LiveCluster live = new LiveCluster(1, 3);
+        live.start("t priority: 0");
+        String node = live.cluster.id(2);
+        live.runUntil("it leads", 60, () -> leaders(live).contains(node));
+
+        live.cluster.machine(2).disk().fill(LOW_BYTES);
+        live.run(2);
+        for (int second = 0; second < 40; second++) {
+            live.run(1);
+            assertThat(leaders(live)).doesNotContain(node);
+        }
+        assertThat(live.refused()).isZero();
+        assertThat(live.checkedLabels("t")).containsOnly("exact");
+
+        live.cluster.machine(2).disk().heal();
+        live.runUntil("it leads again", 20, () -> leaders(live).contains(node));
+    }
+
+    @Test
+    void whenEveryDiskIsNearlyFullARefusalNamesTheNodeAndATaskCanStillBeDeleted() {
+        LiveCluster live = new LiveCluster(1, 3);
+        live.start("t priority: 0");
+        IntStream.range(0, 3).forEach(node -> live.cluster.machine(node).disk().fill(LOW_BYTES));
+        live.run(5);
+
+        StreamRoute route = live.simulation.await(live.cluster.gateway(0).route("readings"));
+        ReadingBatch batch = new ReadingBatch(route.schema(), 1);
+        batch.longs(0)[batch.addRow()] = live.simulation.nowMs();
+        int partition = route.split(batch).getFirst().partition();
+        assertThatThrownBy(() ->
+                        live.simulation.await(live.cluster.gateway(0).ingest(route.id(), partition, batch.encode())))
+                .hasMessageContaining("the disk of node " + leaders(live).get(partition) + " has under 256 MB free");
+        live.simulation.await(live.cluster.gateway(0).deleteTask("t"));
+    }
+
+    @Test
+    void aMoveToANodeWhoseDiskHangsIsGivenUp() {
+        LiveCluster live = new LiveCluster(1, 4);
+        live.contact = 1;
+        live.start("t priority: 0");
+        int newcomer = live.cluster.addNode();
+        live.cluster.awaitServing();
+        live.cluster.machine(newcomer).disk().hangForces(HANG_MS);
+        live.simulation.await(live.cluster.gateway(1).drainNode(live.cluster.id(0), true));
+
+        live.runUntil("the drain ends", 300, () -> live.stateOf(0).equals("drained"));
+        assertThat(live.actions("gave up moving")).isNotEmpty();
+        assertThat(live.cluster.status(newcomer).reasons()).anyMatch(reason -> reason.contains("its disk"));
+        assertThat(live.checkedLabels("t")).containsOnly("exact");
+    }
+
+    @Test
+    void theReplicasOfANodeWhoseDiskHangsAreRebuiltElsewhere() {
+        LiveCluster live = new LiveCluster(1, 4);
+        live.start("t priority: 0");
+        live.cluster.machine(1).disk().hangForces(HANG_MS);
+
+        live.runUntil(
+                "it holds nothing",
+                400,
+                () -> live.placements().stream().noneMatch(replicas -> replicas.contains(live.cluster.id(1))));
+        assertThat(live.checkedLabels("t")).containsOnly("exact");
+    }
+
+    private static List<String> leaders(LiveCluster live) {
+        return live.status().streams().getFirst().partitions().stream()
+                .map(ClusterStatus.PartitionStatus::leader)
+                .toList();
+    }
+}
