@@ -26,9 +26,6 @@ final class Uplink {
     /** While there is no controller, the requests of many nodes are repeated less often. */
     private static final int MEMBERS_PER_GAP_MS = 5;
 
-    private static final Codec<byte[]> AS_IT_IS =
-            new Codec<>((out, bytes) -> out.putRaw(bytes, 0, bytes.length), in -> in.getRaw(in.remaining()));
-
     private static final Method<Errand, byte[]> UP = new Method<>(
             "control.up",
             Network.Lane.URGENT,
@@ -105,7 +102,7 @@ final class Uplink {
 
     private CompletableFuture<byte[]> askController(Errand errand, long deadlineMs) {
 
-        Method<byte[], byte[]> method = new Method<>(errand.method, Network.Lane.URGENT, AS_IT_IS, AS_IT_IS);
+        Method<byte[], byte[]> method = new Method<>(errand.method, Network.Lane.URGENT, Codec.AS_IT_IS, Codec.AS_IT_IS);
         long gapMs = links.peers().size() / MEMBERS_PER_GAP_MS;
         return links.leaders()
                 .call(ControlCalls.GROUP, controllers.get(), deadlineMs - nowMs(), gapMs, method, errand.request)

@@ -18,6 +18,11 @@ import tools.jackson.core.JacksonException;
 /** How one type of message is written and read. */
 public record Codec<T>(BiConsumer<ByteWriter, T> writer, Function<ByteReader, T> reader) {
     public static final Codec<byte[]> BYTES = new Codec<>(ByteWriter::putBytes, ByteReader::getBytes);
+
+    /** The rest of a message, for passing on what is already encoded. */
+    public static final Codec<byte[]> AS_IT_IS =
+            new Codec<>((out, bytes) -> out.putRaw(bytes, 0, bytes.length), in -> in.getRaw(in.remaining()));
+
     public static final Codec<Long> LONG = new Codec<>(ByteWriter::putSigned, ByteReader::getSigned);
     public static final Codec<Double> DOUBLE = new Codec<>(
             (out, value) -> out.putLong(Double.doubleToLongBits(value)), in -> Double.longBitsToDouble(in.getLong()));

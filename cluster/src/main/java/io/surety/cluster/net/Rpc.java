@@ -31,6 +31,7 @@ public final class Rpc {
     private final Messenger messenger;
     private final Peers peers;
     private final Responder responder;
+    private final Detours detours;
     private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
     private long nextCallId;
 
@@ -57,6 +58,7 @@ public final class Rpc {
         this.messenger = messenger;
         this.peers = peers;
         this.responder = new Responder(platform, messenger);
+        this.detours = new Detours(loop, this, peers);
         // Ids start at random, so that no reply to another run or node is taken for this one's.
         this.nextCallId = platform.random().nextLong();
         messenger.handle(Messenger.Kind.REPLY, this::onReply);
@@ -98,13 +100,27 @@ public final class Rpc {
     /** Like {@link #askAny}, in the order given. */
     public <Q, A> CompletableFuture<Answer<A>> askInTurn(
             List<String> replicas, long patienceMs, Method<Q, A> method, Q request) {
-        boolean hedged = patienceMs == 0 && replicas.size() > 1;
-        Race<A> race = new Race<>(loop, replicas, patienceMs, node -> call(node, method, request, hedged));
+        boolean detour = mayBeCutFromMost(replicas);
+        long waitMs = detour ? 0 : patienceMs;
+        boolean hedged = waitMs == 0 && replicas.size() > 1;
+        Race<A> race = new Race<>(loop, replicas, waitMs, node -> {
+            CompletableFuture<A> direct = call(node, method, request, hedged);
+            return detour && !peers.reachable(node)
+                    ? Async.recover(loop, direct, _ -> detours.call(node, method, request))
+                    : direct;
+        });
         loop.execute(() -> {
             replicas.forEach(peers::mayCall);
             race.askNext();
         });
         return race.result();
+    }
+
+    /** The replica that is left may then be as cut off from the others as this node is, and never get the answer. */
+    private boolean mayBeCutFromMost(List<String> replicas) {
+        return replicas.size() >= Identity.REPLICAS
+                && 2 * replicas.stream().filter(peers::reachable).count() < replicas.size()
+                && peers.hasMajority();
     }
 
     /**
