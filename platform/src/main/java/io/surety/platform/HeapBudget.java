@@ -27,6 +27,9 @@ public final class HeapBudget {
     /** Claims that hold less than this share between them have too little to give. */
     private static final double NEGLIGIBLE = 1 / 32.0;
 
+    /** What claims need only for a moment comes first out of the room for garbage, up to this share for them all. */
+    private static final double PASSING = 0.1;
+
     private static final long UNCHARGED_BYTES = 64 << 20;
 
     /** What the heap is held for. */
@@ -54,6 +57,7 @@ public final class HeapBudget {
     private final AtomicLongArray used = new AtomicLongArray(Use.values().length);
     private final Set<Claim> claims = new LinkedHashSet<>();
     private volatile long evictedBytes;
+    private long passingBytes;
     private volatile long keptForReadings;
 
     /** The rest of the heap is for garbage, for the unused ends of the collector's regions, and for what does not grow. */
@@ -139,6 +143,7 @@ public final class HeapBudget {
         private final Use use;
         private final Runnable onEvicted;
         private long bytes;
+        private long passing;
         private int priority;
         private volatile boolean evicted;
 
@@ -149,11 +154,18 @@ public final class HeapBudget {
 
         /** Sets its size, and says whether it may keep that. If not, the holder drops its state and calls {@link #release}. */
         public boolean hold(long newBytes, int newPriority) {
+            return holdWith(newBytes, 0, newPriority);
+        }
+
+        /** The same, with some more bytes that it needs only until its next call. */
+        public boolean holdWith(long lastingBytes, long briefBytes, int newPriority) {
             List<Claim> victims;
             synchronized (HeapBudget.this) {
                 if (evicted) {
                     return false;
                 }
+                setPassing(Math.min(briefBytes, share(PASSING) - passingBytes + passing));
+                long newBytes = lastingBytes + briefBytes - passing;
                 boolean grows = newBytes > bytes;
                 used.addAndGet(use.ordinal(), newBytes - bytes);
                 bytes = newBytes;
@@ -178,8 +190,14 @@ public final class HeapBudget {
                 evictedBytes -= evicted ? bytes : 0;
                 evicted = false;
                 bytes = 0;
+                setPassing(0);
                 claims.remove(this);
             }
+        }
+
+        private void setPassing(long newBytes) {
+            passingBytes += newBytes - passing;
+            passing = newBytes;
         }
 
         private void evict() {

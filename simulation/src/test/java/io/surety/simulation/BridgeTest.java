@@ -27,9 +27,7 @@ class BridgeTest {
             live.simulation.runFor(CUT_SECONDS * 1000);
         });
 
-        System.out.println("DELAYS " + delaysMs);
-        assertThat(delaysMs).hasSizeGreaterThanOrEqualTo(CUT_SECONDS).allMatch(delayMs -> delayMs < 3_000);
-        assertThat(delaysMs.subList(CUT_SECONDS - 8, CUT_SECONDS)).allMatch(delayMs -> delayMs < 1_000);
+        assertThat(delaysMs).hasSizeGreaterThanOrEqualTo(CUT_SECONDS).allMatch(delayMs -> delayMs < 2_000);
         assertThat(live.checkedLabels("t")).allMatch(label -> label.startsWith("exact"));
     }
 

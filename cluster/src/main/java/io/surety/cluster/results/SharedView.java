@@ -136,7 +136,7 @@ final class SharedView {
     }
 
     private boolean holdsWith(long moreBytes) {
-        return claim.hold(heapBytes() + moreBytes, views.priorityOf(this));
+        return claim.holdWith(heapBytes(), moreBytes, views.priorityOf(this));
     }
 
     private void giveUp() {
