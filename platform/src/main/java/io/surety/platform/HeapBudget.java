@@ -154,18 +154,22 @@ public final class HeapBudget {
 
         /** Sets its size, and says whether it may keep that. If not, the holder drops its state and calls {@link #release}. */
         public boolean hold(long newBytes, int newPriority) {
-            return holdWith(newBytes, 0, newPriority);
+            return resize(newBytes, false, newPriority);
         }
 
-        /** The same, with some more bytes that it needs only until its next call. */
-        public boolean holdWith(long lastingBytes, long briefBytes, int newPriority) {
+        /** The same in the middle of some work, at whose end it calls {@link #hold} or {@link #release}. */
+        public boolean holdBriefly(long newBytes, int newPriority) {
+            return resize(newBytes, true, newPriority);
+        }
+
+        private boolean resize(long wantedBytes, boolean briefly, int newPriority) {
             List<Claim> victims;
             synchronized (HeapBudget.this) {
                 if (evicted) {
                     return false;
                 }
-                setPassing(Math.min(briefBytes, share(PASSING) - passingBytes + passing));
-                long newBytes = lastingBytes + briefBytes - passing;
+                setPassing(briefly ? Math.clamp(wantedBytes - bytes, 0, share(PASSING) - passingBytes + passing) : 0);
+                long newBytes = wantedBytes - passing;
                 boolean grows = newBytes > bytes;
                 used.addAndGet(use.ordinal(), newBytes - bytes);
                 bytes = newBytes;

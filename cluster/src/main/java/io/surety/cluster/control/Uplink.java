@@ -102,7 +102,8 @@ final class Uplink {
 
     private CompletableFuture<byte[]> askController(Errand errand, long deadlineMs) {
 
-        Method<byte[], byte[]> method = new Method<>(errand.method, Network.Lane.URGENT, Codec.AS_IT_IS, Codec.AS_IT_IS);
+        Method<byte[], byte[]> method =
+                new Method<>(errand.method, Network.Lane.URGENT, Codec.AS_IT_IS, Codec.AS_IT_IS);
         long gapMs = links.peers().size() / MEMBERS_PER_GAP_MS;
         return links.leaders()
                 .call(ControlCalls.GROUP, controllers.get(), deadlineMs - nowMs(), gapMs, method, errand.request)

@@ -52,7 +52,7 @@ final class SharedView {
                 .platform()
                 .heap()
                 .claim(HeapBudget.Use.SUBSCRIBERS, () -> views.loop().execute(advance));
-        assembler.view().growOnlyIf(this::holdsWith);
+        assembler.view().growOnlyIf(this::mayGrowBy);
     }
 
     /** The newest result that it has made, or Long.MIN_VALUE. */
@@ -123,7 +123,7 @@ final class SharedView {
         if (readers.isEmpty()) {
             return;
         }
-        if (!holdsWith(0)) {
+        if (!claim.hold(heapBytes(), views.priorityOf(this))) {
             giveUp();
         } else if (readers.stream().anyMatch(Reader::wantsMore)) {
             stopIdling();
@@ -135,8 +135,8 @@ final class SharedView {
         }
     }
 
-    private boolean holdsWith(long moreBytes) {
-        return claim.holdWith(heapBytes(), moreBytes, views.priorityOf(this));
+    private boolean mayGrowBy(long bytes) {
+        return claim.holdBriefly(heapBytes() + bytes, views.priorityOf(this));
     }
 
     private void giveUp() {
