@@ -89,6 +89,20 @@ class LargeClusterTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aNodeThatReachesNoCopyOfAResultEndsItsSubscriptions(boolean ofRows) {
+        CompletableFuture<byte[]> lines = readWithCopiesCutFrom(List.of(0, 1, 2, 3, 4, 5, 6, 7, 8, 9), ofRows);
+
+        assertThat(lines).isCompletedExceptionally();
+        assertThat(lines.exceptionNow()).hasMessageContaining("reaches no copy");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatReachesAResultOnlyThroughOthersServesIt(boolean ofRows) {
+        assertThat(readWithCopiesCutFrom(List.of(9), ofRows)).isCompletedWithValueMatching(lines -> lines.length > 0);
+    }
+
+    /** What the last of ten nodes has for a subscriber, 2 s after some nodes lose their links to a feed's copies. */
+    private static CompletableFuture<byte[]> readWithCopiesCutFrom(List<Integer> cutOff, boolean ofRows) {
         LiveCluster live = new LiveCluster(5, 10);
         live.start(TASK + " priority: 0");
         List<String> holders = ofRows
@@ -106,17 +120,18 @@ class LargeClusterTest {
                         TASK, new ResultQuery(from, null, ResultQuery.Rows.ALL, Long.MAX_VALUE, 1, List.of(), false)));
         IntStream.range(0, 10)
                 .filter(node -> holders.contains(live.cluster.id(node)))
-                .forEach(node -> live.simulation
-                        .network()
-                        .cut(
-                                live.cluster.machine(distant).address(),
-                                live.cluster.machine(node).address()));
+                .forEach(node -> cutOff.stream()
+                        .filter(other -> !holders.contains(live.cluster.id(other)))
+                        .forEach(other -> live.simulation
+                                .network()
+                                .cut(
+                                        live.cluster.machine(other).address(),
+                                        live.cluster.machine(node).address())));
 
         CompletableFuture<byte[]> lines = subscription.next();
-        live.run(2);
-
-        assertThat(lines).isCompletedExceptionally();
-        assertThat(lines.exceptionNow()).hasMessageContaining("reaches no copy");
+        live.simulation.runFor(2_000);
+        live.simulation.requireNoHalt();
+        return lines;
     }
 
     @Test
