@@ -45,6 +45,8 @@ final class Detours {
 
     <Q, A> CompletableFuture<A> call(String node, Method<Q, A> method, Q request) {
         List<String> between = new ArrayList<>(peers.nearby());
+        // It may have begun to answer since the direct call failed.
+        between.remove(node);
         String known = ways.get(node);
         Collections.rotate(between, known != null && between.contains(known) ? -between.indexOf(known) : searches++);
         return Async.map(
