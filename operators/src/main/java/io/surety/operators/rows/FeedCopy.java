@@ -88,7 +88,7 @@ final class FeedCopy {
     }
 
     static long bytesOf(String text) {
-        return STRING_BYTES + text.length();
+        return (long) STRING_BYTES + text.length();
     }
 
     boolean isEmpty() {
