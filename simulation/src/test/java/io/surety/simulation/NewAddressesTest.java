@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Data directories are started on other machines, with seeds that name those. */
 class NewAddressesTest {
@@ -27,6 +28,22 @@ class NewAddressesTest {
         cluster.awaitServing();
         assertThat(cluster.status(0).nodes().getFirst().url())
                 .isEqualTo(cluster.status(0).node().url());
+    }
+
+    /** No controller can tell either of them where the other is, since its election waits for both. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void twoLostControlNodesAreReplacedOnEmptySpares(int nodes) {
+        cluster = new SimulatedCluster(1, nodes);
+        for (int node : List.of(1, 2)) {
+            cluster.machine(node).kill();
+            cluster.moveToSpare(node);
+        }
+
+        List.of(1, 2).forEach(cluster::restart);
+
+        cluster.awaitServing();
+        assertThat(cluster.status(1).serving()).isTrue();
     }
 
     /** The copy is a majority, so it serves, and lists the live addresses for the two nodes that it lacks. */

@@ -37,6 +37,7 @@ public final class ControlView implements FeedDirectory {
     private static final long PEEK_GAP_PER_NODE_MS = 50;
     private static final long JOIN_GAP_PER_NODE_MS = 3;
     private static final long JOIN_POLL_MS = 20;
+    private static final String WAITING_TO_JOIN = "waiting for the controller";
 
     private final Links links;
     private final Loop loop;
@@ -52,7 +53,7 @@ public final class ControlView implements FeedDirectory {
     private boolean catchingUp;
     private volatile ControlState state;
     private volatile long joinVersion = Long.MAX_VALUE;
-    private volatile String joinObstacle = "waiting for the controller";
+    private volatile String joinObstacle = WAITING_TO_JOIN;
 
     /** Called on the main loop. */
     public ControlView(Links links, Formation formation) {
@@ -224,7 +225,7 @@ public final class ControlView implements FeedDirectory {
                     if (!refusal.code().retryable()) {
                         LOG.error("cannot join the cluster: {}", refusal.detail());
                     }
-                    joinObstacle = "waiting for the controller: " + refusal.detail();
+                    joinObstacle = WAITING_TO_JOIN + ": " + refusal.detail();
                     loop.schedule(refusal.code().retryable() ? Math.max(50, gapMs) : PATIENCE_MS, () -> join(self));
                 });
     }
@@ -241,9 +242,11 @@ public final class ControlView implements FeedDirectory {
         long accepting = nodes.stream()
                 .filter(node -> !node.id().equals(self.id()) && links.peers().reachable(node.id()))
                 .count();
-        joinObstacle =
-                "at a new address, and waits to be accepted by half of all nodes, which it finds through --seeds";
-        return 2 * accepting >= nodes.size();
+        boolean accepted = 2 * accepting >= nodes.size();
+        joinObstacle = accepted
+                ? WAITING_TO_JOIN
+                : "at a new address, and waits to be accepted by half of all nodes, which it finds through --seeds";
+        return accepted;
     }
 
     /** When all nodes start at once, this spreads their attempts. */

@@ -124,8 +124,7 @@ final class Destruction {
     }
 
     /** A machine freezes, and its node is started on a spare. It thaws on the other side of a cut, and is stopped later. */
-    void replaceFrozen(Dice own) {
-        List<Integer> order = own.shuffled(machines.nodes());
+    void replaceFrozen(List<Integer> order, Dice own) {
         int node = order.getFirst();
         calls.tell("start " + cluster.id(node) + " on a spare");
         damaged = node;

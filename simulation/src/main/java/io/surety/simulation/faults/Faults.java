@@ -1,5 +1,6 @@
 package io.surety.simulation.faults;
 
+import io.surety.cluster.api.Gateway;
 import io.surety.platform.sim.NetworkConditions;
 import io.surety.platform.sim.SimulatedDisk;
 import io.surety.protocol.ErrorCode;
@@ -102,12 +103,23 @@ public final class Faults {
         }
     }
 
+    /** Only beside a process that has joined. One that has not could as well displace the spare. */
     private void startSecondProcess() {
-        if (destruction.intact()) {
-            calls.tell(Fault.SECOND_PROCESS.toString());
-            struck.merge(Fault.SECOND_PROCESS, 1L, Long::sum);
-            destruction.replaceFrozen(spareDice);
-        }
+        List<Integer> order = spareDice.shuffled(machines.nodes());
+        int node = order.getFirst();
+        Gateway first = calls.cluster().gateway(node);
+        calls.once(
+                first.status(),
+                status -> {
+                    boolean stillRuns = machines.get(node).isUp()
+                            && first.equals(calls.cluster().gateway(node));
+                    if (status.serving() && stillRuns && destruction.intact() && !over()) {
+                        calls.tell(Fault.SECOND_PROCESS.toString());
+                        struck.merge(Fault.SECOND_PROCESS, 1L, Long::sum);
+                        destruction.replaceFrozen(order, spareDice);
+                    }
+                },
+                _ -> {});
     }
 
     private void planNext() {

@@ -32,10 +32,8 @@ public final class Machines {
     private final long[] usualCostUs = new long[MAX_NODES];
     private final Set<Integer> lost = new HashSet<>();
 
-    private final Set<Integer> moved = new HashSet<>();
-
-    /** A node's former machine, while its process may still be running. */
-    private record Former(int node, SimulatedMachine machine) {}
+    /** A node's former machine, while its process may still be running. Its cuts never heal. */
+    private record Former(int node, SimulatedMachine machine, long thawsAtMs, Set<Integer> cutFrom) {}
 
     private @Nullable Former former;
     private long overloadCostUs;
@@ -89,10 +87,12 @@ public final class Machines {
 
     /** The node starts there at the next look, behind the same cuts. */
     void moveToSpare(int node) {
-        former = new Former(node, get(node));
-        moved.add(node);
+        former = new Former(node, get(node), pausedUntilMs[node], new HashSet<>());
         cluster.moveToSpare(node);
         for (int other = 0; other < cluster.size(); other++) {
+            if (cutUntilMs[node][other] != 0 || cutUntilMs[other][node] != 0) {
+                former.cutFrom.add(other);
+            }
             if (cutUntilMs[node][other] != 0) {
                 cluster.simulation()
                         .network()
@@ -111,6 +111,7 @@ public final class Machines {
         String address = Objects.requireNonNull(former).machine.address();
         split(side, allBut(side), forMs);
         for (int other : allBut(side)) {
+            former.cutFrom.add(other);
             cluster.simulation().network().cut(address, get(other).address());
             cluster.simulation().network().cut(get(other).address(), address);
         }
@@ -197,7 +198,7 @@ public final class Machines {
         Throwable halt = machine.haltCause();
         for (Throwable cause = halt; cause != null; cause = cause.getCause()) {
             if ("No space left on device".equals(cause.getMessage())
-                    || (cause instanceof DisplacedException && moved.contains(node))) {
+                    || (cause instanceof DisplacedException && former != null && machine.equals(former.machine))) {
                 return;
             }
         }
@@ -230,8 +231,12 @@ public final class Machines {
     }
 
     /** Those that have yet to hear of its successor rightly count it. */
-    private boolean runsOnFormerMachine(int node) {
-        return former != null && former.node == node && former.machine.isUp();
+    private boolean reachesFormerMachine(int node, int other) {
+        return former != null
+                && former.node == other
+                && former.machine.isUp()
+                && calls.nowMs() >= former.thawsAtMs
+                && !former.cutFrom.contains(node);
     }
 
     /** The founders and those that the node has listed in its status, but for any that may have been removed. */
@@ -247,7 +252,7 @@ public final class Machines {
         for (int node = 0; node < cluster.size(); node++) {
             for (int other = 0; other < cluster.size(); other++) {
                 boolean linked = cutUntilMs[node][other] == 0 && cutUntilMs[other][node] == 0;
-                if (runs(node) && ((runs(other) && linked) || runsOnFormerMachine(other))) {
+                if (runs(node) && ((runs(other) && linked) || reachesFormerMachine(node, other))) {
                     inTouchAtMs[node][other] = calls.nowMs();
                 }
             }
