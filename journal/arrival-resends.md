@@ -30,3 +30,7 @@ Even that would miss clients that obey "no session" in the CONNACK, and publish 
 ## Past `remember`
 
 An independent test of this fix set `remember: 10s`, and 54 of 60 resent messages counted twice. A resend's rows were `late` and forgotten, and were stamped anew, since the memory of an attempt with no answer belonged to one connection. It now belongs to the message. Such a resend is refused, with the detail that an earlier send may have counted. Disconnecting instead would have shut the device out for ten minutes. `MappedFaultsTest.aReadingThatMayHaveCountedGetsNoNewTime` failed before.
+
+## A new stamp on a taken millisecond
+
+The same test lost 22 of 7,629 acknowledged readings through short pauses. A reading that was stamped anew fell on the millisecond of its device's next one, and the node took the `duplicate` for success. New stamps had avoided only each other. Keeping every first stamp of a device would have needed a set with no clear end, since first stamps are given some time after the packet came. So the verdict decides: a `duplicate` or `conflict` that no earlier attempt can explain gets a later millisecond. A collision in an attempt whose reply is also lost still passes for the reading's own copy. `MappedFaultsTest.aReadingThatIsGivenTheTimeOfAnotherGetsANewOne` failed before.

@@ -15,6 +15,6 @@ For the repeated hour I first compared values only. An idle meter's two equal 02
 
 Looking for more of the kind found that `--from-name '*{plug}.csv'` took only the last digit of `plug_17.csv`, and so merged devices. A pattern whose wildcards touch is now refused.
 
-**Left.** If a key's very first two rows are equal and in the repeated hour, nothing read so far can tell, so the second is refused as ambiguous. Times such as `2026030112` are also valid epoch seconds, of 2034, and are read so.
+**Left.** If a key's very first two rows are equal and in the repeated hour, nothing read so far can tell, so the second is refused as ambiguous if it is on the hour, as hourly meters' rows are, and is otherwise a duplicate. Refusing both kinds turned away the first finder's own file. Times such as `2026030112` are also valid epoch seconds, of 2034, and are read so.
 
 **Cost.** Some files need one more option. With `--repeated-hour` the reader follows every key, and not only those in that hour.

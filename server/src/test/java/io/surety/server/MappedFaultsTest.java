@@ -219,6 +219,19 @@ class MappedFaultsTest {
     }
 
     @Test
+    void aReadingThatIsGivenTheTimeOfAnotherGetsANewOne() throws IOException {
+        gateway.beforeIngest = () -> {
+            gateway.beforeIngest = () -> completedFuture(null);
+            gateway.saved.put(List.of(7_000L, 1L), 1_000L);
+            setClock(7_001);
+            return completedFuture(null);
+        };
+        client.publish(1, "meter", "1,1");
+        assertSaved(client);
+        assertThat(gateway.saved).containsOnlyKeys(List.of(7_000L, 1L), List.of(7_001L, 1L));
+    }
+
+    @Test
     void aMessageThatWasNeverAnsweredCountsOnceWhenItIsSentAgain() throws IOException {
         CompletableFuture<Void> judging = new CompletableFuture<>();
         gateway.beforeIngest = () -> judging;

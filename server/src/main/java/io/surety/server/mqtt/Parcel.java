@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Rows with no time of their own are stamped. They keep their stamp while any attempt may have saved them. One that
  * is `late` is not in its second, which is closed, so no attempt can ever count, and the row gets a new stamp.
+ * So does one whose stamp another message has taken.
  */
 final class Parcel {
     /** Before any clock's start. The cluster then says that the clock has not started, or that the row is late. */
@@ -167,9 +168,13 @@ final class Parcel {
 
         private void settle(Chunk chunk, Verdicts verdicts) {
             BitSet missed = new BitSet(0);
+            // If a row was saved, the rest may repeat its key. Under a manual clock there is no other time to give.
+            boolean othersHoldTheirStamp = !attemptAtLarge
+                    && !leftInDoubt
+                    && verdicts.count(Verdict.SAVED) == 0
+                    && stream.definition().wallClock();
             for (Verdicts.Run run : verdicts.runs()) {
-                boolean ofTime = (run.verdict() == Verdict.LATE || run.verdict() == Verdict.FUTURE)
-                        && !(leftInDoubt && run.forgotten());
+                boolean ofTime = missedItsSecond(run) || (othersHoldTheirStamp && isTaken(run));
                 for (int row = run.first(); row <= run.last(); row++) {
                     if (ofTime && needTime.get(messageRows[row])) {
                         missed.set(row);
@@ -198,6 +203,15 @@ final class Parcel {
             attemptAtLarge = false;
             leftInDoubt = false;
             retry(0, this::stampAgain, tooSlow());
+        }
+
+        private boolean missedItsSecond(Verdicts.Run run) {
+            return (run.verdict() == Verdict.LATE || run.verdict() == Verdict.FUTURE)
+                    && !(leftInDoubt && run.forgotten());
+        }
+
+        private static boolean isTaken(Verdicts.Run run) {
+            return run.verdict() == Verdict.DUPLICATE || run.verdict() == Verdict.CONFLICT;
         }
 
         private void stampAgain() {

@@ -72,14 +72,16 @@ final class RepeatedTimes {
             timesMs[row] += direction < 0 ? repeatMs : 0;
             long stepMs = direction * (timesMs[row] - trail.timeMs);
             boolean sequenced = schema.sequenceColumn() >= 0;
-            if (trail.gapMs == 0 && whole.equals(trail.lastRow)) {
+            boolean copiesFirstRow = trail.gapMs == 0 && whole.equals(trail.lastRow);
+            if (copiesFirstRow && timesMs[row] % repeatMs == 0) {
+                // On the hour, it is as likely to be an idle meter's next hourly reading.
                 return false;
             }
             trail.turned = trail.rows > 0
                     && Math.abs(stepMs) < 2 * repeatMs
                     && (trail.turned
                             || (stepMs < 0 && -stepMs < repeatMs)
-                            || (stepMs == 0 && startsOtherHour(trail, repeatMs, sequenced)));
+                            || (stepMs == 0 && !copiesFirstRow && startsOtherHour(trail, repeatMs, sequenced)));
             trail.lastRow = whole;
             timesMs[row] += trail.turned ? direction * repeatMs : 0;
         }

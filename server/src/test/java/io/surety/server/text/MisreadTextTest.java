@@ -148,6 +148,7 @@ class MisreadTextTest {
     /** Each row is a local time and a load. Berlin's clocks go back at 01:00 UTC. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
+            OLDEST_FIRST | false | 02:05=1 02:05=1 02:35=1 02:06=2 | 00:05 00:05 00:35 01:06
             OLDEST_FIRST | false | 01:50=1 02:05=1 02:05=1 02:35=1 02:06=2 | 23:50 00:05 00:05 00:35 01:06
             OLDEST_FIRST | false | 01:50=1 02:05=1 02:05=7 02:35=1 | 23:50 00:05 00:05 00:35
             OLDEST_FIRST | false | 02:00=1 02:00=2 03:00=1         | 00:00 01:00 02:00
