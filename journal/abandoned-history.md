@@ -26,5 +26,6 @@ If no peer has joined either, a controller goes by what both other controllers' 
 
 **What is left.** A node that is no controller, and is given such a backup while all nodes are stopped, is not noticed. Emptying it on the controllers' word could empty all three replicas of a partition
 where the backups are merely of different ages. `RestoreTest.soItIsAtAnyOtherNodeWhileAllAreStopped` shows it. Nor is a disk noticed that has no `generations` file, as those of earlier releases have not.
+`RestoreTest.soItIsIfItHasNoGenerationsFile` shows that, and is expected to fail: the node never catches up.
 
 Fixed in bb279928.

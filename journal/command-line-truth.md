@@ -14,3 +14,4 @@ The notes now record each `ahead` with the clock from which it was used, in `ste
 
 Cutting by the second, whatever `ahead` is, would have needed no history, but a sparse year would then take a note for each row.
 On another machine, or with other files, the load cannot know what counted, and past `remember` neither can the stream. Those rows are `late`, with the detail that an earlier send may have counted. Only a note for every row could say more.
+`LoadTest.aLoadResumedOnAnotherMachineCallsNoSavedRowLate` and `aLoadResumedWithFewerFilesCallsNoSavedRowLate` show the first two, and are expected to fail.

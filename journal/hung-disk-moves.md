@@ -13,3 +13,5 @@ After 2 more minutes it counts as lost: moves to it are given up, and its replic
 **Test.** The last two cases of `BadDiskTest`, both seen to fail before.
 
 **Cost.** One small forced write every 10 s.
+
+Fixed in 7c1c5f8d.

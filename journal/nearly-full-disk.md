@@ -12,3 +12,5 @@ If two or three disks are low the leader stays, so tasks and streams can still b
 **Test.** The first two cases of `BadDiskTest`, both seen to fail before.
 
 **Cost.** One byte in a pulse. The low node goes on following, so it now fills up and exits where it used to stay nearly full.
+
+Fixed in 7c1c5f8d.

@@ -19,3 +19,4 @@ The leader checks before the log, as it does for late rows. The first idea was t
 and a padded reading that was saved before the upgrade counts again if it is resent after it.
 
 **Still different.** Text refuses U+FFFD in a key, since there it means bytes that could not be decoded; the Java client takes it. That refuses a reading, and counts none twice.
+`TextReaderTest.aKeyThatTheJavaClientMaySendIsReadFromTextToo` shows it, and is expected to fail.

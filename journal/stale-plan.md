@@ -21,6 +21,7 @@ a column that is missing or has another type, one column read in place of anothe
 
 To rule that out for `PlanFit`, the jars of `657357e` planned 5,000 random queries, and those of `7152a46` the 1,132 of them that they accept. None was taken for stale.
 It misses a stale plan that reads the right columns in each other's places, if this release also plans that query in another shape.
+`StalePlanTest.swappedColumnsAreNoticedInAPlanOfAnotherShape` shows it, with a list of `OR`s standing in for an older plan of `IN`, and is expected to fail.
 
 **Cost.** An apply that is overtaken is compiled again, up to 32 times, and then gets 503. Results wait for the compiler once, after the upgrade.
 

@@ -18,4 +18,7 @@ So views together may pass the budget by a tenth within a turn, out of the room 
 **Cost.** Merged rows that only just fitted may now stop. Speed was not measured.
 
 **Left.** A subscription's reply has begun before its view is loaded, so the refusal is its last line and not its status. `top` gets 429.
+`SmallHeapTest.aSubscriptionThatDoesNotFitIsRefusedBeforeItsReplyBegins` shows it, and is expected to fail.
 Encoded items are charged when they have arrived, and a hash table when it has doubled.
+
+Fixed in 2d61dc77, 96564ea7 and ffd66d76.

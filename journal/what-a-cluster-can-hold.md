@@ -24,6 +24,7 @@ How a range's cost divides between itself and its partitions is a guess. With 1,
 I first allowed a catalog 4 MiB. Near that, 72 tasks with long `IN` lists kept the nodes' health flapping on a busy machine, mostly in hashing the plans' filters at each change of state. So it is 2 MiB.
 
 **Not covered.** Draining or removing nodes can still leave the rest with more than the limits allow.
+`CapacityTest.aDrainThatWouldLeaveTheOthersTooManyPartitionsIsRefused` shows it for a drain, and is expected to fail.
 
 **Cost.** Some manifests that were accepted, and may have run on large machines, are now refused. What is stored already runs on.
 

@@ -17,9 +17,11 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Streams that map one topic. Stream N takes the member N, and its clock shows N seconds. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -37,15 +39,17 @@ class SharedTopicTest {
     }
 
     private final Map<Long, Long> timeSavedByStream = new ConcurrentHashMap<>();
+    private final List<Long> homesSaved = new CopyOnWriteArrayList<>();
     private volatile View view = viewOf(1, 1, 2, 3, 4);
     private volatile Runnable onSave = () -> {};
 
     private static View viewOf(long version, long... ids) {
         return new View(
-                version, LongStream.of(ids).mapToObj(SharedTopicTest::stream).toList());
+                version,
+                LongStream.of(ids).mapToObj(id -> stream(id, "tele/{home}")).toList());
     }
 
-    private static StreamsView.Stream stream(long id) {
+    private static StreamsView.Stream stream(long id, String topic) {
         String manifest = """
                 streams:
                   s%d:
@@ -53,8 +57,8 @@ class SharedTopicTest {
                     time: ts
                     key: [home]
                     lateness: 5s
-                    mqtt: [{topic: "tele/{home}", when: /m%<d, json: {load: /m%<d}, time: arrival}]
-                """.formatted(id);
+                    mqtt: [{topic: "%2$s", when: /m%1$d, json: {load: /m%<d}, time: arrival}]
+                """.formatted(id, topic);
         return new StreamsView.Stream(
                 id,
                 ManifestCompiler.compile(manifest, new Manifest(List.of(), List.of()))
@@ -63,13 +67,18 @@ class SharedTopicTest {
     }
 
     private Verdicts save(long streamId, byte[] batch) {
-        timeSavedByStream.put(
-                streamId, ReadingBatch.decode(FakeGateway.SCHEMA, batch).longs(0)[0]);
+        ReadingBatch readings = ReadingBatch.decode(FakeGateway.SCHEMA, batch);
+        timeSavedByStream.put(streamId, readings.longs(0)[0]);
+        LongStream.of(readings.longs(1)).limit(readings.size()).forEach(homesSaved::add);
         onSave.run();
-        return Verdicts.allSaved(1);
+        return Verdicts.allSaved(readings.size());
     }
 
     private void publish(String payload) throws IOException {
+        publish("tele/17", payload);
+    }
+
+    private void publish(String topic, String payload) throws IOException {
         FakeGateway rest = new FakeGateway();
         Gateway gateway = (Gateway) Proxy.newProxyInstance(
                 Gateway.class.getClassLoader(),
@@ -87,7 +96,7 @@ class SharedTopicTest {
                 });
         try (Server server = Server.start(gateway, Access.OPEN, "127.0.0.1", 0, 0, 0);
                 MqttClient client = new MqttClient(server.mqttPort(), MqttVersion.MQTT_5, "a")) {
-            client.publish(1, "tele/17", payload);
+            client.publish(1, topic, payload);
             assertThat(client.readAck().reasonCode()).isZero();
         }
     }
@@ -98,6 +107,19 @@ class SharedTopicTest {
         onSave = () -> view = withoutFirst;
         publish("{\"m1\": 1, \"m2\": 1, \"m3\": 1, \"m4\": 1}");
         assertThat(timeSavedByStream).containsKeys(2L, 3L, 4L);
+    }
+
+    @Test
+    @ExpectedToFail("once a mapping takes one object of a message, none is read in the stream's own format")
+    void aMappingOfAStreamsOwnTopicLeavesOtherObjectsToItsOwnFormat() throws IOException {
+        view = new View(1, List.of(stream(1, "streams/s1/ndjson/{home}")));
+        String own = "{\"ts\": 1, \"home\": 18, \"load\": 2}\n";
+        publish("streams/s1/ndjson/17", own);
+        assertThat(homesSaved).containsExactly(18L);
+        homesSaved.clear();
+
+        publish("streams/s1/ndjson/17", "{\"m1\": 1}\n" + own);
+        assertThat(homesSaved).containsExactlyInAnyOrder(17L, 18L);
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a cluster cannot hold is refused, with the limit named. No clock starts, so no replica does either. */
 class CapacityTest {
@@ -29,6 +30,19 @@ class CapacityTest {
         cluster.awaitServing();
 
         apply(streams(3, 500));
+    }
+
+    @Test
+    @ExpectedToFail("only a manifest is checked against the limits of a node")
+    void aDrainThatWouldLeaveTheOthersTooManyPartitionsIsRefused() {
+        cluster.addNode();
+        int last = cluster.addNode();
+        cluster.awaitServing();
+        apply(streams(3, 500));
+
+        // Each of the other four would hold 1,125.
+        assertThatThrownBy(() -> cluster.simulation().await(cluster.gateway(0).drainNode(cluster.id(last), true)))
+                .hasMessageContaining("the limit is 1024");
     }
 
     @Test

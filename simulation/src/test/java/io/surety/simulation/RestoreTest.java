@@ -111,6 +111,21 @@ class RestoreTest {
         restoreOneWhileAllAreStopped(3);
     }
 
+    @Test
+    @ExpectedToFail("a disk with no generations file, as earlier releases leave, is not known to be superseded")
+    void soItIsIfItHasNoGenerationsFile() {
+        start(1, 3);
+        SimulatedDisk.Copy givenUp = giveUpAHistory(4).getFirst();
+        SimulatedDisk disk = cluster.machine(0).disk();
+        assertThat(disk.paths()).contains("generations");
+        cluster.machine(0).kill();
+        disk.wipe();
+        restore(0, givenUp.with("generations", disk.copy()));
+
+        send(17, 20, 1);
+        assertEveryNodeCountsLoadsOfOne(20);
+    }
+
     private void restoreOneWhileAllAreStopped(int restored) {
         List<SimulatedDisk.Copy> givenUp = giveUpAHistory(1);
         List<SimulatedDisk.Copy> current = backUp();

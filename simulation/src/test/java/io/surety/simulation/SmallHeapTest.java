@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.platform.HeapBudget;
+import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
+import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
 import io.surety.sql.ManifestCompiler;
 import java.util.List;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A live task runs on nodes with little heap, while a second stream, with a manual clock, asks for too much of it. */
@@ -232,6 +235,59 @@ class SmallHeapTest {
                 .as("less than a live batch needs, at 20 readings of 48 bytes")
                 .isLessThan(20 * 48);
         assertThat(live.refused()).isEqualTo(refusedDuringRestart);
+    }
+
+    /** Once a subscription has been granted, the status of its reply is 200. */
+    @Test
+    @ExpectedToFail("a subscription is granted before its rows are loaded")
+    void aSubscriptionThatDoesNotFitIsRefusedBeforeItsReplyBegins() {
+        restartAllWithHeap(1L << 30);
+        createMeters("");
+        addTask("sums", "SELECT meter, region, SUM(load) AS s FROM %s GROUP BY window_end, meter, region");
+        advanceTo(0);
+        assertThat(send(0, 100_000, row -> row)).isEqualTo(100_000);
+        advanceTo(5);
+        live.run(5);
+        int small = addNodeWithHeap(16 << 20);
+        ResultQuery query = Homes.query(START + 2, START + 2, ResultQuery.Rows.ALL);
+        assertThatThrownBy(() -> Results.read(live.cluster, small, "sums", query))
+                .isInstanceOfSatisfying(
+                        SuretyException.class,
+                        refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.OVERLOADED));
+
+        assertThatThrownBy(
+                        () -> live.simulation.await(live.cluster.gateway(small).subscribe("sums", query)),
+                        "subscribing")
+                .isInstanceOfSatisfying(
+                        SuretyException.class,
+                        refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.OVERLOADED));
+    }
+
+    @Test
+    @ExpectedToFail("value ranges are placed with no regard to heap")
+    void aSmallNodeIsLeftNoValueRangeThatOnlyTheOthersCanHold() {
+        restartAllWithHeap(1L << 30);
+        int small = addNodeWithHeap(24 << 20);
+        createMeters("");
+        addTask("median", "SELECT MEDIAN(load) AS m FROM %s GROUP BY window_end");
+        for (int second = 0; second < 200; second++) {
+            advanceTo(second);
+            assertThat(send(second, 6_000, row -> row)).isEqualTo(6_000);
+            live.simulation.runFor(250);
+        }
+        live.run(60);
+
+        assertThat(live.cluster.status(small).reasons()).noneMatch(reason -> reason.contains("median need more heap"));
+    }
+
+    private int addNodeWithHeap(long bytes) {
+        int node = live.cluster.addNode();
+        live.cluster.awaitServing();
+        live.cluster.machine(node).kill();
+        live.cluster.machine(node).setHeapBytes(bytes);
+        live.cluster.restart(node);
+        live.cluster.awaitServing();
+        return node;
     }
 
     private void floodUntilRefused() {

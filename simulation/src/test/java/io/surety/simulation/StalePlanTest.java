@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An earlier release could store a plan that was made for a deleted stream of the same name. */
 class StalePlanTest {
@@ -63,14 +64,34 @@ class StalePlanTest {
         assertThat(homes.status("t").newest()).isOdd();
     }
 
-    /** Returns a slide that is closed by now. */
-    private long runStored(String columns, String key, String sql) {
-        homes.apply("", Homes.task("sound", SUMS, ""));
+    /** Earlier releases planned an IN list as comparisons. */
+    @Test
+    @ExpectedToFail("swapped columns are noticed only in a plan of the same shape as this release's")
+    void swappedColumnsAreNoticedInAPlanOfAnotherShape() {
+        String sql = "SELECT SUM(load) AS s FROM " + WINDOW + " WHERE %s GROUP BY window_end";
+        String columns = "home load plug";
+        QueryPlan plan = compile(columns, "home", sql.formatted("plug = 0 OR plug = 1 OR plug = 2"))
+                .plan();
+        runStored(compile(columns, "home", sql.formatted("plug IN (0, 1, 2)")).withPlan(plan));
+
+        assertThat(homes.status("t").state()).isEqualTo("failing");
+    }
+
+    private static TaskDefinition compile(String columns, String key, String sql) {
         String types = "ts: TIMESTAMP, " + columns.replace(" ", ": BIGINT, ") + ": BIGINT";
-        String text = EARLIER.formatted(types, key, Homes.task("t", sql.replace("HOP", WINDOW), ""));
-        TaskDefinition task = ManifestCompiler.compile(text, new Manifest(List.of(), List.of()))
+        String text = EARLIER.formatted(types, key, Homes.task("t", sql, ""));
+        return ManifestCompiler.compile(text, new Manifest(List.of(), List.of()))
                 .tasks()
                 .getFirst();
+    }
+
+    private long runStored(String columns, String key, String sql) {
+        return runStored(compile(columns, key, sql.replace("HOP", WINDOW)));
+    }
+
+    /** Returns a slide that is closed by now. */
+    private long runStored(TaskDefinition task) {
+        homes.apply("", Homes.task("sound", SUMS, ""));
         QueryPlan plan = task.plan();
         QueryPlan stored = new QueryPlan(
                 1,

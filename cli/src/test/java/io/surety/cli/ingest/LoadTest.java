@@ -43,6 +43,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LoadTest {
     private static final StreamSchema SCHEMA = schema(10_000);
@@ -215,6 +216,26 @@ class LoadTest {
         assertThat(replay(text)).startsWith("60 saved, 40 duplicate, 1 refused").contains("1 conflict");
         assertThat(replay(text + (START + 9000) + ",a,1\n")).startsWith("1 saved, 100 duplicate, 1 refused");
         assertThat(replay(text.replace(",a,", ",b,"))).startsWith("0 saved, 0 duplicate, 101 refused");
+    }
+
+    @Test
+    @ExpectedToFail("only notes on the first machine say which rows were saved")
+    void aLoadResumedOnAnotherMachineCallsNoSavedRowLate(@TempDir Path otherMachine)
+            throws IOException, InterruptedException {
+        String text = file(IntStream.range(0, 100).mapToObj(row -> 60L * row));
+        stream.movesLeft = 41;
+        assertThatThrownBy(() -> replay(text)).isInstanceOf(InterruptedException.class);
+        directory = otherMachine;
+        assertThat(replay(text)).startsWith("60 saved, 40 duplicate, 0 refused");
+    }
+
+    @Test
+    @ExpectedToFail("notes are filed by the digest of a batch, which holds rows of every file")
+    void aLoadResumedWithFewerFilesCallsNoSavedRowLate() throws IOException, InterruptedException {
+        String text = file(IntStream.range(0, 100).mapToObj(row -> 60L * row));
+        stream.movesLeft = 41;
+        assertThatThrownBy(() -> replay(text, text.replace(",a,", ",b,"))).isInstanceOf(InterruptedException.class);
+        assertThat(replay(text)).startsWith("60 saved, 40 duplicate, 0 refused");
     }
 
     @ParameterizedTest

@@ -36,6 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TextReaderTest {
     private static final StreamSchema SCHEMA = new StreamSchema(
@@ -136,6 +137,18 @@ class TextReaderTest {
         List<String> rows = read(CSV, HEADER + row + "\n1,b,2,3\n");
         assertThat(rows).hasSize(2).endsWith("1000 b 2 3000");
         assertThat(rows.getFirst()).startsWith(expected);
+    }
+
+    @Test
+    @ExpectedToFail("a replacement character that was sent is taken for bytes that could not be decoded")
+    void aKeyThatTheJavaClientMaySendIsReadFromTextToo() throws IOException {
+        String key = "a" + Character.toString(0xFFFD);
+        assertThat(ReadingBatch.problemWithText(key)).isNull();
+        byte[] text = ("ts,site,id,load\n1700000000," + key + ",1,2\n").getBytes(UTF_8);
+
+        Chunk chunk = TextReader.ofMessage(CSV, text, SCHEMA).read(10);
+        assertThat(chunk.invalid()).isEmpty();
+        assertThat(chunk.readings().strings(1)).startsWith(key);
     }
 
     @Test
