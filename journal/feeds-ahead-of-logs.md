@@ -28,6 +28,6 @@ A cut is an empty file whose name says where older segments end. Truncating was 
 
 - The safe mark cannot pass the restored logs until all of a partition's replicas have started. A node with a value range but no partition of that stream can start later, and then believes its counts up to the newer mark.
 - A comparison that the snapshot's sender does not answer is skipped.
-- Blocks or results that a restored snapshot names, but no copy of `feeds/` caught, are gone. The nodes answer 503 and name the feed.
+- Blocks or results that a restored snapshot names, but no copy of `feeds/` caught, are gone. The nodes answer 503 and name the feed. `RestoreTest.nodesServeAgainWhereNoCopyCaughtWhatASnapshotNames` has since shown it, and is expected to fail.
 
 Fixed in 69bc406f and bb279928.

@@ -179,6 +179,21 @@ class RestoreTest {
         assertEveryNodeGives(totals);
     }
 
+    @Test
+    @ExpectedToFail("nodes wait for ever to copy slides that are on no disk")
+    void nodesServeAgainWhereNoCopyCaughtWhatASnapshotNames() {
+        start(new SimulatedCluster(1, 3, new FileSizes(4 << 10, 1 << 10, SegmentLimits.DEFAULT)));
+        send(0, 5, 1);
+        List<SimulatedDisk.Copy> early = backUp();
+        send(5, 15, 1);
+        cluster.simulation().runFor(20_000);
+        List<SimulatedDisk.Copy> late = backUp();
+        restartAll(node -> cluster.machine(node).disk().restore(late.get(node).with("feeds/", early.get(node))));
+        cluster.simulation().runFor(30_000);
+
+        assertThat(cluster.status(0).reasons()).isEmpty();
+    }
+
     private void start(long seed, int nodes) {
         start(new SimulatedCluster(seed, nodes));
     }
