@@ -1,0 +1,114 @@
+package io.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamRoute;
+import io.surety.protocol.Verdict;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What must go on while other work takes all the CPU. Each case has a twin, on the same machines, with no crowd. */
+class CrowdingTest {
+    @Test
+    void aHighPriorityIsOnTimeAlone() {
+        requireHighPriorityOnTimeAmong(0);
+    }
+
+    @Test
+    @ExpectedToFail("only slices of operators are ordered by priority, and every task's other steps go before them")
+    void aHighPriorityIsOnTimeAmongEightyLowOnes() {
+        requireHighPriorityOnTimeAmong(80);
+    }
+
+    @Test
+    void savingGoesOnWithinCapacity() {
+        assertThat(savedASecondAfterAWhile(400)).isEqualTo(400);
+    }
+
+    @Test
+    @ExpectedToFail("senders are not pushed back, and a partition whose worker falls behind keeps losing its leader")
+    void savingGoesOnAtTwiceCapacity() {
+        assertThat(savedASecondAfterAWhile(1_000)).isGreaterThanOrEqualTo(100);
+    }
+
+    @Test
+    void anOverloadAloneRefusesNoReading() {
+        assertThat(refusedInAnOverload(0)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail("moves take CPU from ingest, and none is kept in reserve for them")
+    void nodesAddedInAnOverloadRefuseNoReading() {
+        assertThat(refusedInAnOverload(3)).isZero();
+    }
+
+    private static void requireHighPriorityOnTimeAmong(int others) {
+        Homes homes = new Homes(1, 3);
+        String sql = "SELECT home, SUM(load) AS s FROM HOP WHERE load > %d GROUP BY window_end, home";
+        List<String> tasks = new ArrayList<>(List.of(Homes.task("high", sql.formatted(0), ", priority: 10")));
+        IntStream.rangeClosed(1, others).forEach(low -> tasks.add(Homes.task("low" + low, sql.formatted(low), "")));
+        homes.apply("", tasks.toArray(String[]::new));
+        homes.keepSending();
+        homes.run(5);
+        long from = homes.now();
+        setCosts(homes.cluster, 4_000, 2_000);
+        homes.run(8);
+        long until = homes.now() - 5;
+        setCosts(homes.cluster, 0, 0);
+        homes.run(2);
+
+        assertThat(homes.results("high", from, until))
+                .extracting(result -> result.get("quality"))
+                .noneMatch(quality -> quality.get("delayed").asBoolean());
+    }
+
+    /** Sends small batches for 20 s to a partition that can take about 500 a second, and counts the last five seconds. */
+    private static int savedASecondAfterAWhile(int batchesASecond) {
+        Homes homes = new Homes(1, 3);
+        homes.apply(", partitions: 1", Homes.task("t", "SELECT COUNT(*) AS n FROM HOP GROUP BY window_end", ""));
+        StreamRoute route = homes.simulation.await(homes.cluster.gateway(0).route("readings"));
+        homes.run(2);
+        setCosts(homes.cluster, 0, 2_000);
+        int[] saved = new int[20];
+        for (int tick = 0; tick < saved.length * 100; tick++) {
+            int second = tick / 100;
+            for (int home = 0; home < batchesASecond / 100; home++) {
+                ReadingBatch batch = new ReadingBatch(route.schema(), 1);
+                int row = batch.addRow();
+                batch.longs(0)[row] = homes.simulation.nowMs();
+                batch.longs(1)[row] = home;
+                var _ = homes.cluster
+                        .gateway(0)
+                        .ingest(route.id(), 0, batch.encode())
+                        .thenAccept(verdicts -> saved[second] += verdicts.count(Verdict.SAVED));
+            }
+            homes.simulation.runFor(10);
+        }
+        homes.run(10);
+        return IntStream.of(saved).skip(15).sum() / 5;
+    }
+
+    /** Every reading is sent on time, and sent again until it has a verdict. */
+    private static int refusedInAnOverload(int addedNodes) {
+        LiveCluster live = new LiveCluster(1, 3);
+        live.start("a priority: 1", "b priority: 0");
+        setCosts(live.cluster, 60_000, 30_000);
+        live.simulation.runFor(10_000);
+        IntStream.range(0, addedNodes).forEach(_ -> live.cluster.addNode());
+        setCosts(live.cluster, 60_000, 30_000);
+        live.simulation.runFor(35_000);
+        live.simulation.requireNoHalt();
+        return live.refused();
+    }
+
+    private static void setCosts(SimulatedCluster cluster, int sliceUs, int otherStepUs) {
+        for (int node = 0; node < cluster.size(); node++) {
+            cluster.machine(node).setTaskCostUs(sliceUs);
+            cluster.machine(node).setLightTaskCostUs(otherStepUs);
+        }
+    }
+}
