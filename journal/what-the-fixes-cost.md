@@ -1,0 +1,30 @@
+# What the fixes cost, and how they were checked
+
+## Speed
+
+`657357e` and `fd30e240` ran alternately, three times each, on an otherwise idle machine with no AOT cache:
+
+    ./surety bench faults --node-cores 2 --window 120 --faults 6 --seconds 40 --check-homes 6000 --seed 7
+
+| | `657357e` | `fd30e240` |
+| --- | --- | --- |
+| median result delay, ms | 39, 41, 39 | 52, 48, 50 |
+| worst result delay, ms | 244, 263, 279 | 261, 251, 227 |
+| cores, restarts included | 1.83, 1.89, 1.89 | 2.00, 1.96, 1.94 |
+| wrong, delayed or refused | none | none |
+
+So a result takes about 10 ms more, and the nodes about 4% more CPU. The likely cause of the first is [the second commit of each live result](late-commits.md); the fixes were not timed apart.
+The runs are short, with a two-minute window. The README's figures are for the full hour, and were not measured again. MQTT, Kafka and flat-out ingest were not timed.
+
+## An audit needs idle cores
+
+The first whole run of `.ci/run` on these fixes shared its 32 cores with other work, at a load average near 190. Two of ten `faults` seeds failed, with both `wide` seeds and `scaling`.
+Those that were looked into had batches with no verdict for minutes, and the checks then took saved readings for unknown ones. Most also failed `recovers_after_healing`, with leaders resigning over and over, which is the known collapse on saturated machines.
+We could not tell that from a regression by reading, so `wide` and `contracts` were run again, unchanged, on `5c1bb617` with first call on the CPU. All five runs passed.
+
+## Fixes that needed fixing
+
+Independent tests of the first fixes found four new faults, all at the edges: [the repeated hour](misread-files.md), [a quote in a body that pauses](stray-quote-in-a-pipe.md), and [two in MQTT's stamps](arrival-resends.md).
+Each came of a rule that was fitted to its first script. They also found that a Java writer which stays open across the upgrade takes no new route, and that a replay's notes move, since stream ids now carry their cluster's mark. Those two are upgrade steps in the changelog.
+
+Maven skips the linter for a module whose classes are up to date, so a lint run after a test run proves nothing. `.ci/run` lints a fresh copy.
