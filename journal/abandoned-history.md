@@ -7,7 +7,9 @@ Where B had higher terms, the node never caught up, and kept a partition from ha
 
 **Cause.** Going back uses Raft's terms again, so two histories have different entries at one position, and log matching takes them for equal.
 
-**Fix.** Going back takes a stop of the whole cluster, which the first controller afterwards notices, since it has not joined yet. The map then lists the first [generation](one-process-an-id.md) that each node joins with.
+**This is open. The fix below was built in bb279928, and undone.**
+
+**The attempt.** Going back takes a stop of the whole cluster, which the first controller afterwards notices, since it has not joined yet. The map then lists the first [generation](one-process-an-id.md) that each node joins with.
 A disk with a lower one is from before the stop, and the node has run on another since. `DiskCheck` asks for that number before any replica is opened, and such a disk is emptied and refilled.
 If no peer has joined either, a controller goes by what both other controllers' disks remember.
 
@@ -20,12 +22,7 @@ If no peer has joined either, a controller goes by what both other controllers' 
 | Empty any disk that is older than the listed generation | Restoring a rolling backup would empty every node but the last. |
 | Refuse to start | An innocent old copy looks the same, and must be refilled unaided. |
 
-**Tests.** `RestoreTest`.
+**Why it was undone.** An independent test of the fix stopped six nodes, and booted the three of one partition with empty directories, as when volumes are not mounted. Started again on their real disks, all three took those for superseded and erased them: 7,470 of 10,000 readings were left, labelled exact. The release recovers all of them.
+That slip is likelier than the bug, and its loss cannot be undone. Ignoring empty disks would only have moved it to the second such boot. A next attempt must delete nothing until other copies are known to hold it, or set the directory aside.
 
-**Cost.** A start takes one more round trip, or up to half a second while a controller is down and no other has joined. An innocent copy from before a stop of all nodes is refilled whole.
-
-**What is left.** A node that is no controller, and is given such a backup while all nodes are stopped, is not noticed. Emptying it on the controllers' word could empty all three replicas of a partition
-where the backups are merely of different ages. `RestoreTest.soItIsAtAnyOtherNodeWhileAllAreStopped` shows it. Nor is a disk noticed that has no `generations` file, as those of earlier releases have not.
-`RestoreTest.soItIsIfItHasNoGenerationsFile` shows that, and is expected to fail: the node never catches up.
-
-Fixed in bb279928.
+**Tests.** `RestoreTest.aBackupOfAHistoryThatWasGivenUpIsRefilled` is expected to fail. `intactDisksAreKeptAfterTheirNodesHaveOnceBootedWithoutThem` guards the next attempt.

@@ -33,4 +33,4 @@ An independent test of this fix set `remember: 10s`, and 54 of 60 resent message
 
 ## A new stamp on a taken millisecond
 
-The same test lost 22 of 7,629 acknowledged readings through short pauses. A reading that was stamped anew fell on the millisecond of its device's next one, and the node took the `duplicate` for success. New stamps had avoided only each other. Keeping every first stamp of a device would have needed a set with no clear end, since first stamps are given some time after the packet came. So the verdict decides: a `duplicate` or `conflict` that no earlier attempt can explain gets a later millisecond. A collision in an attempt whose reply is also lost still passes for the reading's own copy. `MappedFaultsTest.aReadingThatIsGivenTheTimeOfAnotherGetsANewOne` failed before.
+The same test lost 22 of 7,629 acknowledged readings through short pauses. A reading that was stamped anew fell on the millisecond of its device's next one, and the node took the `duplicate` for success. New stamps had avoided only each other. Keeping every first stamp of a device would have needed a set with no clear end, since first stamps are given some time after the packet came. So the verdict decides: a `duplicate` or `conflict` that no earlier attempt can explain gets a later millisecond. At first that applied only if no row of the message was saved, and a second test lost rows of messages with several keys; it now applies whenever the message's keys differ. A collision in an attempt whose reply is also lost still passes for the reading's own copy: 8 of 6,000 back-to-back messages through a leader's kill. `MappedFaultsTest.aReadingThatIsGivenTheTimeOfAnotherGetsANewOne` failed before.

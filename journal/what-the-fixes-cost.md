@@ -27,4 +27,6 @@ We could not tell that from a regression by reading, so `wide` and `contracts` w
 Independent tests of the first fixes found four new faults, all at the edges: [the repeated hour](misread-files.md), [a quote in a body that pauses](stray-quote-in-a-pipe.md), and [two in MQTT's stamps](arrival-resends.md).
 Each came of a rule that was fitted to its first script. They also found that a Java writer which stays open across the upgrade takes no new route, and that a replay's notes move, since stream ids now carry their cluster's mark. Those two are upgrade steps in the changelog.
 
+A later test found the worst: [a fix for restored backups erased intact disks](abandoned-history.md). It was undone.
+
 Maven skips the linter for a module whose classes are up to date, so a lint run after a test run proves nothing. `.ci/run` lints a fresh copy.

@@ -9,7 +9,6 @@ import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.control.ControlReplica;
 import io.surety.cluster.control.ControlView;
-import io.surety.cluster.control.DiskCheck;
 import io.surety.cluster.control.NodeReport;
 import io.surety.cluster.dataflow.FanIn;
 import io.surety.cluster.dataflow.Guards;
@@ -22,7 +21,6 @@ import io.surety.cluster.gateway.StatusReport;
 import io.surety.cluster.history.Witness;
 import io.surety.cluster.hosting.ReplicaHealth;
 import io.surety.cluster.hosting.Replicas;
-import io.surety.cluster.kept.KeptHost;
 import io.surety.cluster.load.BackgroundPace;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Formation;
@@ -41,13 +39,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The parts of a node that exist once it knows its cluster. Used on the main loop. */
 final class Member {
-    private static final Logger LOG = LoggerFactory.getLogger(Member.class);
-
     /** For about this long after its start, the just-in-time compiler takes one of a node's cores. */
     private static final long COMPILING_MS = 25_000;
 
@@ -100,24 +94,11 @@ final class Member {
                 control.map().streams().stream().collect(Collectors.toMap(StreamEntry::id, StreamEntry::name))));
         control.onChange(this::followController);
         this.gathers = Gathers.host(services);
-        platform.mainLoop().when(new DiskCheck(links, control, formation::identity).isSuperseded(), this::start);
-        links.consensus().setWarm(false);
-        platform.mainLoop().schedule(COMPILING_MS, this::warmUp);
-    }
-
-    private void start(boolean diskIsSuperseded) {
-        if (diskIsSuperseded) {
-            LOG.warn(
-                    "This disk is older than the cluster's last stop, and {} has run on another since."
-                            + " Its data is dropped, and will be fetched from the other nodes",
-                    address.id());
-            services.links().consensus().deleteUnopened();
-            services.feeds().deleteAllBut(List.of());
-            KeptHost.deleteLeftovers(services.links().platform());
-        }
         formation.onChange(_ -> placeControlReplica());
         placeControlReplica();
-        services.control().start(address);
+        control.start(address);
+        links.consensus().setWarm(false);
+        platform.mainLoop().schedule(COMPILING_MS, this::warmUp);
     }
 
     /** Refuses unless this node may save and serve. */

@@ -67,6 +67,19 @@ public final class ReadingBatch {
         return schema;
     }
 
+    /** A row's key columns, boxed, for use in a map. */
+    public List<Object> keyOf(int row) {
+        return valuesOf(row, schema().keyColumns().stream().mapToInt(Integer::intValue));
+    }
+
+    public List<Object> valuesOf(int row, IntStream columns) {
+        return columns.<Object>mapToObj(
+                        column -> schema().columns().get(column).type().equals(ColumnType.VARCHAR)
+                                ? strings(column)[row]
+                                : longs(column)[row])
+                .toList();
+    }
+
     public int size() {
         return size;
     }

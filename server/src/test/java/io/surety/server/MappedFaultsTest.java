@@ -232,6 +232,29 @@ class MappedFaultsTest {
     }
 
     @Test
+    void soDoesOneWhoseMessageHasOtherKeysThatAreSaved() throws IOException {
+        gateway.beforeIngest = () -> {
+            gateway.beforeIngest = () -> completedFuture(null);
+            gateway.saved.put(List.of(7_000L, 1L), 1_000L);
+            setClock(7_001);
+            return completedFuture(null);
+        };
+        client.publish(1, "meter", "1,1\n2,1");
+        assertSaved(client);
+        assertThat(gateway.saved).containsOnlyKeys(List.of(7_000L, 1L), List.of(7_000L, 2L), List.of(7_001L, 1L));
+    }
+
+    @Test
+    @ExpectedToFail("after a lost reply, another message's reading cannot be told from this one's own copy")
+    void soDoesOneWhoseFirstAttemptGotNoReply() throws IOException {
+        // Here that reading is another message's, and the first attempt saved nothing.
+        loseFirstReply(() -> setClock(7_001));
+        client.publish(1, "meter", "1,1");
+        assertSaved(client);
+        assertThat(gateway.saved).hasSize(2);
+    }
+
+    @Test
     void aMessageThatWasNeverAnsweredCountsOnceWhenItIsSentAgain() throws IOException {
         CompletableFuture<Void> judging = new CompletableFuture<>();
         gateway.beforeIngest = () -> judging;

@@ -87,63 +87,45 @@ class RestoreTest {
         assertEveryNodeCountsLoadsOfOne(20);
     }
 
-    /** With more restarts, the history that was given up has the higher terms. */
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1, 4})
-    void aBackupOfAHistoryThatWasGivenUpIsRefilled(int restarts) {
+    @Test
+    @ExpectedToFail("going back uses Raft's terms again, so the entries of two histories pass for equal")
+    void aBackupOfAHistoryThatWasGivenUpIsRefilled() {
         start(1, 3);
-        restore(0, giveUpAHistory(restarts).getFirst());
+        restore(0, giveUpAHistory().getFirst());
 
         send(17, 20, 1);
         assertEveryNodeCountsLoadsOfOne(20);
     }
 
+    /** As when the machines come back from a power cut with their volumes not mounted. */
     @Test
-    void soItIsAtAControllerWhileAllNodesAreStopped() {
-        start(1, 3);
-        restoreOneWhileAllAreStopped(0);
-    }
-
-    @Test
-    @ExpectedToFail("after a stop of all nodes, only a controller's disk is known to be superseded")
-    void soItIsAtAnyOtherNodeWhileAllAreStopped() {
-        start(1, 4);
-        restoreOneWhileAllAreStopped(3);
-    }
-
-    @Test
-    @ExpectedToFail("a disk with no generations file, as earlier releases leave, is not known to be superseded")
-    void soItIsIfItHasNoGenerationsFile() {
-        start(1, 3);
-        SimulatedDisk.Copy givenUp = giveUpAHistory(4).getFirst();
-        SimulatedDisk disk = cluster.machine(0).disk();
-        assertThat(disk.paths()).contains("generations");
-        cluster.machine(0).kill();
-        disk.wipe();
-        restore(0, givenUp.with("generations", disk.copy()));
-
-        send(17, 20, 1);
-        assertEveryNodeCountsLoadsOfOne(20);
-    }
-
-    private void restoreOneWhileAllAreStopped(int restored) {
-        List<SimulatedDisk.Copy> givenUp = giveUpAHistory(1);
-        List<SimulatedDisk.Copy> current = backUp();
-        restartAll(node -> cluster.machine(node).disk().restore((node == restored ? givenUp : current).get(node)));
+    void intactDisksAreKeptAfterTheirNodesHaveOnceBootedWithoutThem() {
+        start(1, 6);
+        send(0, 5, 1);
+        cluster.simulation().runFor(5_000);
+        List<SimulatedDisk.Copy> intact = backUp();
+        restartAll(node -> {
+            if (node >= 3) {
+                cluster.machine(node).disk().wipe();
+            }
+        });
+        cluster.simulation().runFor(30_000);
+        IntStream.range(3, 6).forEach(node -> cluster.machine(node).kill());
+        cluster.simulation().runFor(2_000);
+        for (int node = 3; node < 6; node++) {
+            cluster.machine(node).disk().restore(intact.get(node));
+            cluster.restart(node);
+        }
         cluster.awaitServing();
 
-        send(17, 20, 1);
-        assertEveryNodeCountsLoadsOfOne(20);
+        send(5, 12, 1);
+        assertEveryNodeCountsLoadsOfOne(12);
     }
 
     /** Takes all nodes back to an earlier backup, runs to second 17, and returns the later backup. */
-    private List<SimulatedDisk.Copy> giveUpAHistory(int restarts) {
+    private List<SimulatedDisk.Copy> giveUpAHistory() {
         send(0, 5, 1);
         List<SimulatedDisk.Copy> kept = backUp();
-        for (int i = 0; i < restarts; i++) {
-            restartAll(_ -> {});
-            cluster.awaitServing();
-        }
         send(5, 15, 1_000);
         List<SimulatedDisk.Copy> givenUp = backUp();
         restartAll(node -> cluster.machine(node).disk().restore(kept.get(node)));
@@ -162,7 +144,8 @@ class RestoreTest {
     }
 
     @Test
-    void tasksStartAfreshWhereCopiesOfDifferentAgesLeaveAHole() {
+    @ExpectedToFail("nodes wait for ever to copy counts and rows that are on no disk")
+    void tasksGoOnWhereCopiesOfDifferentAgesLeaveAHole() {
         start(1, 5);
         send(0, 5, 1);
         List<SimulatedDisk.Copy> early = backUp();
@@ -172,8 +155,6 @@ class RestoreTest {
         cluster.awaitServing();
 
         send(10, 25, 1);
-        assertThat(cluster.status(0).decisions())
-                .anyMatch(decision -> decision.cause().startsWith("no node has slide"));
         List<Long> totals = sums(0, "total", 25);
         assertThat(totals.getLast()).isEqualTo(HOMES * WINDOW_SECONDS);
         assertEveryNodeGives(totals);

@@ -15,7 +15,6 @@ import java.util.stream.Stream;
  * @param peer host:port for other nodes
  * @param zone empty if it declares none
  * @param generation of the last process that the controller admitted under this id; 0 outside the list of members
- * @param firstGeneration of the first that it admitted since the whole cluster last stopped; 0 if none
  */
 public record NodeAddress(
         String id,
@@ -25,10 +24,7 @@ public record NodeAddress(
         String zone,
 
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        long generation,
-
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        long firstGeneration) {
+        long generation) {
     private static final int MAX_NODES_NAMED = 5;
 
     public NodeAddress {
@@ -37,7 +33,7 @@ public record NodeAddress(
     }
 
     public NodeAddress(String id, String url, String ingest, String peer, String zone) {
-        this(id, url, ingest, peer, zone, 0, 0);
+        this(id, url, ingest, peer, zone, 0);
     }
 
     public NodeAddress(String id, String url, String ingest, String peer) {
@@ -45,15 +41,11 @@ public record NodeAddress(
     }
 
     public NodeAddress inZone(String newZone) {
-        return new NodeAddress(id, url, ingest, peer, newZone, generation, firstGeneration);
+        return new NodeAddress(id, url, ingest, peer, newZone, generation);
     }
 
     public NodeAddress withGeneration(long newGeneration) {
-        return new NodeAddress(id, url, ingest, peer, zone, newGeneration, firstGeneration);
-    }
-
-    public NodeAddress withFirstGeneration(long first) {
-        return new NodeAddress(id, url, ingest, peer, zone, generation, first);
+        return new NodeAddress(id, url, ingest, peer, zone, newGeneration);
     }
 
     /** What fails together: its zone, or else this node alone. */

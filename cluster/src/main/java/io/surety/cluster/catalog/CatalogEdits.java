@@ -67,18 +67,7 @@ public final class CatalogEdits {
         }
     }
 
-    /** Deletes a stream's tasks and adds them again, so that all that they need is computed from its readings. */
-    public static void declareTasksAgain(Draft draft, StreamEntry stream, String cause) {
-        List<TaskEntry> tasks = draft.map().tasksOf(stream.id());
-        tasks.forEach(task -> deleteTask(draft, task, cause));
-        tasks.forEach(task -> addTask(draft, stream, task.definition(), cause));
-    }
-
     static void deleteTask(Draft draft, TaskEntry task) {
-        deleteTask(draft, task, "requested");
-    }
-
-    private static void deleteTask(Draft draft, TaskEntry task, String cause) {
         StreamEntry stream = draft.map().stream(task.streamId()).orElseThrow();
         draft.removeTask(task.id());
         ClusterMap without = draft.map();
@@ -87,7 +76,7 @@ public final class CatalogEdits {
                         !without.windowsOf(stream.id(), counts.measure()).isEmpty())
                 .toList();
         draft.put(stream.withLayout(stream.partitions(), stillUsed));
-        draft.record("deleted task " + task.name(), cause);
+        draft.record("deleted task " + task.name(), "requested");
     }
 
     static void deleteStream(Draft draft, StreamEntry stream) {
@@ -220,17 +209,14 @@ public final class CatalogEdits {
         StreamEntry stream = draft.map().stream(wanted.stream())
                 .orElseThrow(() -> conflict("stream " + wanted.stream() + " was deleted"));
         TaskEntry task = draft.map().task(wanted.name()).orElse(null);
-        return task == null
-                ? addTask(draft, stream, wanted, "requested")
-                : updateTask(draft, stream, task, withRunningPlan(wanted, task));
-    }
-
-    private static Applied.Change addTask(Draft draft, StreamEntry stream, TaskDefinition wanted, String cause) {
-        TaskEntry task = new TaskEntry(draft.newId(), wanted, stream.id(), null, List.of());
-        draft.put(task);
-        draft.record("added task " + wanted.name(), cause);
-        return new Applied.Change(
-                wanted.name(), "created", stream.start() == null ? null : Starts.startTask(draft, task));
+        if (task == null) {
+            task = new TaskEntry(draft.newId(), wanted, stream.id(), null, List.of());
+            draft.put(task);
+            draft.record("added task " + wanted.name(), "requested");
+            return new Applied.Change(
+                    wanted.name(), "created", stream.start() == null ? null : Starts.startTask(draft, task));
+        }
+        return updateTask(draft, stream, task, withRunningPlan(wanted, task));
     }
 
     private static Applied.Change updateTask(Draft draft, StreamEntry stream, TaskEntry task, TaskDefinition wanted) {

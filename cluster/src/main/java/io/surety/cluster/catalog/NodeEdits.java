@@ -14,13 +14,11 @@ public final class NodeEdits {
     private NodeEdits() {}
 
     /** Adds a node, or takes its new process. */
-    public static void admit(Draft draft, NodeAddress joining) {
-        ClusterMap map = draft.map();
-        long first = map.node(joining.id()).map(NodeAddress::firstGeneration).orElse(0L);
-        NodeAddress node = joining.withFirstGeneration(first == 0 ? joining.generation() : first);
+    public static void admit(Draft draft, NodeAddress node) {
         if (draft.has(node)) {
             return;
         }
+        ClusterMap map = draft.map();
         if (map.removed().contains(node.id())) {
             throw new SuretyException(
                     ErrorCode.CONFLICT,
@@ -42,11 +40,6 @@ public final class NodeEdits {
             draft.record("added node " + node.id(), "it asked to join");
         }
         draft.put(node);
-    }
-
-    /** The cluster may have gone back to a backup. The disk that each node now joins with supersedes all its older ones. */
-    public static void noteStopOfAll(Draft draft) {
-        draft.map().nodes().forEach(node -> draft.put(node.withFirstGeneration(0)));
     }
 
     /** Takes how many nodes had been removed when the groups were seen to outlive this one. */

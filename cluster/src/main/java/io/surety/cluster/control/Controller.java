@@ -77,19 +77,9 @@ final class Controller {
 
     void start() {
         marksVersion = replica.state().version();
-        if (followsAStopOfAll()) {
-            loop.when(editMembers(NodeEdits::noteStopOfAll), _ -> {}, Async::expected);
-        }
         stateChanged();
         recorder.start();
         loop.schedule(SURVEY_PERIOD_MS / 4, this::survey);
-    }
-
-    /** The first controller after such a stop cannot have joined yet, since there was nobody to admit it. */
-    private boolean followsAStopOfAll() {
-        long generation = links.peers().generation().value();
-        return replica.state().map().node(links.self()).stream()
-                .anyMatch(listed -> listed.generation() != 0 && listed.generation() != generation);
     }
 
     void stateChanged() {
@@ -272,10 +262,7 @@ final class Controller {
         // A replica's word that it is whole counts only if it knew the marks that it must be whole up to.
         Loads loads = new Loads(taken.loadsSince(marksVersion), taken.busy(), absent(taken, draft, nowMs));
         marksVersion = draft.version();
-        return () -> {
-            steward.plan(draft, loads, shortfall, nowMs);
-            LostFeeds.review(draft, taken);
-        };
+        return () -> steward.plan(draft, loads, shortfall, nowMs);
     }
 
     private Set<String> absent(Survey taken, Draft draft, long nowMs) {

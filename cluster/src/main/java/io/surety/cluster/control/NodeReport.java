@@ -1,5 +1,6 @@
 package io.surety.cluster.control;
 
+import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.FeedStore;
 import io.surety.cluster.feed.Holding;
 import io.surety.cluster.history.NodeRun;
@@ -30,8 +31,13 @@ public record NodeReport(
     static final long PATIENCE_MS = 3_000;
 
     private static final Codec<SortedMap<Long, String>> STOPPED = Codec.LONG.mapTo(Codec.STRING);
-    private static final Codec<List<Holding>> HOLDINGS =
-            new Codec<Holding>((out, holding) -> holding.write(out), Holding::read).list();
+    private static final Codec<List<Holding>> HOLDINGS = new Codec<Holding>(
+                    (out, holding) -> holding.feed()
+                            .write(out)
+                            .putSigned(holding.durableThrough())
+                            .putBoolean(holding.whole()),
+                    in -> new Holding(FeedId.read(in), in.getSigned(), in.getBoolean()))
+            .list();
 
     /** The request says whether results are near a ceiling. */
     public static final Method<Boolean, NodeReport> ASK = new Method<>(

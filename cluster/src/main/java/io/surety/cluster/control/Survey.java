@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -153,19 +152,6 @@ final class Survey {
                 .sorted()
                 .toArray();
         return reaches.length < 2 ? Long.MIN_VALUE : reaches[reaches.length - 2];
-    }
-
-    /** The first slide that every host of a feed has lacked since its start, although it counted as safe. */
-    OptionalLong lostSlide(FeedId feed, List<String> hosts) {
-        List<Long> holes = hosts.stream()
-                .map(held(feed)::get)
-                .map(holding -> holding == null ? Holding.NONE : holding.lostAfter())
-                .distinct()
-                .toList();
-        // Where the holes differ, one host can still supply another.
-        return holes.size() == 1 && holes.getFirst() != Holding.NONE
-                ? OptionalLong.of(holes.getFirst() + 1)
-                : OptionalLong.empty();
     }
 
     /** Worked out once for each map, since every node's status asks for it. */

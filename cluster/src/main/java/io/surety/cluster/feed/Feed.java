@@ -210,9 +210,7 @@ public final class Feed {
         if (deleted || mark == null) {
             return Async.unavailable(id + " is not here");
         }
-        long held = log().heldThrough(mark.floor());
-        long lostAfter = id.isDerived() && held < Math.min(inheritedThrough, mark.safe()) ? held : Holding.NONE;
-        return onceForced(new Holding(id, log().heldThrough(mark.safe()), waitingFor() == null, lostAfter));
+        return onceForced(new Holding(id, log().heldThrough(mark.safe()), waitingFor() == null));
     }
 
     boolean isDeleted() {

@@ -27,7 +27,7 @@ public final class Generation {
     private final String node;
     private final GenerationFile file;
     private BooleanSupplier startOver = () -> true;
-    private volatile long value;
+    private long value;
     private boolean joined;
     private volatile @Nullable Refusal refusal;
 
@@ -38,14 +38,8 @@ public final class Generation {
         this.value = withRandomBits(Math.clamp(platform.clock().wallMs(), 1, LATEST_CLOCK_MS));
     }
 
-    /** Safe on any loop. */
     public long value() {
         return value;
-    }
-
-    /** At least that of the last process to have joined from this disk; 0 if the disk does not say. */
-    public long ofDisk() {
-        return file.found(node);
     }
 
     /** Whether the next process on this disk is sure to rank higher. If not, it soon will be. */

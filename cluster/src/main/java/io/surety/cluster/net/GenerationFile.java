@@ -18,7 +18,6 @@ final class GenerationFile {
     private final SortedMap<String, Long> wanted = new TreeMap<>();
     private SortedMap<String, Long> forced = new TreeMap<>();
     private List<Runnable> waiting = new ArrayList<>();
-    private SortedMap<String, Long> found = new TreeMap<>();
     private boolean writing;
 
     GenerationFile(Platform platform) {
@@ -29,15 +28,9 @@ final class GenerationFile {
     SortedMap<String, Long> read() {
         byte[] stored = CheckedFile.read(platform.disk(), FILE, FORMAT_VERSION);
         if (stored != null) {
-            found = Envelope.GENERATIONS.decode(stored);
-            wanted.putAll(found);
+            wanted.putAll(Envelope.GENERATIONS.decode(stored));
         }
         return Collections.unmodifiableSortedMap(wanted);
-    }
-
-    /** What the disk had for a node at the start, or 0. */
-    long found(String node) {
-        return found.getOrDefault(node, 0L);
     }
 
     /** Whether this generation, or a later one, has been forced to disk. If not, it soon will be. */

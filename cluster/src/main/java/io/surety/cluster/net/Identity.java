@@ -96,13 +96,12 @@ public record Identity(
         List<NodeAddress> members =
                 newNodes.stream().filter(node -> !gone.contains(node.id())).toList();
         // A member that has joined since is part of this cluster, whichever that is.
-        Set<NodeAddress> before = unconfirmed.isEmpty()
+        Set<String> unchanged = unconfirmed.isEmpty()
                 ? Set.of()
-                : nodes.stream().map(node -> node.withFirstGeneration(0)).collect(Collectors.toSet());
-        Set<String> unchanged = members.stream()
-                .filter(node -> before.contains(node.withFirstGeneration(0)))
-                .map(NodeAddress::id)
-                .collect(Collectors.toSet());
+                : members.stream()
+                        .filter(Set.copyOf(nodes)::contains)
+                        .map(NodeAddress::id)
+                        .collect(Collectors.toSet());
         return new Identity(
                 clusterId,
                 singleMachine,

@@ -168,10 +168,11 @@ final class Parcel {
 
         private void settle(Chunk chunk, Verdicts verdicts) {
             BitSet missed = new BitSet(0);
-            // If a row was saved, the rest may repeat its key. Under a manual clock there is no other time to give.
+            // A row may repeat a saved one of its own message. Under a manual clock there is no other time to give.
             boolean othersHoldTheirStamp = !attemptAtLarge
                     && !leftInDoubt
-                    && verdicts.count(Verdict.SAVED) == 0
+                    && verdicts.runs().stream().anyMatch(Attempts::isTaken)
+                    && (verdicts.count(Verdict.SAVED) == 0 || keysDiffer(chunk.readings()))
                     && stream.definition().wallClock();
             for (Verdicts.Run run : verdicts.runs()) {
                 boolean ofTime = missedItsSecond(run) || (othersHoldTheirStamp && isTaken(run));
@@ -212,6 +213,14 @@ final class Parcel {
 
         private static boolean isTaken(Verdicts.Run run) {
             return run.verdict() == Verdict.DUPLICATE || run.verdict() == Verdict.CONFLICT;
+        }
+
+        private static boolean keysDiffer(ReadingBatch readings) {
+            return IntStream.range(0, readings.size())
+                            .mapToObj(readings::keyOf)
+                            .distinct()
+                            .count()
+                    == readings.size();
         }
 
         private void stampAgain() {

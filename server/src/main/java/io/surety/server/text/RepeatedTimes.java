@@ -1,6 +1,5 @@
 package io.surety.server.text;
 
-import io.surety.protocol.ColumnType;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.server.text.TextOptions.RepeatedHour;
@@ -61,14 +60,13 @@ final class RepeatedTimes {
      */
     boolean place(ReadingBatch batch, int row, long repeatMs) {
         StreamSchema schema = batch.schema();
-        Trail trail = trails.computeIfAbsent(
-                fields(batch, row, schema.keyColumns().stream().mapToInt(Integer::intValue)), _ -> new Trail());
+        Trail trail = trails.computeIfAbsent(batch.keyOf(row), _ -> new Trail());
         long[] timesMs = batch.longs(schema.timeColumn());
         if (repeatMs == 0) {
             trail.turned = false;
         } else {
             List<Object> whole =
-                    fields(batch, row, IntStream.range(0, schema.columns().size()));
+                    batch.valuesOf(row, IntStream.range(0, schema.columns().size()));
             timesMs[row] += direction < 0 ? repeatMs : 0;
             long stepMs = direction * (timesMs[row] - trail.timeMs);
             boolean sequenced = schema.sequenceColumn() >= 0;
@@ -97,13 +95,5 @@ final class RepeatedTimes {
         }
         // With a sequence, a key that reports hourly has as many rows each time.
         return !sequenced || (trail.gapMs > 0 && trail.gapMs < repeatMs * 3 / 2 && trail.rows >= trail.rowsBefore);
-    }
-
-    private static List<Object> fields(ReadingBatch batch, int row, IntStream columns) {
-        return columns.<Object>mapToObj(
-                        column -> batch.schema().columns().get(column).type().equals(ColumnType.VARCHAR)
-                                ? batch.strings(column)[row]
-                                : batch.longs(column)[row])
-                .toList();
     }
 }
