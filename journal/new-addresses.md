@@ -20,3 +20,6 @@ Giving the copy a new cluster id would be cleaner, but a node cannot tell a rehe
 **What is left.** A copy whose seeds name live nodes is a second process with a live id. By the code, two nodes that swap hosts refuse each other's join; that was not tried.
 
 **Test.** `NewAddressesTest`.
+
+**Still open.** An independent test of this fix restored copies that were made during a rolling restart, with seeds that named only the copy. Live nodes were displaced in 6 runs of 6, and 4 readings that were sent to the copy counted in the live result.
+`Identity.with` takes a member whose generation has changed for one that has joined this cluster since. But a member that merely restarted between two nodes' copies differs too, and at its live address. A member should be confirmed only once its address changes or it is heard; that has not been tried. `NewAddressesTest.soDoesOneThatWasCopiedDuringARollingRestart` is expected to fail.

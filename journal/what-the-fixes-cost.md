@@ -30,3 +30,5 @@ Each came of a rule that was fitted to its first script. They also found that a 
 A later test found the worst: [a fix for restored backups erased intact disks](abandoned-history.md). It was undone.
 
 Maven skips the linter for a module whose classes are up to date, so a lint run after a test run proves nothing. `.ci/run` lints a fresh copy.
+
+`SmallHeapTest`'s small stream failed twice on a check of its own setting: the room left at one instant, which any change to a run's course shifts. I first widened the bound from 200 bytes to 960, and the next change gave 1,157. It now takes the least room over the run, under the old bound, and still fails if partitions keep no share.

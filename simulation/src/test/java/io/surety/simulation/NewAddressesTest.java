@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Data directories are started on other machines, with seeds that name those. */
 class NewAddressesTest {
@@ -72,6 +73,33 @@ class NewAddressesTest {
         assertThat(cluster.status(0).nodes())
                 .map(node -> node.state())
                 .containsExactly("up", "up", "up", "unreachable", "unreachable");
+    }
+
+    @Test
+    @ExpectedToFail(
+            "a copied node trusts the live address of any member that has restarted since its own disk was copied")
+    void soDoesOneThatWasCopiedDuringARollingRestart() {
+        cluster = new SimulatedCluster(1, 5);
+        SimulatedDisk.Copy[] copies = new SimulatedDisk.Copy[5];
+        for (int node : List.of(0, 4, 1, 2, 3)) {
+            cluster.machine(node).kill();
+            copies[node] = cluster.machine(node).disk().copy();
+            cluster.restart(node);
+            cluster.awaitServing();
+        }
+        List<SimulatedMachine> live =
+                IntStream.range(0, 5).mapToObj(cluster::machine).toList();
+        for (int node = 0; node < 5; node++) {
+            cluster.moveToSpare(node);
+            cluster.machine(node).disk().restore(copies[node]);
+        }
+
+        IntStream.range(0, 4).forEach(cluster::restart);
+        cluster.simulation().runFor(10_000);
+        live.getFirst().pause(8_000);
+        cluster.simulation().runFor(20_000);
+
+        cluster.simulation().requireNoHalt();
     }
 
     private void copyToSpare(int node) {

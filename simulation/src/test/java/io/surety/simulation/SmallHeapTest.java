@@ -230,10 +230,13 @@ class SmallHeapTest {
         live.run(10);
 
         int refusedDuringRestart = live.refused();
-        live.run(20);
-        assertThat(live.cluster.gateway(0).heap().room(HeapBudget.Use.READINGS))
-                .as("less than a live batch needs, at 20 readings of 48 bytes")
-                .isLessThan(20 * 48);
+        // Each close gives a little room back, so a single look would depend on when it falls.
+        long leastRoom = Long.MAX_VALUE;
+        for (int look = 0; look < 400; look++) {
+            live.simulation.runFor(50);
+            leastRoom = Math.min(leastRoom, live.cluster.gateway(0).heap().room(HeapBudget.Use.READINGS));
+        }
+        assertThat(leastRoom).as("less than one live batch needs").isLessThan(200);
         assertThat(live.refused()).isEqualTo(refusedDuringRestart);
     }
 
