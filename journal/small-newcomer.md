@@ -9,7 +9,8 @@ Rebuilds and drains prefer a node with room. `HeapRelief` moves partitions off a
 
 **Test.** `BalancerTest.aNewNodeGetsNoKeysThatItsHeapCannotHold` and `aNodeWhoseHeapFillsGivesPartitionsAway`, both seen to fail with the keys' bytes left out.
 
-**Left.** Value ranges and windows are still placed with no regard to heap. They stop a task on the small node, and refuse no keys.
-`SmallHeapTest.aSmallNodeIsLeftNoValueRangeThatOnlyTheOthersCanHold` shows it with 24 MiB and 1.2 million distinct values, and is expected to fail. There the other replicas kept the results on time.
+**Value ranges** were left out at first, and stopped a task on the small node for good. They now report the heap that their windows hold, or held when they were stopped, and are moved by the same rule.
+A stopped replica knows only how far it came, so the controller takes the largest of a part's reports.
+`SmallHeapTest.aSmallNodeIsLeftNoValueRangeThatOnlyTheOthersCanHold`, with 24 MiB and 1.2 million distinct values, failed before.
 
 Fixed in 7c1c5f8d.

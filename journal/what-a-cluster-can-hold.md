@@ -23,8 +23,8 @@ Only growth is refused, so a cluster that is past a limit can still change and s
 How a range's cost divides between itself and its partitions is a guess. With 1,006 partitions on each of three nodes, every node lived and served.
 I first allowed a catalog 4 MiB. Near that, 72 tasks with long `IN` lists kept the nodes' health flapping on a busy machine, mostly in hashing the plans' filters at each change of state. So it is 2 MiB.
 
-**Not covered.** Draining or removing nodes can still leave the rest with more than the limits allow.
-`CapacityTest.aDrainThatWouldLeaveTheOthersTooManyPartitionsIsRefused` shows it for a drain, and is expected to fail.
+**Drains.** The first fix checked only manifests, so a drain could leave the rest with more than the limits allow. It is now refused by the same sums, with one node fewer.
+`CapacityTest.aDrainThatWouldLeaveTheOthersTooManyPartitionsIsRefused` failed before. A `remove` is not checked: its node is gone already, and leaving parts with two copies would be worse.
 
 **Cost.** Some manifests that were accepted, and may have run on large machines, are now refused. What is stored already runs on.
 

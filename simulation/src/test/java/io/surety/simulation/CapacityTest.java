@@ -10,7 +10,6 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a cluster cannot hold is refused, with the limit named. No clock starts, so no replica does either. */
 class CapacityTest {
@@ -33,7 +32,6 @@ class CapacityTest {
     }
 
     @Test
-    @ExpectedToFail("only a manifest is checked against the limits of a node")
     void aDrainThatWouldLeaveTheOthersTooManyPartitionsIsRefused() {
         cluster.addNode();
         int last = cluster.addNode();

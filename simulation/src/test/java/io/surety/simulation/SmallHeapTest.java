@@ -20,7 +20,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A live task runs on nodes with little heap, while a second stream, with a manual clock, asks for too much of it. */
@@ -242,7 +241,6 @@ class SmallHeapTest {
 
     /** Once a subscription has been granted, the status of its reply is 200. */
     @Test
-    @ExpectedToFail("a subscription is granted before its rows are loaded")
     void aSubscriptionThatDoesNotFitIsRefusedBeforeItsReplyBegins() {
         restartAllWithHeap(1L << 30);
         createMeters("");
@@ -267,7 +265,6 @@ class SmallHeapTest {
     }
 
     @Test
-    @ExpectedToFail("value ranges are placed with no regard to heap")
     void aSmallNodeIsLeftNoValueRangeThatOnlyTheOthersCanHold() {
         restartAllWithHeap(1L << 30);
         int small = addNodeWithHeap(24 << 20);

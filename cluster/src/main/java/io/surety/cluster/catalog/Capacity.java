@@ -8,6 +8,7 @@ import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Refuses a change that the cluster cannot hold. Replicas cost heap and files before they have any readings, and nodes cannot
@@ -41,24 +42,43 @@ final class Capacity {
         Manifest before = map.manifest();
         Manifest after = before.with(manifest);
         CatalogSize.requireCounts(after.streams().size(), after.tasks().size());
-        Share had = shareOf(map, before);
-        Share share = shareOf(map, after);
+        int nodes = holders(map);
+        excess(shareOf(map, before, nodes), shareOf(map, after, nodes), heapBytes)
+                .ifPresent(excess -> {
+                    throw new SuretyException(
+                            ErrorCode.INVALID_MANIFEST,
+                            "each node would hold " + excess + "; ask for fewer partitions or tasks, or add nodes");
+                });
+    }
+
+    /** Comes before a drain, which shares out one node's replicas among the rest. */
+    static void requireRoomWithout(ClusterMap map, String node, long heapBytes) {
+        Manifest catalog = map.manifest();
+        int nodes = holders(map);
+        excess(shareOf(map, catalog, nodes), shareOf(map, catalog, nodes - 1), heapBytes)
+                .ifPresent(excess -> {
+                    throw new SuretyException(
+                            ErrorCode.CONFLICT,
+                            "without " + node + ", each node would hold " + excess + "; add a node first");
+                });
+    }
+
+    private static Optional<String> excess(Share had, Share share, long heapBytes) {
         if (share.partitions > Math.max(had.partitions, MAX_PARTITIONS_A_NODE)) {
-            throw refusal(share.partitions + " partitions, and the limit is " + MAX_PARTITIONS_A_NODE, "");
+            return Optional.of(share.partitions + " partitions, and the limit is " + MAX_PARTITIONS_A_NODE);
         }
         if (share.feeds > Math.max(had.feeds, MAX_FEEDS_A_NODE)) {
-            throw refusal(
+            return Optional.of(
                     share.feeds + " feeds (one for each partition, value range, and keyed task at a partition),"
-                            + " and the limit is " + MAX_FEEDS_A_NODE,
-                    "");
+                            + " and the limit is " + MAX_FEEDS_A_NODE);
         }
         long mostBytes = Math.max(LEAST_LIMIT_BYTES, heapBytes / SHARE_OF_HEAP);
         if (share.heapBytes > Math.max(had.heapBytes, mostBytes)) {
-            throw refusal(
+            return Optional.of(
                     Math.ceilDiv(share.heapBytes, 1 << 20) + " MiB of replicas before any readings, and the limit is "
-                            + (mostBytes >> 20) + " MiB, a third of the smallest heap",
-                    " or memory");
+                            + (mostBytes >> 20) + " MiB, a third of the smallest heap");
         }
+        return Optional.empty();
     }
 
     static void requireRoomInMap(ClusterMap before, ClusterMap after) {
@@ -68,10 +88,12 @@ final class Capacity {
         }
     }
 
+    private static int holders(ClusterMap map) {
+        return Math.max(Identity.REPLICAS, map.nodes().size() - map.draining().size());
+    }
+
     /** Counts the partitions that splits have yet to make. */
-    private static Share shareOf(ClusterMap map, Manifest catalog) {
-        int nodes =
-                Math.max(Identity.REPLICAS, map.nodes().size() - map.draining().size());
+    private static Share shareOf(ClusterMap map, Manifest catalog, int nodes) {
         long allPartitions = 0;
         long feeds = 0;
         long bytes = 0;
@@ -109,11 +131,5 @@ final class Capacity {
 
     private static long bytesOf(ClusterMap map) {
         return CatalogSize.bytesOf(List.of(map.streams(), map.tasks()), Long.MAX_VALUE);
-    }
-
-    private static SuretyException refusal(String load, String remedy) {
-        return new SuretyException(
-                ErrorCode.INVALID_MANIFEST,
-                "each node would hold " + load + "; ask for fewer partitions or tasks, or add nodes" + remedy);
     }
 }

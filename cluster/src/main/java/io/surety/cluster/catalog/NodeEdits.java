@@ -85,9 +85,13 @@ public final class NodeEdits {
         if (map.draining().contains(id) == drain) {
             return;
         }
-        if (drain && map.nodes().size() - map.draining().size() <= Identity.REPLICAS) {
-            throw new SuretyException(
-                    ErrorCode.CONFLICT, "without " + id + ", fewer than 3 nodes would hold copies; add a node first");
+        if (drain) {
+            if (map.nodes().size() - map.draining().size() <= Identity.REPLICAS) {
+                throw new SuretyException(
+                        ErrorCode.CONFLICT,
+                        "without " + id + ", fewer than 3 nodes would hold copies; add a node first");
+            }
+            Capacity.requireRoomWithout(map, id, draft.leastHeapBytes());
         }
         draft.setDraining(id, drain);
         draft.record((drain ? "began to drain " : "stopped draining ") + id, "requested");

@@ -75,6 +75,13 @@ public final class OperatorHeap {
             }
         }
 
+        /** What it holds, or what it held when it was stopped. */
+        public long wantedBytes() {
+            synchronized (OperatorHeap.this) {
+                return state.stopped ? bytesWhenStopped : bytes;
+            }
+        }
+
         public boolean isStopped() {
             return state.stopped;
         }

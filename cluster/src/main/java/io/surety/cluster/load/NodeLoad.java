@@ -25,7 +25,7 @@ public record NodeLoad(
             (out, replica) -> {
                 out.putVarint(replica.weight.work())
                         .putVarint(replica.weight.historySeconds())
-                        .putVarint(replica.weight.keyBytes());
+                        .putVarint(replica.weight.heapBytes());
                 Codec.STRING.list().write(out.putBoolean(replica.ready), replica.voters);
             },
             in -> new Replica(

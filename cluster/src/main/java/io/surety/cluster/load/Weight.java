@@ -6,10 +6,9 @@ package io.surety.cluster.load;
  *
  * @param work for each second, in bytes of stored readings, each counted once more for every two keyed tasks
  * @param historySeconds how many seconds of its readings a move would have to copy and load
- * @param keyBytes the heap that its keys count as, with what their tasks need
+ * @param heapBytes the heap that its keys count as, with what their tasks need, or that its distinct values take
  */
-public record Weight(long work, long historySeconds, long keyBytes) {
-    /** A value range, whose load is evened out by moving boundaries, or an idle partition. */
+public record Weight(long work, long historySeconds, long heapBytes) {
     public static final Weight NONE = new Weight(0, 0, 0);
 
     /** Copying and loading a second of history costs about what this share of a second's imbalance does. */
@@ -17,6 +16,11 @@ public record Weight(long work, long historySeconds, long keyBytes) {
 
     /** The history of a partition that has fallen silent would otherwise seem endless. */
     private static final long MOST_HISTORY_SECONDS = 7_200;
+
+    /** A value range asks only for heap, since its work is evened out by moving boundaries. */
+    public static Weight ofRange(long heapBytes) {
+        return new Weight(0, 0, heapBytes);
+    }
 
     /** For how long an imbalance of one part must last before copying this one is worth it. */
     public double paybackSeconds() {

@@ -62,7 +62,8 @@ final class Balancer {
                     .flatMap(node -> Stream.ofNullable(loads.replica(part, node)))
                     .filter(NodeLoad.Replica::ready)
                     .map(NodeLoad.Replica::weight)
-                    .findFirst()
+                    // One that is stopped for want of heap knows only how far it came.
+                    .max(Comparator.comparingLong(Weight::heapBytes))
                     .ifPresent(weight -> weights.put(part.name(), weight));
         }
     }
@@ -75,8 +76,8 @@ final class Balancer {
                                 weights.getOrDefault(part.name(), Weight.NONE).work();
     }
 
-    long keyBytes(Part part) {
-        return weights.getOrDefault(part.name(), Weight.NONE).keyBytes();
+    long heapBytes(Part part) {
+        return weights.getOrDefault(part.name(), Weight.NONE).heapBytes();
     }
 
     /** @param nodeAway whether some node is unreachable, but not yet for so long that its copies are rebuilt */

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 
-/** Moves partitions off nodes whose heaps are filling with keys. One full node refuses new keys for all that it holds. */
+/** Moves parts off nodes whose heaps are filling. One full node refuses new keys for all that it holds, and stops tasks. */
 final class HeapRelief {
     /** Well past what a move for balance may fill, so that the two never undo each other. */
     private static final double CROWDED = 0.65;
@@ -30,7 +30,7 @@ final class HeapRelief {
                 movable.remove(choice.part);
                 String cause = String.format(
                         Locale.ROOT,
-                        "keys take %.0f%% of the heap that %s has for them",
+                        "keys and values take %.0f%% of the heap that %s has for them",
                         100 * layout.fullness(from),
                         from);
                 layout.startMove(choice.part, from, choice.to, cause);

@@ -20,30 +20,30 @@ import java.util.stream.Stream;
 
 /** One round's placements as they are being changed, with the load that each node will have once all moves are done. */
 final class Layout {
-    /** Keys may be moved to a node up to this share of its room for them. Past it, the node slows its partitions' growth. */
+    /** Parts may be moved to a node up to this share of its room for keys. Past it, the node slows its partitions' growth. */
     private static final double ROOMY = 0.5;
 
     private final Draft draft;
     private final Loads loads;
     private final ToDoubleFunction<Part> weights;
-    private final ToLongFunction<Part> keyBytes;
+    private final ToLongFunction<Part> heapBytes;
     private final Map<String, Part> parts = new LinkedHashMap<>();
     private final Map<String, String> domains = new HashMap<>();
     private final Map<String, String> zoneByNode = new HashMap<>();
     private final Map<String, Double> carried = new HashMap<>();
-    private final Map<String, Long> keysCarried = new HashMap<>();
+    private final Map<String, Long> heapCarried = new HashMap<>();
     private final Map<String, Integer> copiesArriving = new HashMap<>();
     private final List<String> draining;
     private final List<String> usable;
     private final Set<String> usableDomains = new HashSet<>();
     private final boolean lightened;
 
-    Layout(Draft draft, Loads loads, ToDoubleFunction<Part> weights, ToLongFunction<Part> keyBytes) {
+    Layout(Draft draft, Loads loads, ToDoubleFunction<Part> weights, ToLongFunction<Part> heapBytes) {
         ClusterMap map = draft.map();
         this.draft = draft;
         this.loads = loads;
         this.weights = weights;
-        this.keyBytes = keyBytes;
+        this.heapBytes = heapBytes;
         this.lightened = !map.overload().lightened().isEmpty();
         this.draining = map.draining();
         this.usable = map.nodes().stream()
@@ -106,12 +106,12 @@ final class Layout {
 
     /** The share of its room for keys that a node's replicas will take. */
     double fullness(String node) {
-        return (double) keysCarried.getOrDefault(node, 0L) / loads.mostKeyBytes(node);
+        return (double) heapCarried.getOrDefault(node, 0L) / loads.mostKeyBytes(node);
     }
 
     /** What a part adds to a node's {@link #fullness}. */
     double shareOf(Part part, String node) {
-        return (double) keyBytes.applyAsLong(part) / loads.mostKeyBytes(node);
+        return (double) heapBytes.applyAsLong(part) / loads.mostKeyBytes(node);
     }
 
     /** Whether a part leaves a node room on its disk, and either room for keys or no less than the node that it came from. */
@@ -191,7 +191,7 @@ final class Layout {
     private void count(Part part, int sign) {
         for (String node : part.placement().destination()) {
             carried.merge(node, sign * weight(part), Double::sum);
-            keysCarried.merge(node, sign * keyBytes.applyAsLong(part), Long::sum);
+            heapCarried.merge(node, sign * heapBytes.applyAsLong(part), Long::sum);
         }
         Placement.Move move = part.placement().move();
         if (move != null && !move.retiring()) {

@@ -11,7 +11,7 @@ public final class Steward {
 
     public void plan(Draft draft, Loads loads, Shortfall shortfall, long nowMs) {
         balancer.observe(Part.allOf(draft.map()), loads, nowMs);
-        Layout layout = new Layout(draft, loads, balancer::weight, balancer::keyBytes);
+        Layout layout = new Layout(draft, loads, balancer::weight, balancer::heapBytes);
         Moves.advance(layout);
         // During a split the same readings are worked on twice, so the loads say little about what will last.
         if (draft.map().streams().stream().noneMatch(StreamEntry::splitting)) {

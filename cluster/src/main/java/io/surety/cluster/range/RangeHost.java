@@ -11,6 +11,7 @@ import io.surety.cluster.dataflow.RangeCalls;
 import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.Mark;
+import io.surety.cluster.load.Weight;
 import io.surety.cluster.net.Async;
 import io.surety.platform.Loop;
 import io.surety.protocol.SuretyException;
@@ -38,6 +39,7 @@ public final class RangeHost implements Hosted, Feed.Owner {
     private final OpenCounts open;
     private final Map<RangeCalls.Window, WindowReplica> windows = new LinkedHashMap<>();
     private long floor;
+    private volatile Weight weight = Weight.NONE;
 
     /** Called on the main loop. */
     public RangeHost(NodeServices services, Loop shared, StreamEntry stream, CountsEntry counts, int range) {
@@ -84,6 +86,13 @@ public final class RangeHost implements Hosted, Feed.Owner {
                     });
         }
         unwanted.forEach(id -> Objects.requireNonNull(windows.remove(id)).stop());
+        weight = Weight.ofRange(
+                windows.values().stream().mapToLong(WindowReplica::wantedBytes).sum());
+    }
+
+    @Override
+    public Weight weight() {
+        return weight;
     }
 
     private static long decidedThrough(ControlState state, List<TaskEntry> tasks) {

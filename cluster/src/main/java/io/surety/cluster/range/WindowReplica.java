@@ -67,6 +67,10 @@ final class WindowReplica {
         return operator == null && !guard.isStopped() ? heap.shortage() : null;
     }
 
+    long wantedBytes() {
+        return heap.wantedBytes();
+    }
+
     void stop() {
         stopped = true;
         drop();

@@ -65,9 +65,9 @@ public final class Subscriptions {
                     .state()
                     .startedTask(task.id())
                     .ifPresent(started -> ResultSubscription.requireRetained(started, from));
-            return CompletableFuture.completedFuture(open(task, query, from));
+            return open(task, query, from);
         }
-        return Async.map(
+        return Async.then(
                 loop, services.control().ask(ControlCalls.DECIDED, task.id(), ControlView.PATIENCE_MS), decided -> {
                     boolean hasResult = task.first() != null && decided > task.start();
                     return open(task, query, hasResult ? task.resultThrough(decided) : ResultQuery.FIRST);
@@ -83,7 +83,7 @@ public final class Subscriptions {
         }
     }
 
-    private Subscription open(TaskEntry task, ResultQuery query, long from) {
+    private CompletableFuture<Subscription> open(TaskEntry task, ResultQuery query, long from) {
         services.links().peers().requireMajority();
         if (services.control().map().task(task.id()).isEmpty()) {
             throw new SuretyException(ErrorCode.NOT_FOUND, "the task " + task.name() + " was deleted");
@@ -100,7 +100,20 @@ public final class Subscriptions {
                 from,
                 ended -> loop.execute(() -> open.remove(ended)));
         open.add(subscription);
-        return subscription;
+        return hasLineDue(task, query, from)
+                ? FirstLines.await(loop, subscription)
+                : CompletableFuture.completedFuture(subscription);
+    }
+
+    /** One that may have nothing to send yet is granted at once. */
+    private boolean hasLineDue(TaskEntry task, ResultQuery query, long from) {
+        return !query.skipEmpty()
+                && services.control()
+                        .state()
+                        .startedTask(task.id())
+                        .filter(started -> Math.max(from, started.oldestResult())
+                                <= started.results().safe())
+                        .isPresent();
     }
 
     private TaskViews viewsFor(TaskEntry task, ResultQuery query) {
