@@ -12,6 +12,7 @@ import io.surety.storage.SlideLog;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,6 +89,35 @@ class SnapshotTest {
 
         cluster.awaitServing();
         assertThat(live.results("outliers", now - 10, now - 2)).isEqualTo(published);
+    }
+
+    @Test
+    void blocksThatOnlyAMovesExtraHostStillHoldsAreCopiedFromIt() {
+        live.start("outliers priority: 0");
+        live.run(15);
+        int newcomer = cluster.addNode();
+        cluster.awaitServing();
+        live.simulation.await(cluster.gateway(0).drainNode(cluster.id(2), true));
+        BooleanSupplier replaced = () -> !live.placements().getFirst().contains(cluster.id(2));
+        for (int step = 0; !replaced.getAsBoolean(); step++) {
+            assertThat(step).isLessThan(3_000);
+            live.simulation.runFor(100);
+        }
+
+        List<Integer> replicas = List.of(0, 1, newcomer);
+        replicas.forEach(node -> cluster.machine(node).kill());
+        for (int node : replicas) {
+            Disk disk = cluster.machine(node).boot().disk();
+            cluster.machine(node).disk().paths().stream()
+                    .filter(path -> path.startsWith("feeds/blocks-1-0/log/"))
+                    .forEach(disk::delete);
+            cluster.machine(node).kill();
+            cluster.restart(node);
+        }
+
+        cluster.awaitServing();
+        live.run(10);
+        assertThat(live.checkedLabels("outliers")).allMatch(label -> label.startsWith("exact"));
     }
 
     private void runUntilNextSnapshot(SimulatedMachine machine) {

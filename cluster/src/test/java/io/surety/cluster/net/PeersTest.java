@@ -44,6 +44,19 @@ class PeersTest {
         keepTheirLeases(_ -> true, 100);
     }
 
+    /** A lease admits subscribers, and only a new cut-off ends them. So even one that lapses before the next ping must end the last. */
+    @Test
+    void aRenewedLeaseEndsTheCutOffAtOnce() {
+        Mesh pair = new Mesh(4, 2);
+        Peers peers = pair.node(0).peers();
+        pair.cut(node -> node == 0, node -> node == 1);
+        assertThat(pair.simulation.runUntil(peers::cutOff, 2_000)).isTrue();
+
+        pair.simulation.network().healAll();
+        assertThat(pair.simulation.runUntil(peers::hasMajority, 2_000)).isTrue();
+        assertThat(peers.cutOff()).isFalse();
+    }
+
     @Test
     void aNodeThatIsCutOffDoesNotSetAllTheOthersPingingIt() {
         mesh.cut(node -> node != 0, node -> node == 0);
