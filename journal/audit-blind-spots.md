@@ -63,8 +63,8 @@ The kept seeds had drifted off [their bugs](simulation.md#bugs). Each new test w
 | 2, 3, 5, 6, 12 to 15, 17 | A test in `LostNodeTest` fails. For 17 it shows wrong rows. |
 | 8 | A test in `CutOffTest` fails. |
 | 16, 18 | `DeletedTaskTest` and `ResultHeaderTest` had them already. |
-| 1 | `CutOffTest` plays it, but passed without the fix in three versions: the batch now fails sooner, by other means. |
-| 4 | Round trips of 1.1 to 1.2 s did not bring it back, so that test was dropped. |
-| 7 | Not tried. |
+| 1 | `CutOffTest` plays it, and passed without the fix in three versions. There are two guards now: the last check before a reply, and a cut-off node's giving up the lead. It fails with both taken out. Stalling the gateway's workers, to reach the first alone, held up no batch. |
+| 4 | Round trips of 1.1 to 1.2 s did not bring it back. `PeersTest.aRenewedLeaseEndsTheCutOffAtOnce` checks the rule itself, and fails. |
+| 7 | `SnapshotTest.blocksThatOnlyAMovesExtraHostStillHoldsAreCopiedFromIt` fails. |
 
 The first test of bug 5 gave the newcomer forces of 150 to 200 ms. In 60 s it never became a voter in three groups, though the voter that it was to replace was dead. That is not fixed either.
