@@ -18,10 +18,11 @@ So views together may pass the budget by a tenth within a turn, out of the room 
 **Cost.** Merged rows that only just fitted may now stop. Speed was not measured.
 
 **The status.** At first a subscription's reply began before its view was loaded, so the refusal was its last line and not its status.
-Now a subscription whose first result is decided is granted only once that line is made, or after a second (`FirstLines`).
+Now a subscription whose first result is decided is granted only once that line is made, or after a second.
+My first version wrapped the subscription and held its first reply. `CatalogChangeTest` showed that a cut-off node then handed out a deleted task's line, so the line now waits in the usual queue, behind the usual checks.
 `SmallHeapTest.aSubscriptionThatDoesNotFitIsRefusedBeforeItsReplyBegins` failed before.
 Holding back every reply's head in the HTTP layer would have been shorter, but each subscriber to a future result would then have waited a second to connect.
-Waiting for longer would break the promise of an empty line each second. So a slower load, `empty=skip`, and the Java client, whose first line names the task, still get the refusal as a last line.
+Waiting for longer would break the promise of an empty line each second. So a slower load and `empty=skip` still get the refusal as a last line.
 
 **Left.** Encoded items are charged when they have arrived, and a hash table when it has doubled.
 

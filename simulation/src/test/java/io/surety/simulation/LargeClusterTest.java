@@ -114,10 +114,11 @@ class LargeClusterTest {
         int distant = 9;
         assertThat(holders).doesNotContain(live.cluster.id(distant));
         long from = live.simulation.nowMs() / 1000 - 8;
+        // No result is empty. One that skips those loads nothing until it is asked, which is after the cut.
         Subscription subscription = live.simulation.await(live.cluster
                 .gateway(distant)
                 .subscribe(
-                        TASK, new ResultQuery(from, null, ResultQuery.Rows.ALL, Long.MAX_VALUE, 1, List.of(), false)));
+                        TASK, new ResultQuery(from, null, ResultQuery.Rows.ALL, Long.MAX_VALUE, 1, List.of(), true)));
         IntStream.range(0, 10)
                 .filter(node -> holders.contains(live.cluster.id(node)))
                 .forEach(node -> cutOff.stream()

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class ResultSubscription implements Subscription {
     private static final long RETRY_DELAY_MS = 25;
     private static final long REVIEW_MS = 500;
+    /** A subscriber is promised a sign of life each second, so its reply must begin by then. */
+    private static final long LONGEST_LOAD_MS = 1_000;
 
     private final NodeServices services;
     private final Loop loop;
@@ -32,6 +34,7 @@ final class ResultSubscription implements Subscription {
     private final ProgressLines progress;
     private final CompletableFuture<Boolean> dropped = new CompletableFuture<>();
     private @Nullable Reader reader;
+    private @Nullable CompletableFuture<Subscription> loading;
     private @Nullable CompletableFuture<byte[]> pending;
     private volatile @Nullable CompletableFuture<byte[]> latestReply;
     private volatile @Nullable SuretyException endCause;
@@ -83,6 +86,18 @@ final class ResultSubscription implements Subscription {
         return views;
     }
 
+    /** Makes the first line before anyone asks, since only that shows whether the rows fit. Fails only as overloaded. */
+    CompletableFuture<Subscription> loaded() {
+        CompletableFuture<Subscription> granted = new CompletableFuture<>();
+        // By the main loop, since this one may be busy loading.
+        services.links().platform().mainLoop().schedule(LONGEST_LOAD_MS, () -> granted.complete(this));
+        loop.execute(() -> {
+            loading = granted;
+            serve();
+        });
+        return granted;
+    }
+
     @Override
     public CompletableFuture<byte[]> next() {
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
@@ -125,19 +140,60 @@ final class ResultSubscription implements Subscription {
 
     private void serve() {
         SuretyException cause = endCause;
-        if (cause != null) {
-            queue.close();
-            if (reader != null) {
-                reader.fail(cause);
-            }
-        } else if (pending != null) {
-            try {
+        try {
+            if (cause != null) {
+                letGo(cause);
+            } else if (pending != null) {
                 answer(pending);
-            } catch (SuretyException failure) {
-                end(failure);
+            } else if (loading != null && !loading.isDone()) {
+                load(loading);
             }
+        } catch (SuretyException failure) {
+            end(failure);
         }
         views.unsent().charge();
+    }
+
+    private void letGo(SuretyException cause) {
+        queue.close();
+        if (reader != null) {
+            reader.fail(cause);
+        }
+        if (loading != null) {
+            var _ = cause.code() == ErrorCode.OVERLOADED
+                    ? loading.completeExceptionally(cause)
+                    : loading.complete(this);
+        }
+    }
+
+    private void load(CompletableFuture<Subscription> granted) {
+        ControlState.StartedTask task = servedTask();
+        if (task != null && awaitsLines(task)) {
+            return;
+        }
+        SuretyException failure = reader == null ? null : reader.failure();
+        if (failure != null && queue.isEmpty()) {
+            throw failure;
+        }
+        granted.complete(this);
+    }
+
+    /** Sets a view to work for it, unless it has lines already or will get no more. */
+    private boolean awaitsLines(ControlState.StartedTask task) {
+        if (reader == null) {
+            reader = new Reader(query, new WantedSlides(task.entry(), query, from), queue, serve);
+        }
+        boolean waits = queue.isEmpty() && !reader.isDone();
+        reader.setWaiting(waits);
+        if (waits) {
+            SharedView view = reader.view();
+            if (view == null) {
+                views.place(reader, task);
+            } else {
+                view.wake();
+            }
+        }
+        return waits;
     }
 
     private void answer(CompletableFuture<byte[]> reply) {
@@ -152,24 +208,15 @@ final class ResultSubscription implements Subscription {
             pollSoon();
             return;
         }
-        if (reader == null) {
-            reader = new Reader(query, new WantedSlides(task.entry(), query, from), queue, serve);
-        }
-        boolean waits = queue.isEmpty() && !reader.isDone();
-        reader.setWaiting(waits);
+        boolean waits = awaitsLines(task);
+        Reader place = Objects.requireNonNull(reader);
         if (!waits) {
-            send(reply, queue.isEmpty() ? finish(reader) : queue.take());
+            send(reply, queue.isEmpty() ? finish(place) : queue.take());
             return;
         }
-        SharedView view = reader.view();
-        if (view == null) {
-            views.place(reader, task);
-        } else {
-            view.wake();
-        }
-        byte[] position = progress.after(reader.next(), nowMs);
+        byte[] position = progress.after(place.next(), nowMs);
         if (position != null) {
-            reader.setWaiting(false);
+            place.setWaiting(false);
             send(reply, position);
         }
         reviewSoon();

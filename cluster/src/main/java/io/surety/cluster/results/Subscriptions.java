@@ -100,9 +100,7 @@ public final class Subscriptions {
                 from,
                 ended -> loop.execute(() -> open.remove(ended)));
         open.add(subscription);
-        return hasLineDue(task, query, from)
-                ? FirstLines.await(loop, subscription)
-                : CompletableFuture.completedFuture(subscription);
+        return hasLineDue(task, query, from) ? subscription.loaded() : CompletableFuture.completedFuture(subscription);
     }
 
     /** One that may have nothing to send yet is granted at once. */
