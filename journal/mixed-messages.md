@@ -1,12 +1,17 @@
-# A mixed MQTT message loses its unmapped readings
+# A mixed MQTT message lost its unmapped readings
 
-This is not fixed.
+**Found by** a review of the fix that [chose mappings for each object](mapped-payloads.md).
 
-**How it shows.** A stream has a mapping with `when` on its own topic, `streams/NAME/ndjson`. A message holds one object that fits the mapping, and one in the stream's own format.
-Only the first is saved, and the PUBACK is 0x00. Sent alone, the second is saved too.
+**How it showed.** A stream has a mapping with `when` on its own topic, `streams/NAME/ndjson`. A message holds one object that fits the mapping, and one in the stream's own format.
+Only the first was saved, and the PUBACK was 0x00. Sent alone, the second was saved too.
 
-**Cause.** Mappings are chosen for each object, but `MessageReader` falls back to the stream's own format only for a whole message, when no mapping has taken any of it.
+**Cause.** Mappings were chosen for each object, but `MessageReader` fell back to the stream's own format only for a whole message.
 
-**Test.** `SharedTopicTest.aMappingOfAStreamsOwnTopicLeavesOtherObjectsToItsOwnFormat` shows it, and is expected to fail.
+**Fix.** On a stream's own topic, each object or array item that no mapping takes is a row in the stream's own format, and so gets a verdict.
+The same mistake dropped JSON on `streams/NAME/csv`, and items that are no objects. Those are now `invalid`.
 
-**Until it is fixed,** send the two kinds in separate messages.
+Writing the leftover objects out for the usual reader was considered. It would have parsed them twice, and half a surrogate pair does not survive the trip.
+
+**Cost.** A status that shares a message with a mapped reading on such a topic is now `invalid`, as it already was alone.
+
+**Tests.** `aMappingOfAStreamsOwnTopicLeavesOtherObjectsToItsOwnFormat` and `whatNeitherCanReadIsRefused` in `SharedTopicTest` failed before.

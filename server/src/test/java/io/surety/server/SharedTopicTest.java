@@ -3,6 +3,7 @@ package io.surety.server;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.StreamsView;
@@ -21,7 +22,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Streams that map one topic. Stream N takes the member N, and its clock shows N seconds. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -79,6 +81,10 @@ class SharedTopicTest {
     }
 
     private void publish(String topic, String payload) throws IOException {
+        assertThat(refusalOf(topic, payload)).isEmpty();
+    }
+
+    private String refusalOf(String topic, String payload) throws IOException {
         FakeGateway rest = new FakeGateway();
         Gateway gateway = (Gateway) Proxy.newProxyInstance(
                 Gateway.class.getClassLoader(),
@@ -97,7 +103,12 @@ class SharedTopicTest {
         try (Server server = Server.start(gateway, Access.OPEN, "127.0.0.1", 0, 0, 0);
                 MqttClient client = new MqttClient(server.mqttPort(), MqttVersion.MQTT_5, "a")) {
             client.publish(1, topic, payload);
-            assertThat(client.readAck().reasonCode()).isZero();
+            var ack = client.readAck();
+            return ack.reasonCode() == 0
+                    ? ""
+                    : (String) ack.properties()
+                            .getProperty(MqttProperties.REASON_STRING)
+                            .value();
         }
     }
 
@@ -110,7 +121,6 @@ class SharedTopicTest {
     }
 
     @Test
-    @ExpectedToFail("once a mapping takes one object of a message, none is read in the stream's own format")
     void aMappingOfAStreamsOwnTopicLeavesOtherObjectsToItsOwnFormat() throws IOException {
         view = new View(1, List.of(stream(1, "streams/s1/ndjson/{home}")));
         String own = "{\"ts\": 1, \"home\": 18, \"load\": 2}\n";
@@ -120,6 +130,23 @@ class SharedTopicTest {
 
         publish("streams/s1/ndjson/17", "{\"m1\": 1}\n" + own);
         assertThat(homesSaved).containsExactlyInAnyOrder(17L, 18L);
+        homesSaved.clear();
+
+        publish("streams/s1/ndjson/17", "[" + own + ", {\"m1\": 1}] [" + own.replace("18", "19") + "]");
+        assertThat(homesSaved).containsExactlyInAnyOrder(17L, 18L, 19L);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ndjson | {"home": 18, "load": 2}          | column ts: is missing
+            ndjson | [7]                              | the row is not a JSON object
+            csv    | {"ts": 1, "home": 18, "load": 2} | the row is JSON that fits no mapping
+            """)
+    void whatNeitherCanReadIsRefused(String format, String other, String detail) throws IOException {
+        view = new View(1, List.of(stream(1, "streams/s1/+/{home}")));
+        assertThat(refusalOf("streams/s1/" + format + "/17", "{\"m1\": 1}\n" + other))
+                .startsWith("invalid: row 2: " + detail);
+        assertThat(homesSaved).containsExactly(17L);
     }
 
     @Test

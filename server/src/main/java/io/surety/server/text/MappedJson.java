@@ -173,15 +173,30 @@ final class MappedJson {
     }
 
     private static void fill(RowBuilder rows, Field field, JsonNode document, String each) {
-        JsonNode value = field.path == null ? JSON.stringNode(each) : field.path.find(document, each);
+        if (field.path == null) {
+            fill(rows, field.column, "", JSON.stringNode(each));
+        } else {
+            fill(rows, field.column, field.path.text, field.path.find(document, each));
+        }
+    }
+
+    /** Fills a row from an object in the stream's own format. */
+    static void fillByNames(RowBuilder rows, JsonNode object) {
+        object.forEachEntry((name, value) -> {
+            if (rows.column(name) != RowBuilder.IGNORED) {
+                fill(rows, rows.column(name), "its value", value);
+            }
+        });
+    }
+
+    private static void fill(RowBuilder rows, int column, String source, JsonNode value) {
         if (value.isString()) {
             char[] text = value.asString().toCharArray();
             int from = RowBuilder.skipSpaces(text, 0, text.length);
-            rows.set(field.column, text, from, RowBuilder.trimSpaces(text, from, text.length));
-        } else if (field.path != null) {
+            rows.set(column, text, from, RowBuilder.trimSpaces(text, from, text.length));
+        } else {
             rows.refuse(
-                    field.column,
-                    field.path.text + (isAbsent(value) ? " is missing or null" : " is neither a number nor a string"));
+                    column, source + (isAbsent(value) ? " is missing or null" : " is neither a number nor a string"));
         }
     }
 

@@ -11,12 +11,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Reads one message for one stream. Each of its JSON objects goes to the first mapping that fits. */
+/** Reads one message for one stream. Each of its JSON objects goes to the first mapping that fits, or else to the format that the topic names. */
 public final class MessageReader {
-    /** One mapping's rows, and the place of each among those of the whole message. */
+    /** The rows that are read in one way, and the place of each among those of the whole message. */
     private record Part(RowBuilder rows, List<Integer> places) {}
 
     private final StreamSchema schema;
@@ -25,12 +26,13 @@ public final class MessageReader {
     private final TextReader.@Nullable Format ownFormat;
     private final String[] topic;
     private final Map<MappedMessages, Part> parts = new LinkedHashMap<>();
+    private @Nullable Part unmapped;
     private final BitSet needTime = new BitSet(0);
     private int rows;
 
     /**
      * @param mappings those whose filter matches the topic, in the stream's order
-     * @param ownFormat that which the topic names, for a payload that no mapping takes
+     * @param ownFormat that which the topic names, for whatever no mapping takes
      */
     public MessageReader(
             StreamSchema schema, List<MappedMessages> mappings, TextReader.@Nullable Format ownFormat, String[] topic) {
@@ -55,7 +57,7 @@ public final class MessageReader {
             }
         }
         documents.forEach(document -> readDocument(document, maxRows));
-        if (rows > 0 || jsonTakesAll) {
+        if (!parts.isEmpty() || jsonTakesAll) {
             return new MessageRows(joinParts(), needTime);
         } else if (forCsv != null) {
             Chunk chunk = forCsv.readCsv(topic, payload, maxRows);
@@ -81,6 +83,11 @@ public final class MessageReader {
                 return;
             }
         }
+        if (document.isArray()) {
+            document.forEach(item -> addUnmapped(item, maxRows));
+        } else {
+            addUnmapped(document, maxRows);
+        }
     }
 
     private void readItem(JsonNode item, int maxRows) {
@@ -88,7 +95,7 @@ public final class MessageReader {
                 .filter(mapping ->
                         !mapping.json().readsWholeArrays() && mapping.json().fits(item))
                 .findFirst()
-                .ifPresent(mapping -> add(mapping, item, maxRows));
+                .ifPresentOrElse(mapping -> add(mapping, item, maxRows), () -> addUnmapped(item, maxRows));
     }
 
     private void add(MappedMessages mapping, JsonNode document, int maxRows) {
@@ -100,11 +107,31 @@ public final class MessageReader {
         }
     }
 
+    /** On a device's topic it is a status. On the stream's own, everything is meant as a reading and gets a verdict. */
+    private void addUnmapped(JsonNode item, int maxRows) {
+        if (ownFormat == null || rows >= maxRows) {
+            return;
+        } else if (unmapped == null) {
+            unmapped = new Part(new RowBuilder(schema, TextOptions.DEFAULTS, 0), new ArrayList<>());
+        }
+        unmapped.places.add(rows++);
+        unmapped.rows.begin(rows);
+        if (ownFormat == TextReader.Format.CSV) {
+            unmapped.rows.refuseRow("the row is JSON that fits no mapping, on a topic for CSV", "");
+        } else if (item.isObject()) {
+            MappedJson.fillByNames(unmapped.rows, item);
+        } else {
+            unmapped.rows.refuseRow("the row is not a JSON object", "");
+        }
+        unmapped.rows.end();
+    }
+
     private Chunk joinParts() {
         @Nullable ReadingBatch[] source = new ReadingBatch[rows];
         int[] indexInSource = new int[rows];
         List<Verdicts.Run> invalid = new ArrayList<>();
-        for (Part part : parts.values()) {
+        for (Part part : Stream.concat(parts.values().stream(), Stream.ofNullable(unmapped))
+                .toList()) {
             Chunk chunk = part.rows.takeChunk();
             for (int reading = 0; reading < chunk.readings().size(); reading++) {
                 int row = part.places.get(chunk.rowOfReading()[reading]);
