@@ -1,10 +1,15 @@
-# The Kafka sink reads aborted transactions
+# The Kafka sink read aborted transactions
 
-**Found by** an independent tester, from the code. Connect 4.4's source confirms it. It was not run.
+**Found by** an independent tester, from the code. Connect 4.4's source confirms it.
 
 **Cause.** Connect builds a sink's consumer with Kafka's default, `read_uncommitted`, from the worker's and the user's settings alone. A plugin can add nothing, and a record does not show its transaction.
 
-**Fix, in part.** The documented settings now have `consumer.override.isolation.level`. Refusing a connector without it would break every existing one at its next change,
-also where the worker sets the level, which a plugin cannot see, or where no producer has transactions.
+**Fix.** A sink without `consumer.override.isolation.level=read_committed` is refused, with the line to add. Its task refuses to start too, since Connect does not validate settings that it has stored.
+A worker may forbid overrides and set the level itself, which a plugin cannot see. `surety.worker.reads.committed` says so.
 
-**Test.** `SinkTaskTest.settingsThatWouldReadAbortedRecordsAreRefused` is expected to fail.
+The first attempt only added the line to the documented settings, so as to break no existing connector. That left a wrong count as the default.
+
+**Cost.** Every existing sink needs the line, even if no producer has transactions. If it is not added before the upgrade, the task fails and readings wait in Kafka, where they may turn late.
+A producer's open transaction holds back the records behind it.
+
+**Test.** `SinkTaskTest.settingsThatWouldReadAbortedRecordsAreRefused` failed before. `KillsIT` checks the refusal on a real worker.

@@ -28,6 +28,8 @@ final class Settings {
     /** A connector waits out an outage of any length, since nothing restarts a failed task. */
     static final Duration NEVER = Duration.ofDays(36_500);
 
+    static final String WORKER_READS_COMMITTED = "surety.worker.reads.committed";
+
     private static final String URLS = "surety.urls";
     private static final String AUTHORITY_FILE = "surety.ca.file";
     private static final String TOKEN_FILE = "surety.token.file";
@@ -53,7 +55,13 @@ final class Settings {
                         "json",
                         ConfigDef.ValidString.in("json", "csv"),
                         Importance.MEDIUM,
-                        "The form of values that are bytes or strings.");
+                        "The form of values that are bytes or strings.")
+                .define(
+                        WORKER_READS_COMMITTED,
+                        ConfigDef.Type.BOOLEAN,
+                        false,
+                        Importance.LOW,
+                        "Whether the worker has consumer.isolation.level=read_committed, where it allows no override.");
     }
 
     static ConfigDef ofSource() {

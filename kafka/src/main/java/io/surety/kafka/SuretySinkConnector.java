@@ -12,6 +12,11 @@ import org.apache.kafka.connect.sink.SinkConnector;
 public final class SuretySinkConnector extends SinkConnector {
     static final String DEAD_LETTERS = "errors.deadletterqueue.topic.name";
     private static final String TOLERANCE = "errors.tolerance";
+    private static final String ISOLATION = "consumer.override.isolation.level";
+    static final String READ_COMMITTED_ONLY =
+            "Set " + ISOLATION + "=read_committed, or the records of aborted transactions would count."
+                    + " If the worker allows no override, give it consumer.isolation.level=read_committed, and set "
+                    + Settings.WORKER_READS_COMMITTED + "=true here.";
 
     private Map<String, String> settings = Map.of();
 
@@ -58,7 +63,18 @@ public final class SuretySinkConnector extends SinkConnector {
                     given.get(TOLERANCE),
                     "Set " + TOLERANCE + "=all, or one refused reading would hold up the rest until they were late.");
         }
+        if (!readsCommitted(given)) {
+            checked = Settings.object(checked, ISOLATION, given.get(ISOLATION), READ_COMMITTED_ONLY);
+        }
         return checked;
+    }
+
+    /** A plugin can neither choose its consumer's level nor see the worker's settings. */
+    static boolean readsCommitted(Map<String, String> settings) {
+        String level = settings.get(ISOLATION);
+        return level == null
+                ? Boolean.parseBoolean(settings.get(Settings.WORKER_READS_COMMITTED))
+                : level.strip().equals("read_committed");
     }
 
     static boolean hasDeadLetterTopic(Map<String, String> settings) {

@@ -44,6 +44,9 @@ public final class SuretySinkTask extends SinkTask {
         ErrantRecordReporter reporter = context.errantRecordReporter();
         if (reporter == null) {
             throw new ConnectException("refused readings have nowhere to go: set " + SuretySinkConnector.DEAD_LETTERS);
+        } else if (!SuretySinkConnector.readsCommitted(given)) {
+            // Connect does not validate the settings that it has stored.
+            throw new ConnectException(SuretySinkConnector.READ_COMMITTED_ONLY);
         }
         Settings settings = new Settings(Settings.ofSink(), given);
         started = new Started(

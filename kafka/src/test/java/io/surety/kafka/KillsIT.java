@@ -132,9 +132,10 @@ class KillsIT {
         for (String key : List.of(
                 "errors.deadletterqueue.topic.name",
                 "errors.tolerance",
+                "consumer.override.isolation.level",
                 "exactly.once.support",
                 "transaction.boundary")) {
-            Map<String, String> settings = key.startsWith("errors") ? sink() : source("totals");
+            Map<String, String> settings = sink().containsKey(key) ? sink() : source("totals");
             settings.remove(key);
             assertThat(deployment
                             .rest("PUT", "/connectors/unsafe/config", settings)
@@ -154,6 +155,7 @@ class KillsIT {
                 "topics", "readings",
                 "tasks.max", "2",
                 "surety.stream", "readings",
+                "consumer.override.isolation.level", "read_committed",
                 "errors.tolerance", "all",
                 "errors.deadletterqueue.topic.name", "refused",
                 "errors.deadletterqueue.topic.replication.factor", "1",

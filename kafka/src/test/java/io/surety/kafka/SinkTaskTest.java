@@ -2,6 +2,7 @@ package io.surety.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import java.lang.reflect.Proxy;
@@ -9,19 +10,21 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import org.apache.kafka.common.config.Config;
 import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkTaskContext;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SinkTaskTest {
+    private static final String ISOLATION = "consumer.override.isolation.level";
+    private static final String ON_THE_WORKER = "surety.worker.reads.committed";
+
     @Test
     void connectsToANodeWhoseStatusIsNot200() throws Exception {
         InetAddress loopback = InetAddress.getLoopbackAddress();
@@ -38,8 +41,8 @@ class SinkTaskTest {
             });
             http.start();
             task.initialize(context());
-            task.start(Map.of(
-                    "surety.urls", "http://127.0.0.1:" + http.getAddress().getPort(), "surety.stream", "s"));
+            task.start(settings(Map.of(
+                    "surety.urls", "http://127.0.0.1:" + http.getAddress().getPort(), ISOLATION, "read_committed")));
             var _ = connect.submit(() -> {
                 while (!Thread.currentThread().isInterrupted()) {
                     try {
@@ -62,17 +65,39 @@ class SinkTaskTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "Connect reads aborted transactions by default, and a plugin cannot change or see a worker's setting")
     void settingsThatWouldReadAbortedRecordsAreRefused() {
-        Config checked = new SuretySinkConnector()
-                .validate(Map.of(
-                        "surety.urls", "http://127.0.0.1:7400",
-                        "surety.stream", "s",
-                        "errors.tolerance", "all",
-                        "errors.log.enable", "true"));
-        assertThat(checked.configValues())
-                .anyMatch(value -> !value.errorMessages().isEmpty());
+        for (Map<String, String> unsafe : List.of(
+                Map.<String, String>of(),
+                Map.of(ISOLATION, "read_uncommitted"),
+                Map.of(ISOLATION, "read_uncommitted", ON_THE_WORKER, "true"))) {
+            assertThat(objectionsTo(settings(unsafe)))
+                    .singleElement()
+                    .asString()
+                    .contains(ISOLATION + "=read_committed");
+            // Connect does not check the settings that it has stored.
+            SuretySinkTask task = new SuretySinkTask();
+            task.initialize(context());
+            assertThatThrownBy(() -> task.start(settings(unsafe))).hasMessageContaining(ISOLATION);
+        }
+        assertThat(objectionsTo(settings(Map.of(ISOLATION, "read_committed")))).isEmpty();
+        assertThat(objectionsTo(settings(Map.of(ON_THE_WORKER, "true")))).isEmpty();
+    }
+
+    private static List<String> objectionsTo(Map<String, String> settings) {
+        return new SuretySinkConnector()
+                .validate(settings).configValues().stream()
+                        .flatMap(value -> value.errorMessages().stream())
+                        .toList();
+    }
+
+    private static Map<String, String> settings(Map<String, String> further) {
+        Map<String, String> settings = new HashMap<>(Map.of(
+                "surety.urls", "http://127.0.0.1:7400",
+                "surety.stream", "s",
+                "errors.tolerance", "all",
+                "errors.log.enable", "true"));
+        settings.putAll(further);
+        return settings;
     }
 
     private static SinkTaskContext context() {
