@@ -18,5 +18,4 @@ The leader checks before the log, as it does for late rows. The first idea was t
 **Cost.** A look at both ends of each text key, in the client and at the leader. Padded keys that are already saved stay apart from their trimmed forms until they leave the window,
 and a padded reading that was saved before the upgrade counts again if it is resent after it.
 
-**Still different.** Text refuses U+FFFD in a key, since there it means bytes that could not be decoded; the Java client takes it. That refuses a reading, and counts none twice.
-`TextReaderTest.aKeyThatTheJavaClientMaySendIsReadFromTextToo` shows it, and is expected to fail.
+A key with U+FFFD [differed too](replacement-character.md).

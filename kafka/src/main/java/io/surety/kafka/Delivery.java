@@ -7,6 +7,7 @@ import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.server.text.Chunk;
+import io.surety.server.text.Decoding;
 import io.surety.server.text.TextReader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -134,6 +135,17 @@ final class Delivery {
                 rowOf = Arrays.copyOf(rowOf, 2 * size);
             }
             for (int reading = 0; reading < chunk.readings().size(); reading++) {
+                String garbled =
+                        records.get(index).value() instanceof byte[] ? null : garbledColumn(chunk.readings(), reading);
+                if (garbled != null) {
+                    refuse(
+                            index,
+                            chunk.rowOfReading()[reading],
+                            Verdict.INVALID,
+                            "column " + garbled
+                                    + ": has U+FFFD, which the converter may have put for bytes that are not text: use ByteArrayConverter");
+                    continue;
+                }
                 recordOf[readings.size()] = index;
                 rowOf[readings.size()] = chunk.rowOfReading()[reading];
                 readings.addRow(chunk.readings(), reading);
@@ -144,6 +156,15 @@ final class Delivery {
             // The same record would fail again at every restart, and hold up all that follow it.
             refuse(index, "invalid: the value cannot be read: " + defect);
         }
+    }
+
+    private static @Nullable String garbledColumn(ReadingBatch batch, int row) {
+        for (int column : batch.schema().textColumns()) {
+            if (Decoding.mayHaveLostBytes(batch.strings(column)[row])) {
+                return batch.schema().columns().get(column).name();
+            }
+        }
+        return null;
     }
 
     private Verdicts awaitVerdicts(long deadlineNs) throws InterruptedException, TimeoutException {

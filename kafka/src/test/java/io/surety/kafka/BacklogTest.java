@@ -65,6 +65,7 @@ class BacklogTest {
     private int commitsRequested;
 
     private Backlog backlog = new Backlog(new DeadLetters(this::report, true), () -> commitsRequested++);
+    private StreamSchema schema = SCHEMA;
     private long read;
 
     private Future<Void> report(SinkRecord record, Throwable reason) {
@@ -81,7 +82,7 @@ class BacklogTest {
             records.add(new SinkRecord("readings", 0, null, null, null, value, read++)
                     .newRecord("renamed by a transform", 5, null, null, null, value, null));
         }
-        backlog.add(new Delivery(records, SCHEMA, format, batch -> {
+        backlog.add(new Delivery(records, schema, format, batch -> {
             batches.add(batch);
             sends.add(new CompletableFuture<>());
             return sends.getLast();
@@ -290,8 +291,29 @@ class BacklogTest {
     }
 
     @Test
+    void aKeyThatAConverterMayHaveFailedToDecodeIsRefused() {
+        String text = "{\"ts\":1,\"site\":\"a" + Character.toString(0xFFFD) + "\"}";
+        schema = new StreamSchema(
+                List.of(new Column("ts", ColumnType.TIMESTAMP), new Column("site", ColumnType.VARCHAR)),
+                0,
+                List.of(1),
+                -1,
+                1_000_000_000,
+                null,
+                5000,
+                10_000,
+                600_000);
+        put(text, text.getBytes(UTF_8));
+        assertThat(batches.getLast().size()).isEqualTo(1);
+        sends.getLast().complete(Verdicts.allSaved(1));
+        assertThat(committed()).isZero();
+        assertThat(refused).containsOnlyKeys(0L);
+        assertThat(refused.get(0L)).startsWith("invalid (row 1): column site").contains("ByteArrayConverter");
+    }
+
+    @Test
     void everyConvertersValueIsReadAlike() {
-        Schema schema = SchemaBuilder.struct()
+        Schema struct = SchemaBuilder.struct()
                 .field("ts", Timestamp.SCHEMA)
                 .field("home", Schema.INT64_SCHEMA)
                 .field(
@@ -307,8 +329,8 @@ class BacklogTest {
                 json,
                 json.replace(",", ",\n  ").getBytes(UTF_8),
                 Map.of("ts", "1970-01-01T00:00:01.5Z", "home", Long.MAX_VALUE, "load", 2.0005, "extra", List.of(1)),
-                new Struct(schema).put("ts", time).put("home", Long.MAX_VALUE).put("load", new BigDecimal("2.0005")),
-                new Struct(schema).put("ts", time).put("home", 1L));
+                new Struct(struct).put("ts", time).put("home", Long.MAX_VALUE).put("load", new BigDecimal("2.0005")),
+                new Struct(struct).put("ts", time).put("home", 1L));
         ReadingBatch batch = batches.getLast();
         assertThat(batch.size()).isEqualTo(4);
         for (int row = 0; row < batch.size(); row++) {

@@ -63,9 +63,9 @@ final class FieldParser {
     }
 
     private static @Nullable String checkText(String text) {
-        // The decoder puts the replacement character for bytes that it cannot read, which would merge different keys.
-        return text.indexOf(0xFFFD) >= 0
+        String problem = ReadingBatch.problemWithText(text);
+        return problem != null && Decoding.lostBytes(text)
                 ? "has bytes that are not text in this encoding: use the option encoding"
-                : ReadingBatch.problemWithText(text);
+                : problem;
     }
 }

@@ -188,7 +188,7 @@ final class RowBuilder {
     private void note(int column, char[] text, int from, int to, @Nullable String cause) {
         boolean twice = filledIn[column] == begun;
         if (keepText) {
-            texts[column] = twice ? "" : new String(text, from, to - from);
+            texts[column] = twice ? "" : Decoding.writable(new String(text, from, to - from));
         }
         if (twice) {
             refuse(column, "is given twice");
@@ -215,7 +215,7 @@ final class RowBuilder {
     void refuseRow(String cause, String line) {
         problem = cause;
         Arrays.fill(texts, "");
-        texts[columnCount()] = line;
+        texts[columnCount()] = Decoding.writable(line);
     }
 
     /**
@@ -310,7 +310,10 @@ final class RowBuilder {
             throw new SuretyException(ErrorCode.BAD_REQUEST, "the stream has no column " + quoted(name) + " to set");
         }
         constants[column] = value.toCharArray();
-        String cause = parser.parse(value.toCharArray(), 0, value.length(), new ReadingBatch(schema, 1), 0, column);
+        // It comes from a topic, an address or a command line.
+        String cause = Decoding.mayHaveLostBytes(value)
+                ? "has U+FFFD, which here may stand for bytes that are not text"
+                : parser.parse(value.toCharArray(), 0, value.length(), new ReadingBatch(schema, 1), 0, column);
         if (cause != null) {
             throw new SuretyException(ErrorCode.BAD_REQUEST, "column " + name + ": " + quoted(value) + " " + cause);
         }

@@ -5,7 +5,6 @@ import io.surety.protocol.SuretyException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 
 /** Reads readings from text, a chunk at a time. The caller closes the input. */
 public interface TextReader {
@@ -47,11 +46,7 @@ public interface TextReader {
     static TextReader ofMessage(Format format, byte[] message, StreamSchema schema, TextOptions options) {
         RowBuilder rows = new RowBuilder(schema, options, message.length);
         return switch (format) {
-            case CSV -> {
-                String text = new String(message, StandardCharsets.UTF_8);
-                yield new CsvReadings(
-                        new Lines(text.startsWith("\uFEFF") ? text.substring(1) : text), rows, options, false);
-            }
+            case CSV -> new CsvReadings(new Lines(Decoding.message(message)), rows, options, false);
             case NDJSON -> new NdjsonReadings(new ByteArrayInputStream(message), rows, message.length + 1);
         };
     }

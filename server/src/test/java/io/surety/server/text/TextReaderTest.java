@@ -36,7 +36,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TextReaderTest {
     private static final StreamSchema SCHEMA = new StreamSchema(
@@ -140,7 +139,6 @@ class TextReaderTest {
     }
 
     @Test
-    @ExpectedToFail("a replacement character that was sent is taken for bytes that could not be decoded")
     void aKeyThatTheJavaClientMaySendIsReadFromTextToo() throws IOException {
         String key = "a" + Character.toString(0xFFFD);
         assertThat(ReadingBatch.problemWithText(key)).isNull();
@@ -149,6 +147,23 @@ class TextReaderTest {
         Chunk chunk = TextReader.ofMessage(CSV, text, SCHEMA).read(10);
         assertThat(chunk.invalid()).isEmpty();
         assertThat(chunk.readings().strings(1)).startsWith(key);
+        assertThat(read(CSV, new String(text, UTF_8))).containsExactly("1700000000000 " + key + " 1 2000");
+        assertThat(read(NDJSON, "{\"ts\":1,\"site\":\"" + key + "\",\"id\":1,\"load\":2}"))
+                .containsExactly("1000 " + key + " 1 2000");
+    }
+
+    @Test
+    void bytesThatAreNotTextSpoilOnlyTheirOwnKey() throws IOException {
+        byte[] text = "ts,site,id,load,note\n1,Küche,1,2,\n1,Hall,1,2,ä\n".getBytes(ISO_8859_1);
+        for (TextReader reader : List.of(
+                TextReader.ofMessage(CSV, text, SCHEMA),
+                TextReader.open(CSV, new ByteArrayInputStream(text), SCHEMA, TextOptions.DEFAULTS))) {
+            Chunk chunk = reader.read(10);
+            assertThat(chunk.invalid())
+                    .singleElement()
+                    .matches(run -> run.detail().startsWith("column site: 'K?che' has bytes that are not text"));
+            assertThat(chunk.readings().strings(1)).startsWith("Hall");
+        }
     }
 
     @Test
