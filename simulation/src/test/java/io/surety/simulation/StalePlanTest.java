@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An earlier release could store a plan that was made for a deleted stream of the same name. */
 class StalePlanTest {
@@ -36,6 +35,7 @@ class StalePlanTest {
             home load plug       | home       | SELECT SUM(load) AS s, MAX(plug) AS p FROM HOP GROUP BY window_end
             home plug volts      | home, plug | SELECT SUM(volts) AS s FROM HOP GROUP BY window_end
             home plug load       | plug, home | SELECT home, SUM(load) AS s FROM HOP GROUP BY window_end, home
+            home plug load       | plug, home | SELECT home, plug, SUM(load) AS s FROM HOP GROUP BY window_end, home, plug
             """)
     void failsAloneAndCanBeDeleted(String columns, String key, String sql) {
         IntStream.range(0, 3).forEach(index -> homes.cluster.machine(index).expectDefects());
@@ -66,7 +66,6 @@ class StalePlanTest {
 
     /** Earlier releases planned an IN list as comparisons. */
     @Test
-    @ExpectedToFail("swapped columns are noticed only in a plan of the same shape as this release's")
     void swappedColumnsAreNoticedInAPlanOfAnotherShape() {
         String sql = "SELECT SUM(load) AS s FROM " + WINDOW + " WHERE %s GROUP BY window_end";
         String columns = "home load plug";

@@ -2,9 +2,13 @@ package io.surety.query.plan;
 
 import io.surety.protocol.StreamSchema;
 import io.surety.query.plan.Expression.Input;
+import io.surety.query.plan.Lineage.Read;
+import io.surety.query.plan.Lineage.Reads;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -24,22 +28,40 @@ public final class PlanFit {
                 .anyMatch(position -> position >= schema.keyColumns().size())) {
             return true;
         }
-        List<Expression> old = overReadings(stored, schema);
-        Set<Input> read = inputsOf(old);
+        Set<Input> read = inputsOf(overReadings(stored, schema));
         if (!read.stream().allMatch(input -> isColumnOf(schema, input))) {
             return true;
         }
         if (fresh == null) {
             return false;
         }
-        List<Expression> wanted = overReadings(fresh, schema);
-        Set<Input> named = inputsOf(wanted);
+        Set<Input> named = inputsOf(overReadings(fresh, schema));
         boolean readsOneForAnother = !named.containsAll(read) && !read.containsAll(named);
-        boolean differsOnlyInColumns = !old.equals(wanted)
-                && withoutColumns(old).equals(withoutColumns(wanted))
-                && feedsOf(stored).equals(feedsOf(fresh))
-                && stored.gather().equals(fresh.gather());
-        return readsOneForAnother || differsOnlyInColumns;
+        return readsOneForAnother || swapsColumns(Lineage.of(stored, schema), Lineage.of(fresh, schema));
+    }
+
+    /**
+     * Whether the stored plan has one column where the fresh one has another, and has neither of the two in its right place
+     * anywhere. Planners may put a condition's terms in another order, but they do not do so throughout a query.
+     */
+    private static boolean swapsColumns(Map<String, Reads> stored, Map<String, Reads> fresh) {
+        Set<Read> inPlace = new HashSet<>();
+        Set<List<Read>> swaps = new HashSet<>();
+        stored.forEach((place, found) -> {
+            Reads planned = fresh.getOrDefault(place, new Reads(List.of(), true));
+            List<Read> reads = found.toCompareWith(planned);
+            List<Read> wanted = planned.toCompareWith(found);
+            for (int index = 0; reads.size() == wanted.size() && index < reads.size(); index++) {
+                Read read = reads.get(index);
+                Read right = new Read(wanted.get(index).column(), read.byKey());
+                if (read.equals(right)) {
+                    inPlace.add(read);
+                } else {
+                    swaps.add(List.of(read, right));
+                }
+            }
+        });
+        return swaps.stream().anyMatch(swap -> Collections.disjoint(swap, inPlace));
     }
 
     private static boolean isColumnOf(StreamSchema schema, Input input) {
@@ -80,17 +102,7 @@ public final class PlanFit {
         return inputs;
     }
 
-    private static List<Expression> withoutColumns(List<Expression> expressions) {
-        return expressions.stream()
-                .map(expression -> expression.rewrite(part -> part instanceof Input ? new Input(0, part.type()) : part))
-                .toList();
-    }
-
     private static Stream<WindowAggregation> windowsOf(QueryPlan plan) {
         return plan.keyed() == null ? Stream.empty() : plan.keyed().windows().stream();
-    }
-
-    private static List<KeyedPlan.Feed> feedsOf(QueryPlan plan) {
-        return plan.keyed() == null ? List.of() : plan.keyed().feeds();
     }
 }
