@@ -1,6 +1,5 @@
 package io.surety.storage.block;
 
-import io.surety.protocol.ColumnType;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
@@ -10,7 +9,6 @@ import io.surety.storage.HeapSize;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import java.util.Arrays;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers a partition's keys, and remembers each one's newest reading. Ids depend only on the order of the calls, never
@@ -39,25 +37,13 @@ public final class HashKeyTable implements KeyTable {
     private static final int FREE_SEARCHES = 4;
     private static final int ROWS_A_SEARCH = 6;
 
-    private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
-
-    private final int[] keyColumns;
-    private final boolean[] isText;
-    private final boolean anyText;
+    private final KeyIndex index;
     private final boolean sequenced;
-    private final long seed;
-    private final int parts;
-    private final KeySlots slots = new KeySlots(this::hashOfId);
-    private final long[] hashes = new long[LOOKUP_ROWS];
-
-    /** Each id's parts; for text, a hash. */
-    private long[] records = new long[0];
 
     // Of each id's newest reading. Apart from the keys, which a follower seldom needs.
     private long[] newestMs = new long[0];
     private long[] newestSequences = new long[0];
 
-    private final @Nullable String[][] texts;
     private final IntHeapPriorityQueue freeIds = new IntHeapPriorityQueue();
     private int idLimit;
 
@@ -67,21 +53,10 @@ public final class HashKeyTable implements KeyTable {
     private int expectedId;
     private int sweepHand;
     private long reuses;
-    private long textBytes;
 
     HashKeyTable(StreamSchema schema, long seed) {
-        this.seed = seed;
-        keyColumns = schema.keyColumns().stream().mapToInt(Integer::intValue).toArray();
-        parts = keyColumns.length;
-        isText = new boolean[parts];
-        boolean any = false;
-        for (int part = 0; part < parts; part++) {
-            isText[part] = schema.columns().get(keyColumns[part]).type().kind() == ColumnType.Kind.VARCHAR;
-            any |= isText[part];
-        }
-        anyText = any;
+        index = new KeyIndex(schema, seed);
         sequenced = schema.sequenceColumn() >= 0;
-        texts = new String[parts][0];
     }
 
     @Override
@@ -91,12 +66,12 @@ public final class HashKeyTable implements KeyTable {
 
     @Override
     public long longPart(int id, int keyPosition) {
-        return records[Objects.checkIndex(id, idLimit) * parts + keyPosition];
+        return index.longPart(Objects.checkIndex(id, idLimit), keyPosition);
     }
 
     @Override
     public String stringPart(int id, int keyPosition) {
-        return Objects.requireNonNull(texts[keyPosition][Objects.checkIndex(id, idLimit)], "the key was freed");
+        return index.stringPart(Objects.checkIndex(id, idLimit), keyPosition);
     }
 
     public int size() {
@@ -105,38 +80,27 @@ public final class HashKeyTable implements KeyTable {
 
     /** Its size on the heap, in keys: those that it has, and as many more as its free ids and texts are worth. */
     public int weight() {
-        return Math.toIntExact(size() + freeIds.size() / FREE_IDS_LIKE_A_KEY + textBytes / TEXT_BYTES_LIKE_A_KEY);
+        return Math.toIntExact(
+                size() + freeIds.size() / FREE_IDS_LIKE_A_KEY + index.textBytes() / TEXT_BYTES_LIKE_A_KEY);
     }
 
     public long heapBytes() {
-        return slots.heapBytes()
+        return index.heapBytes()
                 + (long) Integer.BYTES * freeIds.size()
-                + HeapSize.of(records)
                 + HeapSize.of(newestMs)
-                + HeapSize.of(newestSequences)
-                + (anyText ? HeapSize.ofArray(records.length, HeapSize.REFERENCE) : 0)
-                + textBytes;
+                + HeapSize.of(newestSequences);
     }
 
     /** The id of a row's key, or {@link #ABSENT}. */
     public int find(ReadingBatch batch, int row) {
-        long hash = seed;
-        for (int part = 0; part < parts; part++) {
-            hash = mix(hash, partOf(batch, row, part));
-        }
-        for (int slot = slots.first(hash); slot != ABSENT; slot = slots.next(hash, slot)) {
-            if (matches(slots.idAt(slot), batch, row)) {
-                return slots.idAt(slot);
-            }
-        }
-        return ABSENT;
+        return index.find(batch, row);
     }
 
     /** Finds rows [from, from + count) into the same places of {@code ids}. They hold until {@link #reuses} changes. */
     public void findAll(ReadingBatch batch, int from, int count, int[] ids) {
         int end = from + count;
-        int followed = anyText ? from : findInOrder(batch, from, end, ids);
-        findInStages(batch, followed, end - followed, ids);
+        int followed = index.hasText() ? from : findInOrder(batch, from, end, ids);
+        index.findInStages(batch, followed, end - followed, ids);
     }
 
     /**
@@ -156,7 +120,7 @@ public final class HashKeyTable implements KeyTable {
                 break;
             }
             int id = expectedId + 1;
-            if (id >= idLimit || newestMs[id] == FREE || !matches(id, batch, row)) {
+            if (id >= idLimit || newestMs[id] == FREE || !index.matches(id, batch, row)) {
                 id = find(batch, row);
                 searches++;
             }
@@ -171,54 +135,15 @@ public final class HashKeyTable implements KeyTable {
 
     /** How many rows from this one on have the ids from the expected one on, up to a limit. */
     private int matchingRun(ReadingBatch batch, int row, int limit) {
-        int run = limit;
-        // The last part is the finest, and so finds the run's end soonest.
-        for (int part = parts - 1; part >= 0; part--) {
-            long[] column = batch.longs(keyColumns[part]);
-            int equal = 0;
-            for (int at = expectedId * parts + part; equal < run && records[at] == column[row + equal]; at += parts) {
-                equal++;
-            }
-            run = equal;
-        }
+        int run = index.matchingRun(batch, row, expectedId, limit);
         if (!freeIds.isEmpty()) {
-            for (int index = 0; index < run; index++) {
-                if (newestMs[expectedId + index] == FREE) {
-                    return index;
+            for (int ahead = 0; ahead < run; ahead++) {
+                if (newestMs[expectedId + ahead] == FREE) {
+                    return ahead;
                 }
             }
         }
         return run;
-    }
-
-    /** Each step is a short loop of independent loads, so that their cache misses overlap. */
-    private void findInStages(ReadingBatch batch, int from, int count, int[] ids) {
-        Arrays.fill(hashes, 0, count, seed);
-        for (int part = 0; part < parts; part++) {
-            if (isText[part]) {
-                hashTexts(batch.strings(keyColumns[part]), from, count);
-            } else {
-                long[] column = batch.longs(keyColumns[part]);
-                for (int i = 0; i < count; i++) {
-                    hashes[i] = mix(hashes[i], column[from + i]);
-                }
-            }
-        }
-        slots.firstIds(hashes, count, ids, from);
-        for (int part = 0; part < parts; part++) {
-            long[] column = batch.longs(keyColumns[part]);
-            String[] text = batch.strings(keyColumns[part]);
-            boolean numeric = !isText[part];
-            for (int i = 0; i < count; i++) {
-                int id = ids[from + i];
-                if (id != ABSENT
-                        && (numeric
-                                ? records[id * parts + part] != column[from + i]
-                                : !text[from + i].equals(texts[part][id]))) {
-                    ids[from + i] = find(batch, from + i);
-                }
-            }
-        }
     }
 
     /** Among ids[from, from + count), replaces by ABSENT those whose keys have no reading past a slide. */
@@ -233,15 +158,7 @@ public final class HashKeyTable implements KeyTable {
 
     /** Sets the key columns of every row whose id is not ABSENT. */
     public void copyKeys(int[] ids, ReadingBatch batch) {
-        for (int part = 0; part < parts; part++) {
-            for (int row = 0; row < batch.size(); row++) {
-                if (ids[row] != ABSENT && isText[part]) {
-                    batch.strings(keyColumns[part])[row] = stringPart(ids[row], part);
-                } else if (ids[row] != ABSENT) {
-                    batch.longs(keyColumns[part])[row] = longPart(ids[row], part);
-                }
-            }
-        }
+        index.copyKeys(ids, batch);
     }
 
     /** Adds a key that is absent, perhaps under the id of one with no reading past {@code floor}. ABSENT if full. */
@@ -259,20 +176,14 @@ public final class HashKeyTable implements KeyTable {
             }
             id = freeIds.isEmpty() ? newId() : freeIds.dequeueInt();
         }
-        for (int part = 0; part < parts; part++) {
-            records[id * parts + part] = partOf(batch, row, part);
-            if (isText[part]) {
-                setText(part, id, batch.strings(keyColumns[part])[row]);
-            }
-        }
+        index.put(id, batch, row);
         newestMs[id] = FREE + 1;
         oldestNewest = Math.min(oldestNewest, floor + 1);
-        slots.add(id);
         return id;
     }
 
     private int newId() {
-        if (idLimit * parts == records.length) {
+        if (idLimit == newestMs.length) {
             resize(Math.min(MAX_KEYS, Math.max(64, idLimit + idLimit / 2)));
         }
         return idLimit++;
@@ -299,19 +210,11 @@ public final class HashKeyTable implements KeyTable {
     }
 
     private void free(int id) {
-        slots.remove(id);
-        dropTexts(id);
+        index.remove(id);
+        index.dropTexts(id);
         newestMs[id] = FREE;
         freeIds.enqueue(id);
         reuses++;
-    }
-
-    private void dropTexts(int id) {
-        for (int part = 0; part < parts; part++) {
-            if (isText[part]) {
-                setText(part, id, null);
-            }
-        }
     }
 
     private void dropFreeTail() {
@@ -323,18 +226,18 @@ public final class HashKeyTable implements KeyTable {
         if (idLimit < newestMs.length / 2) {
             resize(idLimit);
         }
-        index();
+        reindex();
     }
 
-    private void index() {
-        slots.clear();
+    private void reindex() {
+        index.clear();
         freeIds.clear();
         for (int id = 0; id < idLimit; id++) {
             if (newestMs[id] == FREE) {
-                dropTexts(id);
+                index.dropTexts(id);
                 freeIds.enqueue(id);
             } else {
-                slots.add(id);
+                index.add(id);
             }
         }
         freeIds.trim();
@@ -385,18 +288,7 @@ public final class HashKeyTable implements KeyTable {
 
     void write(ByteWriter out) {
         out.putVarint(idLimit).putVarint(sweepHand);
-        long[] column = new long[idLimit];
-        for (int part = 0; part < parts; part++) {
-            boolean text = isText[part];
-            for (int id = 0; id < idLimit; id++) {
-                if (text) {
-                    out.putString(Objects.requireNonNullElse(texts[part][id], ""));
-                } else {
-                    column[id] = records[id * parts + part];
-                }
-            }
-            PackedLongs.write(out, column, 0, text ? 0 : idLimit);
-        }
+        index.write(out, idLimit);
         PackedLongs.write(out, newestMs, 0, idLimit);
         PackedLongs.write(out, newestSequences, 0, sequenced ? idLimit : 0);
     }
@@ -406,37 +298,11 @@ public final class HashKeyTable implements KeyTable {
         keys.idLimit = in.getCount(MAX_KEYS);
         keys.sweepHand = in.getCount(keys.idLimit);
         keys.resize(keys.idLimit);
-        for (int part = 0; part < keys.parts; part++) {
-            keys.readPart(in, part);
-        }
+        keys.index.read(in, keys.idLimit);
         PackedLongs.read(in, keys.newestMs, 0, keys.idLimit);
         PackedLongs.read(in, keys.newestSequences, 0, keys.sequenced ? keys.idLimit : 0);
-        keys.index();
+        keys.reindex();
         return keys;
-    }
-
-    private void readPart(ByteReader in, int part) {
-        long[] column = new long[idLimit];
-        if (isText[part]) {
-            for (int id = 0; id < idLimit; id++) {
-                setText(part, id, in.getString());
-                column[id] = hashOfText(stringPart(id, part));
-            }
-        } else {
-            PackedLongs.read(in, column, 0, idLimit);
-        }
-        for (int id = 0; id < idLimit; id++) {
-            records[id * parts + part] = column[id];
-        }
-    }
-
-    private void setText(int part, int id, @Nullable String text) {
-        textBytes += heapBytesOf(text) - heapBytesOf(texts[part][id]);
-        texts[part][id] = text;
-    }
-
-    private static int heapBytesOf(@Nullable String text) {
-        return text == null ? 0 : 40 + Character.BYTES * text.length();
     }
 
     private int reclaim(long floor, int sweepIds) {
@@ -444,7 +310,7 @@ public final class HashKeyTable implements KeyTable {
             int id = sweepHand;
             sweepHand = (id + 1) % idLimit;
             if (StreamSchema.slideOf(newestMs[id]) <= floor) {
-                slots.remove(id);
+                index.remove(id);
                 reuses++;
                 return id;
             }
@@ -453,58 +319,8 @@ public final class HashKeyTable implements KeyTable {
     }
 
     private void resize(int ids) {
-        records = Arrays.copyOf(records, Math.multiplyExact(ids, parts));
+        index.resize(ids);
         newestMs = Arrays.copyOf(newestMs, ids);
         newestSequences = Arrays.copyOf(newestSequences, sequenced ? ids : 0);
-        for (int part = 0; anyText && part < parts; part++) {
-            texts[part] = Arrays.copyOf(texts[part], isText[part] ? ids : 0);
-        }
-    }
-
-    private boolean matches(int id, ReadingBatch batch, int row) {
-        for (int part = 0; part < parts; part++) {
-            if (isText[part]
-                    ? !batch.strings(keyColumns[part])[row].equals(texts[part][id])
-                    : records[id * parts + part] != batch.longs(keyColumns[part])[row]) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    private long partOf(ReadingBatch batch, int row, int part) {
-        return isText[part] ? hashOfText(batch.strings(keyColumns[part])[row]) : batch.longs(keyColumns[part])[row];
-    }
-
-    private void hashTexts(String[] column, int from, int count) {
-        for (int i = 0; i < count; i++) {
-            hashes[i] = mix(hashes[i], hashOfText(column[from + i]));
-        }
-    }
-
-    /** Not String.hashCode, whose collisions are easy to come by. */
-    private long hashOfText(String text) {
-        long hash = seed + text.length();
-        long word = 0;
-        for (int i = 0; i < text.length(); i++) {
-            word = word << Character.SIZE | text.charAt(i);
-            if ((i & 3) == 3) {
-                hash = mix(hash, word);
-            }
-        }
-        return mix(hash, word);
-    }
-
-    private long hashOfId(int id) {
-        long hash = seed;
-        for (int part = 0; part < parts; part++) {
-            hash = mix(hash, records[id * parts + part]);
-        }
-        return hash;
-    }
-
-    private static long mix(long hash, long value) {
-        long input = hash ^ value;
-        return (Math.multiplyHigh(input, MULTIPLIER) ^ (input * MULTIPLIER)) * MULTIPLIER;
     }
 }

@@ -1,0 +1,276 @@
+package io.surety.storage.block;
+
+import static io.surety.storage.block.KeySlots.ABSENT;
+
+import io.surety.protocol.ColumnType;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.protocol.bytes.PackedLongs;
+import io.surety.storage.HeapSize;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Holds each id's key, and finds a key's id. Which ids are in use is for its {@link HashKeyTable} to say. */
+final class KeyIndex {
+    private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    private final int[] keyColumns;
+    private final boolean[] isText;
+    private final boolean anyText;
+    private final long seed;
+    private final int parts;
+    private final KeySlots slots = new KeySlots(this::hashOfId);
+    private final long[] hashes = new long[HashKeyTable.LOOKUP_ROWS];
+
+    /** Each id's parts; for text, a hash. */
+    private long[] records = new long[0];
+
+    private final @Nullable String[][] texts;
+    private long textBytes;
+
+    KeyIndex(StreamSchema schema, long seed) {
+        this.seed = seed;
+        keyColumns = schema.keyColumns().stream().mapToInt(Integer::intValue).toArray();
+        parts = keyColumns.length;
+        isText = new boolean[parts];
+        boolean any = false;
+        for (int part = 0; part < parts; part++) {
+            isText[part] = schema.columns().get(keyColumns[part]).type().kind() == ColumnType.Kind.VARCHAR;
+            any |= isText[part];
+        }
+        anyText = any;
+        texts = new String[parts][0];
+    }
+
+    boolean hasText() {
+        return anyText;
+    }
+
+    long textBytes() {
+        return textBytes;
+    }
+
+    long heapBytes() {
+        return slots.heapBytes()
+                + HeapSize.of(records)
+                + (anyText ? HeapSize.ofArray(records.length, HeapSize.REFERENCE) : 0)
+                + textBytes;
+    }
+
+    long longPart(int id, int part) {
+        return records[id * parts + part];
+    }
+
+    String stringPart(int id, int part) {
+        return Objects.requireNonNull(texts[part][id], "the key was freed");
+    }
+
+    /** Sets the key columns of every row whose id is not ABSENT. */
+    void copyKeys(int[] ids, ReadingBatch batch) {
+        for (int part = 0; part < parts; part++) {
+            for (int row = 0; row < batch.size(); row++) {
+                if (ids[row] != ABSENT && isText[part]) {
+                    batch.strings(keyColumns[part])[row] = stringPart(ids[row], part);
+                } else if (ids[row] != ABSENT) {
+                    batch.longs(keyColumns[part])[row] = longPart(ids[row], part);
+                }
+            }
+        }
+    }
+
+    /** The id of a row's key, or ABSENT. */
+    int find(ReadingBatch batch, int row) {
+        long hash = seed;
+        for (int part = 0; part < parts; part++) {
+            hash = mix(hash, partOf(batch, row, part));
+        }
+        for (int slot = slots.first(hash); slot != ABSENT; slot = slots.next(hash, slot)) {
+            if (matches(slots.idAt(slot), batch, row)) {
+                return slots.idAt(slot);
+            }
+        }
+        return ABSENT;
+    }
+
+    /** Each step is a short loop of independent loads, so that their cache misses overlap. */
+    void findInStages(ReadingBatch batch, int from, int count, int[] ids) {
+        Arrays.fill(hashes, 0, count, seed);
+        for (int part = 0; part < parts; part++) {
+            if (isText[part]) {
+                hashTexts(batch.strings(keyColumns[part]), from, count);
+            } else {
+                long[] column = batch.longs(keyColumns[part]);
+                for (int i = 0; i < count; i++) {
+                    hashes[i] = mix(hashes[i], column[from + i]);
+                }
+            }
+        }
+        slots.firstIds(hashes, count, ids, from);
+        for (int part = 0; part < parts; part++) {
+            long[] column = batch.longs(keyColumns[part]);
+            String[] text = batch.strings(keyColumns[part]);
+            boolean numeric = !isText[part];
+            for (int i = 0; i < count; i++) {
+                int id = ids[from + i];
+                if (id != ABSENT
+                        && (numeric
+                                ? records[id * parts + part] != column[from + i]
+                                : !text[from + i].equals(texts[part][id]))) {
+                    ids[from + i] = find(batch, from + i);
+                }
+            }
+        }
+    }
+
+    /** How many rows from this one on have the numeric keys of the ids from {@code firstId} on, up to a limit. */
+    int matchingRun(ReadingBatch batch, int row, int firstId, int limit) {
+        int run = limit;
+        // The last part is the finest, and so finds the run's end soonest.
+        for (int part = parts - 1; part >= 0; part--) {
+            long[] column = batch.longs(keyColumns[part]);
+            int equal = 0;
+            for (int at = firstId * parts + part; equal < run && records[at] == column[row + equal]; at += parts) {
+                equal++;
+            }
+            run = equal;
+        }
+        return run;
+    }
+
+    boolean matches(int id, ReadingBatch batch, int row) {
+        for (int part = 0; part < parts; part++) {
+            if (isText[part]
+                    ? !batch.strings(keyColumns[part])[row].equals(texts[part][id])
+                    : records[id * parts + part] != batch.longs(keyColumns[part])[row]) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Gives an id a row's key, by which it is then found. */
+    void put(int id, ReadingBatch batch, int row) {
+        for (int part = 0; part < parts; part++) {
+            records[id * parts + part] = partOf(batch, row, part);
+            if (isText[part]) {
+                setText(part, id, batch.strings(keyColumns[part])[row]);
+            }
+        }
+        add(id);
+    }
+
+    /** Lets an id be found by the key that it has. */
+    void add(int id) {
+        slots.add(id);
+    }
+
+    /** The id is no longer found, but keeps its key. */
+    void remove(int id) {
+        slots.remove(id);
+    }
+
+    /** Removes every id. */
+    void clear() {
+        slots.clear();
+    }
+
+    void dropTexts(int id) {
+        for (int part = 0; part < parts; part++) {
+            if (isText[part]) {
+                setText(part, id, null);
+            }
+        }
+    }
+
+    void resize(int ids) {
+        records = Arrays.copyOf(records, Math.multiplyExact(ids, parts));
+        for (int part = 0; anyText && part < parts; part++) {
+            texts[part] = Arrays.copyOf(texts[part], isText[part] ? ids : 0);
+        }
+    }
+
+    void write(ByteWriter out, int idLimit) {
+        long[] column = new long[idLimit];
+        for (int part = 0; part < parts; part++) {
+            boolean text = isText[part];
+            for (int id = 0; id < idLimit; id++) {
+                if (text) {
+                    out.putString(Objects.requireNonNullElse(texts[part][id], ""));
+                } else {
+                    column[id] = records[id * parts + part];
+                }
+            }
+            PackedLongs.write(out, column, 0, text ? 0 : idLimit);
+        }
+    }
+
+    /** None of the ids is found until it is added. */
+    void read(ByteReader in, int idLimit) {
+        for (int part = 0; part < parts; part++) {
+            readPart(in, part, idLimit);
+        }
+    }
+
+    private void readPart(ByteReader in, int part, int idLimit) {
+        long[] column = new long[idLimit];
+        if (isText[part]) {
+            for (int id = 0; id < idLimit; id++) {
+                setText(part, id, in.getString());
+                column[id] = hashOfText(stringPart(id, part));
+            }
+        } else {
+            PackedLongs.read(in, column, 0, idLimit);
+        }
+        for (int id = 0; id < idLimit; id++) {
+            records[id * parts + part] = column[id];
+        }
+    }
+
+    private void setText(int part, int id, @Nullable String text) {
+        textBytes += heapBytesOf(text) - heapBytesOf(texts[part][id]);
+        texts[part][id] = text;
+    }
+
+    private static int heapBytesOf(@Nullable String text) {
+        return text == null ? 0 : 40 + Character.BYTES * text.length();
+    }
+
+    private long partOf(ReadingBatch batch, int row, int part) {
+        return isText[part] ? hashOfText(batch.strings(keyColumns[part])[row]) : batch.longs(keyColumns[part])[row];
+    }
+
+    private void hashTexts(String[] column, int from, int count) {
+        for (int i = 0; i < count; i++) {
+            hashes[i] = mix(hashes[i], hashOfText(column[from + i]));
+        }
+    }
+
+    /** Not String.hashCode, whose collisions are easy to come by. */
+    private long hashOfText(String text) {
+        long hash = seed + text.length();
+        long word = 0;
+        for (int i = 0; i < text.length(); i++) {
+            word = word << Character.SIZE | text.charAt(i);
+            if ((i & 3) == 3) {
+                hash = mix(hash, word);
+            }
+        }
+        return mix(hash, word);
+    }
+
+    private long hashOfId(int id) {
+        long hash = seed;
+        for (int part = 0; part < parts; part++) {
+            hash = mix(hash, records[id * parts + part]);
+        }
+        return hash;
+    }
+
+    private static long mix(long hash, long value) {
+        long input = hash ^ value;
+        return (Math.multiplyHigh(input, MULTIPLIER) ^ (input * MULTIPLIER)) * MULTIPLIER;
+    }
+}
