@@ -1,11 +1,31 @@
-# Backlogs that `outage` does not save
+# Backlogs that `outage` did not save
 
-**Found by** reading [Held seconds](held-seconds.md) against the promise that a backlog is saved. None of the three is mended, and the attempts went no further than paper.
+**Found by** reading [Held seconds](held-seconds.md) against the promise that a backlog is saved. One Voltline run had refused 21 million readings just after going live.
 
-| case | considered | why it was not built |
+| how it showed | cause | fix |
 | --- | --- | --- |
-| A stream's first ten seconds, or those after it goes live | A usual count from fewer seconds, or from the backfill | A short burst into a new stream would delay its results by `outage.lateness`, and the gap between a backfill and the present would be held. |
-| A partition with under ten readings a second | Holding any empty second of a steady partition | One device that misses a second would delay every result by `outage.lateness`. Telling that from an outage needs the other partitions' counts before each close. |
-| A backlog that outgrows the heap, and is not sent oldest first | Spilling held seconds to files | It needs a second protocol for snapshots. The sender gets 429 and not a wrong verdict, and sending the oldest first works. |
+| A silence in a stream's first ten seconds made its backlog `late`. So did one in the first half minute of a fleet that began after its stream. | There was no usual count until ten seconds had closed, and the empty ones before the first reading made it 0. | The count starts after the first reading, from two seconds. Under ten, the margin comes from their range. |
+| The same just after going live. | No counts were kept under a manual clock, or before `outage` was declared. | A backfill's seconds count, and the three that are kept for loans serve when `outage` is added. |
+| A partition with under ten readings a second never held. Nor did one with 30 that came at random. | Each second was tested alone, and chance explains any one. | `Silences` tests runs: five seconds with at most half of the least count. |
 
-**Tests,** each marked as expected to fail: `OutageTest.aYoungStreamSavesItsBacklog`, `aSmallPartitionSavesItsBacklog` and `aBacklogThatOutgrowsTheHeapIsSavedNewestFirst`.
+**Why five.** If seconds are empty at random, five in a row follow a minute without any at most twice in 100 million seconds. With three it would be once in two days, for each partition.
+A history with gaps asks for five more for each second of its longest.
+
+**Three things that a run needs.**
+
+- It is looked for in the open seconds too, since its first second is due before its fifth. Empty open seconds may only mean a slow sender. So they make the first second wait, until a later one fills or five are due.
+- It is remembered once found. A backlog that is sent newest first leaves one empty second, which alone is chance.
+- It includes the seconds on either side, since a fleet falls silent part-way through one.
+
+**A wrong step.** The first version judged only by the seconds after the first reading. Seeds 43, 63, 246, 319 and 439 failed `ShortSecondsAreHeld`:
+with two counts fewer, the deviation was larger, and seconds that used to be held were not. A second is now short if it is by either count.
+
+**Not built.** Asking the other partitions before each close, which the first look at this took to be needed. Leaving the gap after a backfill unheld:
+a sender that lags as its stream goes live looks just like one that has yet to start, and that was the 21 million.
+
+**What stays.** One or two seconds of readings and then none are taken for a single burst. A silence of under five seconds in a partition of under ten readings is taken for chance.
+
+**Cost.** More is held, so more results wait for `outage.lateness` when no backlog comes: after a first burst of three seconds or more, after a gap between a backfill and going live,
+and when the only devices of a small partition stop for five seconds. A snapshot is 32 bytes longer.
+
+**Tests.** In `OutageTest`, the cases of a young stream, a small partition and going live. `StoredLogTest` replays a log of `657357e` with each kind of silence, and fails if the new rules reach its entries.

@@ -15,8 +15,7 @@ Where an option below has no figure, it fell on paper.
 | The leader, by stamping "closed through" into its entries | The counts that it decides by must outlive it, so they are replicated anyway. And batches in flight would race its decision. |
 | **The state machine, from counts and stamps that are in the log already** | Chosen. A healthy second closes in the same entry as before. |
 
-Counts are kept only once the log has terms with `outage`. Keeping them always would let a hold begin at once when `outage` is added, but replicas restore the release's snapshots at different
-indexes, and would then disagree on the counts. They are not kept under a manual clock either, or taking a backfill live would hold the gap up to the present.
+At first, counts were kept only under `outage` and the wall clock, and ten were needed. That [lost backlogs](backlogs-that-are-not-held.md), and entries of that format still replay so.
 
 The controller only hears of holds, twice a second from each leader, to word causes and the status. The survey, every 2 s, would be too slow: a result degrades 650 ms after the close that did not happen.
 

@@ -1,5 +1,6 @@
 package io.surety.ingest;
 
+import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import java.util.List;
@@ -12,6 +13,10 @@ final class Cutoffs {
     private Timetable timetable;
     private List<Terms> terms = List.of();
     private boolean wallClock;
+
+    /** The slide in which the clock became the wall's. It is Long.MIN_VALUE if an entry of an older format made it so. */
+    private long liveFrom = Long.MAX_VALUE;
+
     private long lateThrough;
     private long forgottenThrough = Long.MIN_VALUE;
 
@@ -40,12 +45,26 @@ final class Cutoffs {
         return timetable.timing();
     }
 
+    /** Whether the stream has {@code outage}, though its clock may be manual. */
+    boolean declaresOutage() {
+        Timing newest = terms.isEmpty() ? null : terms.getLast().timing();
+        return newest != null && newest.outage() != null;
+    }
+
+    /** The slide in which the stream went live, or Long.MAX_VALUE. */
+    long liveFrom() {
+        return liveFrom;
+    }
+
     /** Call it as each entry begins. */
     void follow(int version, List<Terms> known, boolean wall, long clockMs, long closedThrough) {
         oldRules = version < Formats.SETTLED_TERMS;
         refusals.forgetThrough(closedThrough);
         if (!Terms.isNewer(known, terms) && (wallClock || !wall)) {
             return;
+        }
+        if (wall && !wallClock) {
+            liveFrom = oldRules ? Long.MIN_VALUE : StreamSchema.slideOf(clockMs);
         }
         Timetable before = timetable;
         adopt(known, wallClock || wall);
@@ -117,7 +136,8 @@ final class Cutoffs {
                 .putSigned(forgottenThrough)
                 .putSigned(aheadRaisedAtMs)
                 .putVarint(shorterAheadMs)
-                .putSigned(newestLate);
+                .putSigned(newestLate)
+                .putLong(liveFrom);
         refusals.write(out);
     }
 
@@ -132,6 +152,7 @@ final class Cutoffs {
         aheadRaisedAtMs = in.getSigned();
         shorterAheadMs = in.getVarint();
         newestLate = version < Formats.SETTLED_TERMS ? Long.MIN_VALUE : in.getSigned();
+        liveFrom = version >= Formats.SILENCES ? in.getLong() : wallClock ? Long.MIN_VALUE : Long.MAX_VALUE;
         refusals.restore(in, version);
     }
 

@@ -19,6 +19,9 @@ final class Formats {
     /** The first that frees dead keys, which changes the ids of later ones. */
     static final int FREED_KEYS = 5;
 
+    /** The first that holds the slides of a young partition, and {@link Silences}. */
+    static final int SILENCES = 5;
+
     /** It has no timing in its terms, and no held slides. */
     static final int OLDEST_VERSION = 3;
 

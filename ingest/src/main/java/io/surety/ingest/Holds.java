@@ -4,7 +4,6 @@ import io.surety.protocol.Outage;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.block.BlockStore;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -14,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 final class Holds {
     /** With three latenesses' worth more, so that slides which each wait that long still gain on the clock. */
     private static final int SLIDES_WITH_RESERVE = 16;
-
-    /** Of the closed ones, since another partition may keep them open for a loan. */
-    private static final int SLIDES_THAT_LEND = 3;
 
     /**
      * A slide that is due and has readings, or that has turned some away.
@@ -29,16 +25,15 @@ final class Holds {
     private final BlockStore store;
     private final Cutoffs cutoffs;
     private final NavigableMap<Long, Waiting> waiting = new TreeMap<>();
-
-    /** The counts of the newest closed slides: those that make the usual one, and all that another partition may hold. */
-    private final IntArrayList closedCounts = new IntArrayList();
-
-    private UsualCount usual = UsualCount.of(new int[0]);
+    private final ClosedCounts closed;
+    private final Silences silences;
     private long dueThrough = Long.MIN_VALUE;
 
-    Holds(BlockStore store, Cutoffs cutoffs) {
+    Holds(BlockStore store, Cutoffs cutoffs, Tenure tenure) {
         this.store = store;
         this.cutoffs = cutoffs;
+        closed = new ClosedCounts(store, cutoffs);
+        silences = new Silences(store, cutoffs, tenure, closed);
     }
 
     /** Whether slides are open past their time, with leave to take readings. */
@@ -76,8 +71,8 @@ final class Holds {
                         first,
                         dueThrough,
                         store.rowsIn(first),
-                        usual.median(),
-                        usual.leastReadings(outage.below()),
+                        closed.usual().median(),
+                        leastReadings(first, outage),
                         first * 1000 + outage.latenessMs());
     }
 
@@ -90,11 +85,12 @@ final class Holds {
         if (waiting.containsKey(next) || next <= dueThrough) {
             noteGain(next, store.rowsIn(next), clockMs);
         }
+        silences.examine(next, due, clockMs);
         if (clockMs < releaseAtMs()) {
             return next - 1;
         }
         // Empty seconds cannot raise a usual count of none, so a long run of them goes at once.
-        return usual.median() == 0 && store.rowsIn(next) == 0 ? Math.min(due, store.oldestOpen() - 1) : next;
+        return closed.expectsNone() && store.rowsIn(next) == 0 ? Math.min(due, store.oldestOpen() - 1) : next;
     }
 
     /** When the next slide may close, once it is due, if no more readings come. */
@@ -104,7 +100,7 @@ final class Holds {
         if (outage == null || next <= cutoffs.lateThrough()) {
             return Long.MIN_VALUE;
         }
-        if (isShort(store.rowsIn(next))) {
+        if (isShort(next, store.rowsIn(next))) {
             return next * 1000 + outage.latenessMs();
         }
         Waiting known = waiting.get(next);
@@ -112,16 +108,17 @@ final class Holds {
     }
 
     /** Notes the slides that have come due and stay open. Call it before they take another reading. */
-    void cameDue(long through) {
+    void cameDue(long through, long clockMs) {
         if (cutoffs.timing().outage() == null) {
             waiting.clear();
             dueThrough = Long.MIN_VALUE;
         } else if (through > dueThrough) {
+            silences.cameDue(dueThrough, through, clockMs);
             store.forEachOpen(
                     dueThrough,
                     through,
                     (readings, slide) -> waiting.putIfAbsent(
-                            slide, new Waiting(isShort(readings.size()), readings.size(), Long.MIN_VALUE)));
+                            slide, new Waiting(isShort(slide, readings.size()), readings.size(), Long.MIN_VALUE)));
             dueThrough = through;
         }
     }
@@ -132,38 +129,23 @@ final class Holds {
 
     /** Call it just before the store closes these slides. */
     void closing(long through) {
-        boolean holding = cutoffs.timing().outage() != null;
-        if (!holding && cutoffs.oldRules()) {
-            closedCounts.clear();
-        } else {
-            long keptAfter = holding
-                    ? Math.min(through - UsualCount.SECONDS, cutoffs.lateThrough())
-                    : through - SLIDES_THAT_LEND;
-            // An import may be of slides from long before the partition's clock is known.
-            keptAfter = Math.max(keptAfter, through - Outage.LONGEST.toSeconds());
-            for (long slide = Math.max(keptAfter, store.closedThrough()) + 1; slide <= through; slide++) {
-                closedCounts.add(store.rowsIn(slide));
-            }
-            closedCounts.removeElements(0, (int) Math.max(0, closedCounts.size() - (through - keptAfter)));
-        }
+        closed.closing(through);
         waiting.headMap(through, true).clear();
-        measure();
     }
 
     /** The slides past this one are open, or their counts are known. */
     long countedAfter() {
-        return store.closedThrough() - closedCounts.size();
+        return closed.after();
     }
 
     /** The readings of a slide past {@link #countedAfter}. */
     int readingsIn(long slide) {
-        return slide > store.closedThrough()
-                ? store.rowsIn(slide)
-                : closedCounts.getInt((int) (slide - countedAfter() - 1));
+        return closed.readingsIn(slide);
     }
 
     void write(ByteWriter out) {
-        Formats.writeList(out.putSigned(dueThrough), closedCounts, count -> out.putVarint(count));
+        closed.write(out.putSigned(dueThrough));
+        silences.write(out);
         Formats.writeList(
                 out,
                 List.copyOf(waiting.entrySet()),
@@ -173,20 +155,19 @@ final class Holds {
                         .putSigned(entry.getValue().quietAtMs));
     }
 
-    void restore(ByteReader in) {
+    void restore(ByteReader in, int version, long closedThrough) {
         dueThrough = in.getSigned();
-        closedCounts.clear();
-        closedCounts.addAll(Formats.readList(in, _ -> in.getCount(Integer.MAX_VALUE)));
+        closed.restore(in, version, closedThrough);
+        silences.restore(in, version);
         waiting.clear();
         for (int left = in.getCount(in.remaining()); left > 0; left--) {
             waiting.put(in.getSigned(), new Waiting(in.getBoolean(), in.getCount(Integer.MAX_VALUE), in.getSigned()));
         }
-        measure();
     }
 
     private void noteGain(long slide, int readings, long clockMs) {
         Waiting known = waiting.get(slide);
-        if (known == null ? readings > 0 : known.wasShort && known.readings < readings) {
+        if (known == null ? readings > 0 : known.readings < readings && wasShort(slide, known)) {
             awaitQuiet(slide, readings, clockMs);
         }
     }
@@ -196,15 +177,18 @@ final class Holds {
                 slide, new Waiting(true, readings, fromMs + cutoffs.timetable().latenessMs(slide)));
     }
 
-    private boolean isShort(int readings) {
+    /** A silence may be found only after its first slides have come due. */
+    private boolean wasShort(long slide, Waiting known) {
         Outage outage = cutoffs.timing().outage();
-        return outage != null && readings < usual.leastReadings(outage.below());
+        return known.wasShort || (outage != null && known.readings < silences.leastReadings(slide, outage));
     }
 
-    private void measure() {
-        int size = closedCounts.size();
-        usual = UsualCount.of(closedCounts
-                .subList(Math.max(0, size - UsualCount.SECONDS), size)
-                .toIntArray());
+    private boolean isShort(long slide, int readings) {
+        Outage outage = cutoffs.timing().outage();
+        return outage != null && readings < leastReadings(slide, outage);
+    }
+
+    private long leastReadings(long slide, Outage outage) {
+        return Math.max(closed.leastReadings(outage.below()), silences.leastReadings(slide, outage));
     }
 }

@@ -50,7 +50,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         store = new BlockStore(spec.schema(), log, spec.origin(), hashSeed);
         tenure = new Tenure(spec);
         cutoffs = new Cutoffs(spec);
-        holds = new Holds(store, cutoffs);
+        holds = new Holds(store, cutoffs, tenure);
         allowances = new Allowances(spec, store, tenure, holds, cutoffs);
         judge = new Judge(spec, store, allowances, tenure, cutoffs, holds, loans);
         footprint = new Footprint(store);
@@ -208,13 +208,13 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         }
         ByteReader in = new ByteReader(snapshot);
         int version = Formats.readVersion(in, SNAPSHOT);
-        var _ = in.getSigned();
+        long closedThrough = in.getSigned();
         clockMs = in.getSigned();
         tenure.restore(in);
         allowances.restore(in, version);
         cutoffs.restore(in, version, allowances.terms(), clockMs);
         if (version > Formats.OLDEST_VERSION) {
-            holds.restore(in);
+            holds.restore(in, version, closedThrough);
         }
         loans.restore(in, version);
         store.restore(in, version > Formats.OLDEST_VERSION);
@@ -301,7 +301,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         if (store.closedThrough() > closedBefore) {
             judge.recount();
         }
-        holds.cameDue(Math.min(cutoffs.dueThrough(clockMs), tenure.through()));
+        holds.cameDue(Math.min(cutoffs.dueThrough(clockMs), tenure.through()), clockMs);
     }
 
     private boolean mayCloseMore() {

@@ -8,12 +8,23 @@ import java.util.stream.IntStream;
  *
  * @param chance how far below its mean a healthy second may fall
  * @param surelyShort no healthy second holds less than this, however much they vary
+ * @param least the lowest count
+ * @param longestGap the most empty seconds in a row
  */
-record UsualCount(int median, double chance, double surelyShort) {
-    static final int SECONDS = 60;
+record UsualCount(int median, double chance, double surelyShort, int least, int longestGap) {
+    static final UsualCount NONE = new UsualCount(0, 0, 0, 0, 0);
 
-    /** With fewer closed seconds than this, nothing is usual yet. */
-    private static final int LEAST_SECONDS = 10;
+    static final int SECONDS = 60;
+    static final int SECONDS_FOR_A_DEVIATION = 10;
+
+    /** One burst may straddle two seconds, of which the first is not counted. */
+    private static final int LEAST_SECONDS = 2;
+
+    /** Two counts can be close by luck, however much the fleet varies. */
+    private static final int SECONDS_FOR_A_RANGE = 3;
+
+    /** Of empty seconds that come at random, so many in a row follow a minute without any about once a year at worst. */
+    private static final int SILENCE_SECONDS = 5;
 
     /** Worth about seven and a half true ones, since the largest falls are left out. */
     private static final double DEVIATIONS = 11;
@@ -21,24 +32,59 @@ record UsualCount(int median, double chance, double surelyShort) {
     /** So four falls in a minute are taken for faults, and more for noise. */
     private static final int SECONDS_A_FAULT = 15;
 
-    /** A steady fleet shows no variation until a device misses a second. This spares those of under ten readings. */
+    /** A steady fleet shows no variation until a device misses a second. One of under ten readings is left to {@link Silences}. */
     private static final double LEAST_ROOTS = 3;
 
     /** The counts are oldest first. */
     static UsualCount of(int[] counts) {
         if (counts.length < LEAST_SECONDS) {
-            return new UsualCount(0, 0, 0);
+            return NONE;
         }
         int[] sorted = counts.clone();
         Arrays.sort(sorted);
         int median = sorted[(sorted.length - 1) / 2];
-        double least = LEAST_ROOTS * Math.sqrt(median);
-        return new UsualCount(median, Math.max(least, DEVIATIONS * deviation(counts)), sorted[0] / 2.0 - least);
+        double roots = LEAST_ROOTS * Math.sqrt(median);
+        if (counts.length < SECONDS_FOR_A_DEVIATION) {
+            double range = counts.length < SECONDS_FOR_A_RANGE ? median : sorted[sorted.length - 1] - sorted[0];
+            return new UsualCount(median, Math.max(roots, DEVIATIONS * range), 0, sorted[0], longestGap(counts));
+        }
+        double chance = Math.max(roots, DEVIATIONS * deviation(counts));
+        return new UsualCount(median, chance, sorted[0] / 2.0 - roots, sorted[0], longestGap(counts));
     }
 
     /** The fewest readings with which a second is not short. */
     long leastReadings(double below) {
         return (long) Math.ceil(Math.max(0, Math.max(below * median - chance, Math.min(below * median, surelyShort))));
+    }
+
+    /** Whether a second may be part of a silence. */
+    boolean isLow(int readings, double below) {
+        return 2L * readings <= least && readings < below * median;
+    }
+
+    /** So many low seconds in a row are a silence. */
+    int silenceSeconds() {
+        return SILENCE_SECONDS * (longestGap + 1);
+    }
+
+    /** Whether so many are rare enough to wait and see. */
+    boolean maySignalSilence(long lowSeconds) {
+        return lowSeconds > 2L * longestGap;
+    }
+
+    /** The fewest readings with which a second of a silence has its backlog. */
+    long leastAfterSilence(double below) {
+        return Math.min((long) Math.ceil(below * median), Math.max(1, least));
+    }
+
+    private static int longestGap(int[] counts) {
+        int longest = 0;
+        int gap = 0;
+        for (int count : counts) {
+            gap = count == 0 ? gap + 1 : 0;
+            longest = Math.max(longest, gap);
+        }
+        return longest;
     }
 
     /**

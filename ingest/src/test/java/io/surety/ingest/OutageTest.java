@@ -88,7 +88,7 @@ class OutageTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"steady", "noisy", "homes", "tiny", "once", "rare", "fading"})
+    @ValueSource(strings = {"steady", "noisy", "homes", "tiny", "once", "rare", "fading", "sparse", "bursts"})
     void aHealthyFleetIsNeverHeld(String fleet) {
         Random random = new Random(7);
         IntUnaryOperator count = switch (fleet) {
@@ -98,6 +98,8 @@ class OutageTest {
             case "tiny" -> second -> second % 50 == 49 ? 0 : 5;
             case "once" -> second -> second == 0 ? 300 : 0;
             case "rare" -> second -> second % 15 == 0 ? 300 : 0;
+            case "sparse" -> _ -> random.nextInt(8) / 2;
+            case "bursts" -> second -> second == 0 || second % 100 > 90 ? 300 : 0;
             default -> second -> 600 - second / 2;
         };
         for (int second = 0; second < 400; second++) {
@@ -149,17 +151,95 @@ class OutageTest {
     }
 
     @Test
-    @ExpectedToFail("there is no usual count until ten seconds have closed")
     void aYoungStreamSavesItsBacklog() {
         run(4, _ -> PLUGS_A_SECOND);
         assertSavesBacklogOf(PLUGS_A_SECOND);
     }
 
     @Test
-    @ExpectedToFail("a partition with under ten readings a second takes any shortfall for chance")
     void aSmallPartitionSavesItsBacklog() {
         run(70, _ -> 8);
         assertSavesBacklogOf(8);
+    }
+
+    @Test
+    void aFleetThatBeginsLongAfterItsStreamSavesItsBacklog() {
+        run(70, _ -> 0);
+        run(3, _ -> PLUGS_A_SECOND);
+        assertSavesBacklogOf(PLUGS_A_SECOND);
+    }
+
+    @Test
+    void aYoungStreamSavesTheBacklogOfPartOfItsFleet() {
+        run(4, _ -> PLUGS_A_SECOND);
+        long first = slide();
+        run(20, _ -> 700);
+        assertThat(stream.send(readings(first, 700, PLUGS_A_SECOND))).isEqualTo(Verdicts.allSaved(300));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 8})
+    void aSmallPartitionSavesSilencesThatBeginAndEndWithinASecondNewestFirst(int plugs) {
+        run(70, _ -> plugs);
+        List<ReadingBatch> backlog = new ArrayList<>();
+        for (int silence = 0; silence < 2; silence++) {
+            for (int second = 0; second < 9; second++) {
+                int sent = second % 8 == 0 ? plugs - 1 : 0;
+                backlog.add(readings(slide(), sent, plugs));
+                run(1, _ -> sent);
+            }
+            run(10, _ -> plugs);
+        }
+        for (ReadingBatch batch : backlog.reversed()) {
+            assertThat(stream.send(batch)).isEqualTo(Verdicts.allSaved(batch.size()));
+            run(1, _ -> plugs);
+        }
+        run(6, _ -> plugs);
+        assertClosesOnTime();
+        Replay.check(stream, 0);
+    }
+
+    @Test
+    void aMissedSecondOfASlowSenderWaitsOnlyForTheNext() {
+        for (int second = 0; second < 80; second++) {
+            stream.send(readings(slide() - 5, 0, second == 70 ? 0 : 5));
+            run(1, _ -> 0);
+            assertThat(partition().closedThrough()).isEqualTo(slide() - (second == 70 ? 7 : 6));
+        }
+        Replay.check(stream, 0);
+    }
+
+    @Test
+    void aStreamThatGoesLiveSavesTheBacklogThatFollowsItsBackfill() {
+        long first = backfill();
+        stream.host.simulation().runFor(100_000);
+        stream.wall = true;
+        run(10, _ -> 0);
+        assertThat(stream.send(readings(first, 0, PLUGS_A_SECOND))).isEqualTo(Verdicts.allSaved(PLUGS_A_SECOND));
+        Replay.check(stream, 0);
+    }
+
+    @Test
+    void aStreamThatGoesLiveLongAfterItsBackfillBeginsAfresh() {
+        var _ = backfill();
+        stream.host.simulation().runFor(1_000_000);
+        stream.wall = true;
+        run(10, _ -> 0);
+        assertClosesOnTime();
+        run(4, _ -> PLUGS_A_SECOND);
+        assertSavesBacklogOf(PLUGS_A_SECOND);
+        Replay.check(stream, 0);
+    }
+
+    /** Returns the slide after the last. */
+    private long backfill() {
+        stream = new TestStream(1, PLUGS, 1);
+        stream.limits.add(new Terms(Long.MIN_VALUE, 0, HOLDING));
+        for (int second = 0; second < 70; second++) {
+            stream.send(readings(slide(), 0, PLUGS_A_SECOND));
+            stream.advance(1_000);
+        }
+        return slide();
     }
 
     @Test

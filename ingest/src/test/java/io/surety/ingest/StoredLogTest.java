@@ -11,17 +11,24 @@ import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/**
- * The log was written by the last build with format 4, through changes of every term and with loans across closes. Each
- * line has an entry, and what that build made of it.
- */
+/** The logs were written by the last build with format 4. Each line has an entry, and what that build made of it. */
 class StoredLogTest {
     @Test
-    void aLogOfFormat4ReplaysToTheVerdictsThatItGave() throws IOException {
-        TestStream stream = new TestStream(1, TestStream.PLUGS, 2);
+    void aLogWithChangesOfEveryTermAndLoansAcrossClosesReplaysToTheVerdictsThatItGave() throws IOException {
+        assertThat(replay("format-4.log", 2)).contains("FUTURE", "DEFERRED", "DUPLICATE", "OVER_RATE");
+    }
+
+    /** Its fleet falls silent as it goes live, while young, while small, and at last while large enough to be held. */
+    @Test
+    void aLogWithSilencesReplaysToTheVerdictsThatItGave() throws IOException {
+        var _ = replay("format-4-silences.log", 1);
+    }
+
+    private static String replay(String file, int partitions) throws IOException {
+        TestStream stream = new TestStream(1, TestStream.PLUGS, partitions);
         SlideLog log = SlideLog.open(stream.host.disk(), "replay", stream.host.loop());
         PartitionMachine machine = new PartitionMachine(stream.specs.getFirst(), () -> log, stream, 0);
-        List<String> lines = Files.readAllLines(Path.of("src/test/stored/format-4.log"));
+        List<String> lines = Files.readAllLines(Path.of("src/test/stored", file));
 
         for (int index = 0; index < lines.size(); index++) {
             String[] parts = lines.get(index).split(" ", 2);
@@ -29,7 +36,7 @@ class StoredLogTest {
                     .as("entry %d", index)
                     .isEqualTo(parts[1]);
         }
-        assertThat(String.join("", lines)).contains("FUTURE", "DEFERRED", "DUPLICATE", "OVER_RATE");
+        return String.join("", lines);
     }
 
     private static String outcome(PartitionMachine machine, int index, byte[] entry) {

@@ -55,7 +55,7 @@ final class LateReadingsAreRefused {
             }
         }
         ShortSecondsAreHeld.check(history, counted);
-        OnlyShortSecondsAreHeld.check(history, counted);
+        OnlyShortSecondsAreHeld.check(evidence, counted);
     }
 
     /** Whether some attempt can have saved the reading. */

@@ -5,7 +5,9 @@ import io.surety.protocol.HashRange;
 import io.surety.protocol.Routing;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Which partition has answered for which keys and slides, from all the statuses that nodes have given. */
 public final class Layout {
@@ -30,6 +32,11 @@ public final class Layout {
         return partitions.values().stream()
                 .filter(partition -> partition.lastSlide() != null)
                 .count();
+    }
+
+    /** The last slide of its parent, or null if it has none. */
+    public @Nullable Long afterSlideOf(int partition) {
+        return Objects.requireNonNull(partitions.get(partition)).afterSlide();
     }
 
     /** The newest partition that took over a home before the slide. */
