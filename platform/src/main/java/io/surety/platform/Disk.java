@@ -16,7 +16,7 @@ public interface Disk {
     /** The sorted names in a directory; none if it does not exist. */
     List<String> list(String directory);
 
-    /** A whole file, or null if there is none. */
+    /** A whole file, or null if there is none. It has {@link DiskFile#readOrZeros zeros} where it cannot be read. */
     byte @Nullable [] read(String path);
 
     /** Writes a whole file durably, without blocking. A crash leaves either the old content or the new. */

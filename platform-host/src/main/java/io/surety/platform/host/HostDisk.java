@@ -23,9 +23,12 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A locked data directory. Files that are half written or half deleted live in a scratch directory, out of sight. */
 final class HostDisk implements Disk {
+    private static final Logger LOG = LoggerFactory.getLogger(HostDisk.class);
     private static final String SCRATCH = ".scratch";
 
     private static final long FREE_SPACE_KEPT_NANOS = 50_000_000;
@@ -91,8 +94,8 @@ final class HostDisk implements Disk {
     public byte @Nullable [] read(String path) {
         Path file = resolve(path);
         return Io.<byte @Nullable []>get("read", file, () -> {
-            try {
-                byte[] content = Files.readAllBytes(file);
+            try (DiskFile opened = new HostFile(file, FileChannel.open(file, READ), blockingCalls, () -> {})) {
+                byte[] content = opened.readOrZeros(0, Math.toIntExact(opened.size()), LOG::warn);
                 // A process killed during a replacement leaves a name that power loss could still take back.
                 forceName(file, root);
                 return content;

@@ -49,6 +49,15 @@ class HostDiskTest {
         disk.close();
     }
 
+    /** A directory can be opened, and then every read of it fails, as on a bad sector. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aWholeFileIsReadWithZerosWhereItCannotBe() {
+        disk.replace("unreadable/entry", new byte[1]).join();
+
+        assertThat(disk.read("unreadable")).isNotEmpty().containsOnly(0);
+    }
+
     @Test
     void otherUsersCannotEnterADataDirectory(@TempDir Path directory) throws IOException {
         Path data = directory.resolve("data");

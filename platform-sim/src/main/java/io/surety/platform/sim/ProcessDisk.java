@@ -40,7 +40,9 @@ final class ProcessDisk implements Disk {
     @Override
     public byte @Nullable [] read(String path) {
         StoredFile file = device().find(path);
-        return file == null ? null : file.content().toBytes();
+        return file == null
+                ? null
+                : device.withoutUnreadable(path, file.content().toBytes());
     }
 
     @Override

@@ -1,8 +1,10 @@
 package io.surety.platform.sim;
 
+import io.surety.platform.DiskFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -91,7 +93,7 @@ public final class SimulatedDisk {
         copy.files.forEach(this::replace);
     }
 
-    /** Fails every read of an open file that covers one byte. */
+    /** Fails every read that covers one byte of a file, until the file is replaced. */
     public void makeUnreadable(String path, long position) {
         unreadable.put(path, position);
     }
@@ -101,6 +103,15 @@ public final class SimulatedDisk {
         if (position <= bad && bad < position + length) {
             throw new UncheckedIOException(new IOException("cannot read " + path + ": Input/output error"));
         }
+    }
+
+    byte[] withoutUnreadable(String path, byte[] content) {
+        long bad = unreadable.getOrDefault(path, Long.MAX_VALUE);
+        if (bad < content.length) {
+            int page = (int) bad / DiskFile.PAGE_BYTES * DiskFile.PAGE_BYTES;
+            Arrays.fill(content, page, Math.min(content.length, page + DiskFile.PAGE_BYTES), (byte) 0);
+        }
+        return content;
     }
 
     /** Changes one byte of a file, silently and for good. */
@@ -180,6 +191,7 @@ public final class SimulatedDisk {
 
     void replace(String path, byte[] content) {
         files.put(path, new StoredFile(content, true));
+        unreadable.remove(path);
     }
 
     List<String> list(String directory) {
