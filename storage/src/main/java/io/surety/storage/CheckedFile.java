@@ -25,8 +25,13 @@ public final class CheckedFile {
 
     /** Null if the file is absent or damaged. Throws if it is intact but has another format version. */
     public static byte @Nullable [] read(Disk disk, String path, int formatVersion) {
+        return read(disk, path, formatVersion, formatVersion);
+    }
+
+    /** The same, for a format whose reader also understands earlier versions. */
+    public static byte @Nullable [] read(Disk disk, String path, int oldestVersion, int formatVersion) {
         byte[] stored = disk.read(path);
-        return stored == null ? null : unwrap(path, formatVersion, stored);
+        return stored == null ? null : unwrap(path, oldestVersion, formatVersion, stored);
     }
 
     static byte[] wrap(int formatVersion, byte[] content) {
@@ -35,14 +40,14 @@ public final class CheckedFile {
         return out.putInt(Crc32c.of(out.reserve(0), 0, out.size())).finish();
     }
 
-    static byte @Nullable [] unwrap(String path, int formatVersion, byte[] stored) {
+    static byte @Nullable [] unwrap(String path, int oldestVersion, int formatVersion, byte[] stored) {
         if (stored.length >= ENVELOPE_BYTES) {
             ByteReader in = new ByteReader(stored);
             int magic = in.getInt();
             int version = in.getInt();
             byte[] content = in.getRaw(stored.length - ENVELOPE_BYTES);
             if (magic == MAGIC && in.getInt() == Crc32c.of(stored, 0, stored.length - Checksum.BYTES)) {
-                if (version != formatVersion) {
+                if (version < oldestVersion || version > formatVersion) {
                     throw new IllegalStateException(path + " has format version " + version
                             + ", but this release of Surety reads version " + formatVersion);
                 }

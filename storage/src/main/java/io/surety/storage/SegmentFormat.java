@@ -9,7 +9,10 @@ import org.slf4j.LoggerFactory;
 
 /** A segment's file: a header, {@link Records}, and once it is sealed a footer that holds its index. */
 final class SegmentFormat {
-    static final int VERSION = 1;
+    /** The bytes are those of version 1, whose readers know nothing of a log's cuts. */
+    static final int VERSION = 2;
+
+    private static final int OLDEST_VERSION = 1;
 
     private static final Logger LOG = LoggerFactory.getLogger(SegmentFormat.class);
     private static final int HEADER_BYTES = CheckedFile.ENVELOPE_BYTES;
@@ -45,7 +48,8 @@ final class SegmentFormat {
             return Contents.empty(after);
         }
         // A damaged header costs nothing, since the records and the footer vouch for themselves.
-        CheckedFile.unwrap(path, VERSION, read(file, 0, HEADER_BYTES).array());
+        CheckedFile.unwrap(
+                path, OLDEST_VERSION, VERSION, read(file, 0, HEADER_BYTES).array());
         SegmentIndex index = readFooter(file, size, after);
         return index != null ? new Contents(index, size, true) : scan(read(file, 0, size), after);
     }

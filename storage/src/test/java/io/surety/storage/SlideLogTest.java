@@ -150,7 +150,8 @@ class SlideLogTest {
     void aNewerFormatIsRefusedUntouched() {
         machine.await(machine.disk().replace("log/1_0.slides", new byte[5]));
         machine.await(CheckedFile.write(machine.disk(), "log/2_0.slides", SegmentFormat.VERSION + 1, new byte[0]));
-        assertThatThrownBy(this::open).hasMessageContaining("log/2_0.slides has format version 2");
+        assertThatThrownBy(this::open)
+                .hasMessageContaining("log/2_0.slides has format version " + (SegmentFormat.VERSION + 1));
         assertThat(disk.paths()).hasSize(2);
     }
 
