@@ -9,17 +9,28 @@ The suspicion was right too: in the simulation, a copy took a live node's id as 
 
 **Fix.** A node that has not joined asks its seeds: at once if it has moved, and otherwise after 5 s. The answer says where the seed has heard each node.
 
-A directory at a new address may be a copy, so it marks every other member's listed address as unconfirmed, and does not call those.
-The marks go when a seed has heard some member at its listed address, which shows that this is the cluster itself. One also goes when its member joins again.
-They are stored in `identity`. Kept in memory they would not do: a copy of three nodes out of five joins, is no longer "moved" at its next start, and still lists two live addresses.
+A directory at a new address may be a copy, so it marks every member's listed address as unconfirmed. It does not call those, or give them to clients.
+A mark goes only when the node has heard that member at that address, or a node that it deals with trusts that address. So, starting from the seeds, trust never leaves the copy.
+Members that it learns of meanwhile are marked too, and it goes on asking its seeds and controllers while any mark is left.
+The marks are stored in `identity`. Kept in memory they would not do: a copy of four nodes out of five joins, is no longer "moved" at its next start, and still lists a live address.
 
 Giving the copy a new cluster id would be cleaner, but a node cannot tell a rehearsal from a restore, and the copies would have to agree on the id first.
 
 **Cost.** A single node that moves now needs a seed that is running. Before, it found the others without one.
+A copy that lacks some nodes asks its seeds every 5 s until those are removed.
 
-**What is left.** A copy whose seeds name live nodes is a second process with a live id. By the code, two nodes that swap hosts refuse each other's join; that was not tried.
+**The first fix leaked.** It took a member whose entry had changed for one that had joined this cluster since, and cleared all marks once a seed had heard any marked member at its listed address.
+An independent test restored copies that were made during a rolling restart, or while a node was down, with seeds that named only the copy. Live nodes were displaced in 6 runs of 6,
+and 4 readings that were sent to the copy counted in the live result. A member that merely restarted between two nodes' copies differs too, and at its live address.
 
-**Test.** `NewAddressesTest`.
+The cure that was first proposed, to confirm a member once its address changes, would have leaked as well: a live node can move, or be added, between two copies. The test has both cases.
+Comparing generations with the time of the move would have rested on clocks.
 
-**Still open.** An independent test of this fix restored copies that were made during a rolling restart, with seeds that named only the copy. Live nodes were displaced in 6 runs of 6, and 4 readings that were sent to the copy counted in the live result.
-`Identity.with` takes a member whose generation has changed for one that has joined this cluster since. But a member that merely restarted between two nodes' copies differs too, and at its live address. A member should be confirmed only once its address changes or it is heard; that has not been tried. `NewAddressesTest.soDoesOneThatWasCopiedDuringARollingRestart` is expected to fail.
+**The same mistake elsewhere.** A copy's routes and status listed the live addresses of the nodes that it lacked. Both clusters have one id, so a Java client of the copy could fail over to a live node and save there.
+Routes now leave such nodes out, and the status gives them an empty `url`.
+
+**Two nodes that swap hosts** each found the other still listed on its host, and neither could join. The controller now goes by where a member last asked to join from.
+
+**What is left.** A copy whose seeds name live nodes is a second process with a live id.
+
+**Test.** `NewAddressesTest`. Its cases of a rolling restart, of a node that was down, and of a swap failed before the fix.

@@ -34,8 +34,8 @@ final class NodeUrls {
     ClusterApi wholeCluster() throws IOException, InterruptedException {
         ClusterApi api = api();
         Stream<String> known = Documents.status(api).nodes().stream()
-                .filter(node -> !node.state().equals("removed"))
-                .map(ClusterStatus.NodeStatus::url);
+                .map(ClusterStatus.NodeStatus::url)
+                .filter(url -> !url.isEmpty());
         return api.at(Stream.concat(urls.stream(), known).distinct().toList());
     }
 }

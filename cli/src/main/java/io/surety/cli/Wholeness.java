@@ -57,6 +57,9 @@ final class Wholeness {
                         + (node.drained()
                                 ? ", which is drained but counts towards the majority until it is removed"
                                 : "")));
+        status.nodes().stream()
+                .filter(node -> node.url().isEmpty() && !node.state().equals("removed"))
+                .forEach(node -> problems.add(status.node().id() + " has yet to learn where " + node.id() + " is"));
         problems.addAll(status.missingReplicas());
         return problems;
     }

@@ -6,6 +6,7 @@ import io.surety.cluster.api.FileSizes;
 import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.api.NodeSettings;
+import io.surety.platform.sim.SimulatedDisk;
 import io.surety.platform.sim.SimulatedMachine;
 import io.surety.platform.sim.Simulation;
 import io.surety.sql.ManifestCompiler;
@@ -89,6 +90,18 @@ public final class SimulatedCluster {
     public void moveToSpare(int node) {
         String host = id(node) + "-" + simulation.machines().size();
         addresses.set(node, addressOn(host, id(node), addresses.get(node).zone()));
+    }
+
+    /** Gives each of two nodes that are down the other's machine, and takes their disks along. */
+    public void swapMachines(int one, int other) {
+        SimulatedDisk.Copy ones = machine(one).disk().copy();
+        SimulatedDisk.Copy others = machine(other).disk().copy();
+        NodeAddress first = addresses.get(one);
+        NodeAddress second = addresses.get(other);
+        addresses.set(one, addressOn(second.host(), first.id(), first.zone()));
+        addresses.set(other, addressOn(first.host(), second.id(), second.zone()));
+        machine(one).disk().restore(ones);
+        machine(other).disk().restore(others);
     }
 
     public ClusterStatus status(int node) {

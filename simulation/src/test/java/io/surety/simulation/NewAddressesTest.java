@@ -3,15 +3,19 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.cluster.api.Gateway;
+import io.surety.cluster.api.NodeAddress;
 import io.surety.platform.sim.SimulatedDisk;
 import io.surety.platform.sim.SimulatedMachine;
+import io.surety.protocol.StreamRoute;
+import io.surety.query.manifest.Manifest;
+import io.surety.sql.ManifestCompiler;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Data directories are started on other machines, with seeds that name those. */
 class NewAddressesTest {
@@ -47,7 +51,7 @@ class NewAddressesTest {
         assertThat(cluster.status(1).serving()).isTrue();
     }
 
-    /** The copy is a majority, so it serves, and lists the live addresses for the two nodes that it lacks. */
+    /** The copy is a majority, and its directories list the live addresses for the two nodes that it lacks. */
     @Test
     void aRestoredCopyLeavesTheLiveClusterAlone() {
         cluster = new SimulatedCluster(1, 5);
@@ -76,8 +80,6 @@ class NewAddressesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "a copied node trusts the live address of any member that has restarted since its own disk was copied")
     void soDoesOneThatWasCopiedDuringARollingRestart() {
         cluster = new SimulatedCluster(1, 5);
         SimulatedDisk.Copy[] copies = new SimulatedDisk.Copy[5];
@@ -87,11 +89,79 @@ class NewAddressesTest {
             cluster.restart(node);
             cluster.awaitServing();
         }
+
+        rehearseOnFour(List.of(copies));
+    }
+
+    /** The first node's directory knows nothing of what the fifth has done meanwhile. */
+    @ParameterizedTest
+    @ValueSource(strings = {"restarted", "moved", "added"})
+    void soDoesOneThatWasCopiedWhileANodeWasDown(String fifthWas) {
+        cluster = new SimulatedCluster(1, fifthWas.equals("added") ? 4 : 5);
+        cluster.machine(0).kill();
+        if (fifthWas.equals("added")) {
+            cluster.addNode();
+        } else {
+            cluster.machine(4).kill();
+            if (fifthWas.equals("moved")) {
+                copyToSpare(4);
+            }
+            cluster.restart(4);
+        }
+        cluster.simulation().runFor(15_000);
+        List<SimulatedDisk.Copy> copies = IntStream.range(0, 5)
+                .mapToObj(node -> cluster.machine(node).disk().copy())
+                .toList();
+        cluster.restart(0);
+        cluster.awaitServing();
+
+        rehearseOnFour(copies);
+    }
+
+    @Test
+    void aCopyDoesNotSendItsClientsToLiveNodes() {
+        cluster = new SimulatedCluster(1, 5);
+        String manifest = "streams: {s: {columns: {ts: TIMESTAMP, home: BIGINT}, time: ts, key: [home], lateness: 3s}}";
+        cluster.simulation()
+                .await(cluster.gateway(0)
+                        .apply(ManifestCompiler.compile(manifest, new Manifest(List.of(), List.of())), false));
+        IntStream.range(0, 5).forEach(this::copyToSpare);
+        IntStream.range(0, 4).forEach(cluster::restart);
+        cluster.simulation().runFor(10_000);
+
+        List<NodeAddress> copies = IntStream.range(0, 4)
+                .mapToObj(node -> cluster.status(node).node())
+                .toList();
+        StreamRoute route = cluster.simulation().await(cluster.gateway(0).route("s"));
+        assertThat(route.nodes())
+                .isEqualTo(copies.stream().map(NodeAddress::ingest).toList());
+        assertThat(route.partitions()).allMatch(target -> route.nodes().contains(target.leader()));
+        assertThat(cluster.status(0).nodes())
+                .map(node -> node.url())
+                .isEqualTo(Stream.concat(copies.stream().map(NodeAddress::url), Stream.of(""))
+                        .toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void twoNodesCanSwapMachines(int nodes) {
+        cluster = new SimulatedCluster(1, nodes);
+        List.of(1, 2).forEach(node -> cluster.machine(node).kill());
+        cluster.swapMachines(1, 2);
+
+        List.of(1, 2).forEach(cluster::restart);
+
+        cluster.awaitServing();
+        assertThat(cluster.status(0).nodes().get(1).url()).isEqualTo("http://n3:7400");
+    }
+
+    /** A paused live node would lose its id to any copy that called the live cluster. */
+    private void rehearseOnFour(List<SimulatedDisk.Copy> copies) {
         List<SimulatedMachine> live =
                 IntStream.range(0, 5).mapToObj(cluster::machine).toList();
         for (int node = 0; node < 5; node++) {
             cluster.moveToSpare(node);
-            cluster.machine(node).disk().restore(copies[node]);
+            cluster.machine(node).disk().restore(copies.get(node));
         }
 
         IntStream.range(0, 4).forEach(cluster::restart);
@@ -100,6 +170,7 @@ class NewAddressesTest {
         cluster.simulation().runFor(20_000);
 
         cluster.simulation().requireNoHalt();
+        assertThat(cluster.status(0).serving()).isTrue();
     }
 
     private void copyToSpare(int node) {

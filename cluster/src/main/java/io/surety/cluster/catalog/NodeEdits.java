@@ -5,6 +5,7 @@ import io.surety.cluster.net.Identity;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** What operators do to nodes, as changes to a {@link Draft}. A refusal throws, and the draft is dropped. */
 public final class NodeEdits {
@@ -13,8 +14,12 @@ public final class NodeEdits {
 
     private NodeEdits() {}
 
-    /** Adds a node, or takes its new process. */
     public static void admit(Draft draft, NodeAddress node) {
+        admit(draft, node, UnaryOperator.identity());
+    }
+
+    /** Adds a node, or takes its new process. Takes where each member is now, which may be on its way to the map. */
+    public static void admit(Draft draft, NodeAddress node, UnaryOperator<NodeAddress> whereNow) {
         if (draft.has(node)) {
             return;
         }
@@ -29,6 +34,7 @@ public final class NodeEdits {
         }
         if (!map.singleMachine()
                 && map.nodes().stream()
+                        .map(whereNow)
                         .anyMatch(other ->
                                 !other.id().equals(node.id()) && other.host().equals(node.host()))) {
             throw new SuretyException(

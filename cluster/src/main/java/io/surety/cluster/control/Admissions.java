@@ -1,5 +1,6 @@
 package io.surety.cluster.control;
 
+import io.surety.cluster.api.NodeAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,17 @@ final class Admissions {
     private static final long GIVE_UP_MS = 15_000;
 
     private final Map<String, Long> admittedAtMs = new HashMap<>();
+    private final Map<String, NodeAddress> lastAsked = new HashMap<>();
+
+    void noteAsked(NodeAddress member) {
+        lastAsked.put(member.id(), member);
+    }
+
+    /** A member that has asked to join from elsewhere has left its listed host, so another may have that, as in a swap. */
+    NodeAddress whereNow(NodeAddress listed) {
+        NodeAddress asked = lastAsked.getOrDefault(listed.id(), listed);
+        return asked.generation() > listed.generation() ? asked : listed;
+    }
 
     /** Whether a node may join now. One at a time always may, so that a cluster with a node down can be repaired. */
     boolean admit(String node, List<String> members, Predicate<String> reachable, long nowMs) {

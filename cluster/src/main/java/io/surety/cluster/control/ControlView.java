@@ -100,6 +100,11 @@ public final class ControlView implements FeedDirectory {
         return joined() ? map().control().hosts() : formation.identity().controllers();
     }
 
+    /** The members whose addresses clients may be given. */
+    public List<NodeAddress> confirmedNodes() {
+        return formation.identity().confirmedNodes();
+    }
+
     /** Whether the state is at least as new as anything that an earlier run of this node can have seen. */
     public boolean joined() {
         return state.version() >= joinVersion;

@@ -163,7 +163,10 @@ final class Controller {
                 links.platform().clock().monotonicMs())) {
             return Async.unavailable("other nodes have only just joined, and this one is in a later wave");
         }
-        return joins.add(draft -> NodeEdits.admit(draft, node), members.size());
+        if (members.contains(node.id())) {
+            admissions.noteAsked(node);
+        }
+        return joins.add(draft -> NodeEdits.admit(draft, node, admissions::whereNow), members.size());
     }
 
     /** Completes with a version that was committed after this call. */

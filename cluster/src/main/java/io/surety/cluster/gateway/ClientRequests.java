@@ -8,7 +8,6 @@ import io.surety.cluster.api.StreamsView;
 import io.surety.cluster.api.Subscription;
 import io.surety.cluster.api.Ticket;
 import io.surety.cluster.api.Waited;
-import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.Request;
@@ -142,9 +141,9 @@ public final class ClientRequests {
 
     public CompletableFuture<StreamRoute> route(String name) {
         return Async.map(loop, findStream(name), stream -> {
-            ClusterMap map = control.map();
+            List<NodeAddress> nodes = control.confirmedNodes();
             Map<String, String> ingestById =
-                    map.nodes().stream().collect(Collectors.toMap(NodeAddress::id, NodeAddress::ingest));
+                    nodes.stream().collect(Collectors.toMap(NodeAddress::id, NodeAddress::ingest));
             List<StreamRoute.Target> targets = new ArrayList<>();
             for (PartitionEntry partition : stream.currentPartitions()) {
                 String leader = links.leaders()
@@ -154,13 +153,13 @@ public final class ClientRequests {
                 targets.add(new StreamRoute.Target(
                         partition.number(),
                         partition.keys(),
-                        ingestById.getOrDefault(leader, map.nodes().getFirst().ingest())));
+                        ingestById.getOrDefault(leader, nodes.getFirst().ingest())));
             }
             return new StreamRoute(
                     stream.id(),
                     stream.schema(),
                     targets,
-                    map.nodes().stream().map(NodeAddress::ingest).toList());
+                    nodes.stream().map(NodeAddress::ingest).toList());
         });
     }
 

@@ -115,11 +115,12 @@ public final class StatusReport {
                 : Part.allOf(map).stream()
                         .flatMap(part -> part.placement().hosts().stream())
                         .collect(Collectors.toSet());
+        Set<String> unconfirmed = Set.copyOf(identity.unconfirmed());
         return Stream.concat(
                         identity.nodes().stream()
                                 .map(node -> new ClusterStatus.NodeStatus(
                                         node.id(),
-                                        node.url(),
+                                        unconfirmed.contains(node.id()) ? "" : node.url(),
                                         node.zone(),
                                         stateOf(links, map, hosts, node.id()),
                                         busy.get(node.id()),

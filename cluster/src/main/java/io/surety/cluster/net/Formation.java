@@ -8,7 +8,9 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.CheckedFile;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +26,11 @@ import org.slf4j.LoggerFactory;
 public final class Formation {
     private static final Logger LOG = LoggerFactory.getLogger(Formation.class);
     private static final String FILE = "identity";
-    private static final int FORMAT_VERSION = 1;
+
+    /** This file is read first and written at every start, so its version keeps earlier releases off the whole directory. */
+    private static final int FORMAT_VERSION = 2;
+
+    private static final int OLDEST_FORMAT_VERSION = 1;
     private static final Codec<Identity> CODEC = Codec.json(Identity.class);
     private static final long ASK_PERIOD_MS = 200;
     private static final int SEEDS_A_PERIOD = 3;
@@ -42,8 +48,8 @@ public final class Formation {
     private final Founding founding;
     private final List<Consumer<Identity>> listeners = new ArrayList<>();
     private int nextSeed;
-    private int periods;
-    private int nextSeedPeriod;
+    private long periods;
+    private long nextSeedPeriod;
     private byte[] encoded = {};
     private boolean invited;
     private volatile @Nullable Identity identity;
@@ -66,7 +72,7 @@ public final class Formation {
 
     public void start() {
         messenger.listen();
-        byte[] stored = CheckedFile.read(platform.disk(), FILE, FORMAT_VERSION);
+        byte[] stored = CheckedFile.read(platform.disk(), FILE, OLDEST_FORMAT_VERSION, FORMAT_VERSION);
         if (stored != null) {
             ByteReader in = new ByteReader(stored);
             String owner = in.getString();
@@ -74,13 +80,8 @@ public final class Formation {
                 throw new IllegalStateException("this data directory belongs to node " + owner + ", not "
                         + messenger.self().id());
             }
-            encoded = in.getRaw(in.remaining());
-            Identity last = CODEC.decode(encoded);
-            if (last.hasMoved(messenger.self())) {
-                platform.mainLoop().when(update(last.doubtingAllBut(owner)), _ -> {});
-            } else {
-                announce(last);
-            }
+            Identity last = CODEC.decode(in.getRaw(in.remaining()));
+            platform.mainLoop().when(update(last.lists(messenger.self()) ? last : last.doubtingAll()), _ -> {});
         }
         // Nodes that were given one list of seeds start at different places in it.
         nextSeed = seeds.indexOf(messenger.self().peer());
@@ -93,7 +94,8 @@ public final class Formation {
     }
 
     /** Takes a changed identity at once, and completes when it is durable. */
-    public CompletableFuture<Boolean> update(Identity changed) {
+    public CompletableFuture<Boolean> update(Identity told) {
+        Identity changed = told.unconfirmed().isEmpty() ? told : told.confirmedBy(messenger.addressesHeard());
         if (!changed.equals(identity)) {
             encoded = CODEC.encode(changed);
             ByteWriter out = new ByteWriter().putString(messenger.self().id()).putRaw(encoded, 0, encoded.length);
@@ -128,14 +130,20 @@ public final class Formation {
     }
 
     private void askAround() {
-        if (!messenger.generation().joined()) {
-            boolean lost = identity == null || identity.hasMoved(messenger.self()) || periods >= PERIODS_TO_JOIN;
-            if (periods++ >= nextSeedPeriod && lost) {
-                askSeeds();
+        Identity known = identity;
+        boolean doubting = known != null && !known.unconfirmed().isEmpty();
+        boolean lost = known == null || known.hasMoved(messenger.self()) || periods >= PERIODS_TO_JOIN;
+        if (periods++ >= nextSeedPeriod
+                && (doubting || (lost && !messenger.generation().joined()))) {
+            askSeeds();
+            if (known != null && doubting) {
+                // A controller hears from nodes that no seed does.
+                consult(known.controllers()
+                        .get(platform.random().nextInt(known.controllers().size())));
             }
-            invited = false;
-            platform.mainLoop().schedule(ASK_PERIOD_MS, this::askAround);
         }
+        invited = false;
+        platform.mainLoop().schedule(ASK_PERIOD_MS, this::askAround);
     }
 
     /** Less and less often: all the nodes that wait for {@code surety init} may have the same seeds, and will be invited. */
@@ -186,7 +194,10 @@ public final class Formation {
             return;
         }
         Identity known = identity == null ? theirs : identity.including(theirs);
-        platform.mainLoop().when(update(known.confirmedBy(addresses)), _ -> {});
+        Map<String, String> trusted = new HashMap<>();
+        theirs.confirmedNodes().forEach(node -> trusted.put(node.id(), node.peer()));
+        trusted.putAll(addresses);
+        platform.mainLoop().when(update(known.confirmedBy(trusted)), _ -> {});
         if (!messenger.generation().joined()) {
             addresses.forEach(messenger::suggest);
         }

@@ -3,9 +3,11 @@ package io.surety.cluster.net;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.surety.cluster.api.NodeAddress;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -17,8 +19,8 @@ import java.util.stream.Stream;
  * @param controllers the control group's replicas as last heard
  * @param version of the control state that named those replicas; 0 if they are the founders, or it was not stored
  * @param removed nodes that were declared lost for good
- * @param unconfirmed members whose listed addresses are not to be called. This directory has been started at a new
- *     address, so it may be a copy, and those may be the nodes of the cluster that it was copied from.
+ * @param unconfirmed members whose listed addresses are not to be called or given to clients. This directory has been
+ *     started at a new address, so it may be a copy, and those may be the nodes of the cluster that it was copied from.
  */
 public record Identity(
         long clusterId,
@@ -50,7 +52,7 @@ public record Identity(
 
     /** Adds what another node knows of the members, which may be older or newer. */
     public Identity including(List<NodeAddress> otherNodes, List<String> otherRemoved) {
-        Set<String> known = nodes.stream().map(NodeAddress::id).collect(Collectors.toSet());
+        Set<String> known = idsOf(nodes);
         Stream<NodeAddress> unknown = otherNodes.stream().filter(node -> !known.contains(node.id()));
         return with(Stream.concat(nodes.stream(), unknown).toList(), controllers, version, otherRemoved);
     }
@@ -58,7 +60,10 @@ public record Identity(
     /** The same, and takes the other's controllers if it heard of them later. */
     public Identity including(Identity other) {
         Identity later = other.version > version ? other : this;
-        return with(nodes, later.controllers, later.version, List.of()).including(other.nodes, other.removed);
+        Identity both = with(nodes, later.controllers, later.version, List.of()).including(other.nodes, other.removed);
+        Set<String> known = idsOf(nodes);
+        return both.withUnconfirmed(
+                id -> both.unconfirmed.contains(id) || (!known.contains(id) && other.unconfirmed.contains(id)));
     }
 
     /** Whether a process is at another address than the one listed for its id. */
@@ -67,23 +72,34 @@ public record Identity(
                 .anyMatch(node -> node.id().equals(self.id()) && !node.peer().equals(self.peer()));
     }
 
-    Identity doubtingAllBut(String self) {
-        return withUnconfirmed(nodes.stream()
-                .map(NodeAddress::id)
-                .filter(id -> !id.equals(self))
-                .toList());
+    /** The members that are known to be where they are listed. */
+    public List<NodeAddress> confirmedNodes() {
+        Set<String> doubted = Set.copyOf(unconfirmed);
+        return nodes.stream().filter(node -> !doubted.contains(node.id())).toList();
     }
 
-    /** One member that is still where it was shows that this is the cluster itself, and not a copy. */
-    Identity confirmedBy(Map<String, String> addressesHeard) {
-        return nodes.stream()
-                        .anyMatch(node ->
-                                node.peer().equals(addressesHeard.get(node.id())) && unconfirmed.contains(node.id()))
-                ? withUnconfirmed(List.of())
-                : this;
+    boolean lists(NodeAddress self) {
+        return idsOf(nodes).contains(self.id()) && !hasMoved(self);
     }
 
-    private Identity withUnconfirmed(List<String> ids) {
+    Identity doubtingAll() {
+        return withUnconfirmed(_ -> true);
+    }
+
+    /**
+     * Takes addresses that this node has heard from, or that a node which it deals with trusts. No other sign will do: a
+     * directory's lists may be older or newer than those of the directories that were copied with it.
+     */
+    Identity confirmedBy(Map<String, String> trusted) {
+        Set<String> doubted = new HashSet<>(unconfirmed);
+        nodes.stream()
+                .filter(node -> node.peer().equals(trusted.get(node.id())))
+                .forEach(node -> doubted.remove(node.id()));
+        return withUnconfirmed(doubted::contains);
+    }
+
+    private Identity withUnconfirmed(Predicate<String> doubted) {
+        List<String> ids = nodes.stream().map(NodeAddress::id).filter(doubted).toList();
         return new Identity(clusterId, singleMachine, founders, nodes, controllers, version, removed, ids);
     }
 
@@ -95,22 +111,17 @@ public record Identity(
                 .toList();
         List<NodeAddress> members =
                 newNodes.stream().filter(node -> !gone.contains(node.id())).toList();
-        // A member that has joined since is part of this cluster, whichever that is.
-        Set<String> unchanged = unconfirmed.isEmpty()
-                ? Set.of()
-                : members.stream()
-                        .filter(Set.copyOf(nodes)::contains)
-                        .map(NodeAddress::id)
-                        .collect(Collectors.toSet());
-        return new Identity(
-                clusterId,
-                singleMachine,
-                founders,
-                members,
-                newControllers,
-                newVersion,
-                gone,
-                unconfirmed.stream().filter(unchanged::contains).toList());
+        Identity changed =
+                new Identity(clusterId, singleMachine, founders, members, newControllers, newVersion, gone, List.of());
+        if (unconfirmed.isEmpty()) {
+            return changed;
+        }
+        Set<String> trusted = idsOf(confirmedNodes());
+        return changed.withUnconfirmed(id -> !trusted.contains(id));
+    }
+
+    private static Set<String> idsOf(List<NodeAddress> members) {
+        return members.stream().map(NodeAddress::id).collect(Collectors.toSet());
     }
 
     private static List<String> firstControllers(List<NodeAddress> founders) {
