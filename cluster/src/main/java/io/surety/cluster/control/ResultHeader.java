@@ -10,6 +10,8 @@ import io.surety.protocol.bytes.MalformedBytesException;
 import io.surety.query.plan.QueryPlan;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +33,9 @@ public record ResultHeader(
         @Nullable String failure,
         long countedReadings) {
     /** It follows the fields of version 1, whose headers end there. */
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
+
+    private static final int VERSION_WITHOUT_INHERITED = 2;
 
     private static final Codec<List<Long>> NUMBERS = Codec.LONG.list();
     private static final Codec<List<Withheld>> WITHHELD = new Codec<Withheld>(
@@ -40,6 +44,14 @@ public record ResultHeader(
                             .putVarint(withheld.keys.to()),
                     in -> new Withheld(in.getCount(Integer.MAX_VALUE), new HashRange(in.getVarint(), in.getVarint())))
             .list();
+    private static final Codec<SortedMap<Integer, Inherited>> INHERITED = new Codec<Integer>(
+                    (out, number) -> out.putVarint(number), in -> in.getCount(Integer.MAX_VALUE))
+            .mapTo(new Codec<Inherited>(
+                    (out, inherited) -> out.putVarint(inherited.ancestor).putVarint(inherited.rows),
+                    in -> new Inherited(in.getCount(Integer.MAX_VALUE), in.getVarint())));
+
+    /** The last known rows of the partition that one was split from. They stand for all its children that have no count yet. */
+    public record Inherited(int ancestor, long rows) {}
 
     /** Rows that a result goes without. The keys say which, since the root may not have known that the partition had split. */
     public record Withheld(int partition, HashRange keys) {}
@@ -48,15 +60,29 @@ public record ResultHeader(
      * Which partitions' rows a result has.
      *
      * @param rowCounts by partition number, its rows, or its last known ones if withheld; empty for a task that never withholds
+     * @param inherited for the partitions that have no count of their own
      * @param share the label's {@code coverage}
      */
-    public record Coverage(List<Withheld> withheld, List<Long> rowCounts, double share) {
+    public record Coverage(
+            List<Withheld> withheld, List<Long> rowCounts, SortedMap<Integer, Inherited> inherited, double share) {
+        /** Of a result with all its rows, whose counts nobody needs. */
+        public static final Coverage WHOLE = of(List.of(), List.of(), new TreeMap<>());
+
         /** Row counts alone would overlook a withheld partition whose keys are new. */
-        public static Coverage of(List<Withheld> withheld, List<Long> rowCounts) {
+        public static Coverage of(
+                List<Withheld> withheld, List<Long> rowCounts, SortedMap<Integer, Inherited> inherited) {
             long missing =
                     withheld.stream().mapToLong(part -> part.keys.width()).sum();
             double ofKeys = 1 - (double) missing / HashRange.ALL.width();
-            return new Coverage(withheld, rowCounts, Math.min(ofKeys, shareOfRows(withheld, rowCounts, ofKeys)));
+            double ofRows = shareOfRows(withheld, rowCounts, inherited, ofKeys);
+            return new Coverage(withheld, rowCounts, inherited, Math.min(ofKeys, ofRows));
+        }
+
+        /** What a partition's children inherit from it, or null if nothing is known. */
+        public @Nullable Inherited legacyOf(int partition) {
+            return partition < rowCounts.size() && rowCounts.get(partition) >= 0
+                    ? new Inherited(partition, rowCounts.get(partition))
+                    : inherited.get(partition);
         }
 
         public boolean complete() {
@@ -67,14 +93,25 @@ public record ResultHeader(
             return withheld.stream().anyMatch(part -> part.keys.contains(keys));
         }
 
-        private static double shareOfRows(List<Withheld> withheld, List<Long> rowCounts, double withNoRows) {
+        private static double shareOfRows(
+                List<Withheld> withheld,
+                List<Long> rowCounts,
+                SortedMap<Integer, Inherited> inherited,
+                double withNoRows) {
             if (withheld.isEmpty()) {
                 return 1;
             }
-            long all = rowCounts.stream().mapToLong(Long::longValue).sum();
-            long missing = withheld.stream()
-                    .mapToLong(part -> rowCounts.get(part.partition))
+            // An unknown count is negative.
+            long ofAncestors = inherited.values().stream()
+                    .distinct()
+                    .mapToLong(Inherited::rows)
                     .sum();
+            long all = ofAncestors
+                    + rowCounts.stream().mapToLong(count -> Math.max(0, count)).sum();
+            long missing = ofAncestors
+                    + withheld.stream()
+                            .mapToLong(part -> Math.max(0, rowCounts.get(part.partition)))
+                            .sum();
             return all == 0 ? withNoRows : (double) (all - missing) / all;
         }
     }
@@ -116,7 +153,8 @@ public record ResultHeader(
         WITHHELD.write(out, coverage.withheld);
         NUMBERS.write(out, coverage.rowCounts);
         out.putByte(VERSION).putString(Objects.requireNonNullElse(failure, ""));
-        return out.putSigned(countedReadings).toBytes();
+        INHERITED.write(out.putSigned(countedReadings), coverage.inherited);
+        return out.toBytes();
     }
 
     public static ResultHeader decode(byte[] encoded) {
@@ -129,21 +167,24 @@ public record ResultHeader(
         List<Long> rowCounts = NUMBERS.read(in);
         if (in.remaining() == 0) {
             // A label is never revised, so it keeps the coverage that version 1 gave it.
-            Coverage coverage = new Coverage(withheld, rowCounts, Coverage.shareOfRows(withheld, rowCounts, 0));
+            SortedMap<Integer, Inherited> none = new TreeMap<>();
+            Coverage coverage =
+                    new Coverage(withheld, rowCounts, none, Coverage.shareOfRows(withheld, rowCounts, none, 0));
             return new ResultHeader(decidedAtMs, ceilingMs, declaredError, cause, coverage, null, Globals.UNCOUNTED);
         }
         int version = in.getByte();
-        if (version != VERSION) {
+        if (version != VERSION && version != VERSION_WITHOUT_INHERITED) {
             throw new MalformedBytesException("a result's header has the unknown version " + version);
         }
         String failure = in.getString();
+        long countedReadings = in.getSigned();
         return new ResultHeader(
                 decidedAtMs,
                 ceilingMs,
                 declaredError,
                 cause,
-                Coverage.of(withheld, rowCounts),
+                Coverage.of(withheld, rowCounts, version == VERSION ? INHERITED.read(in) : new TreeMap<>()),
                 failure.isEmpty() ? null : failure,
-                in.getSigned());
+                countedReadings);
     }
 }

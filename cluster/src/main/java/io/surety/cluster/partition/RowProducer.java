@@ -233,8 +233,8 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         Mark decided = services.control().mark(FeedId.globals(task.id()));
         boolean behind = decided != null && run.position < decided.safe();
         boolean level = !behind && run.position == run.globals.through();
-        // Results that withhold rows go on through a hold, and leave this partition behind.
-        boolean held = run.position == partition.closedThrough()
+        // Results that withhold rows go on through a hold, and leave this partition behind. A child may start later.
+        boolean held = run.position >= partition.closedThrough()
                 && partition.group().status().waitingFor() == null;
         run.caughtUp |= finished() || (run.operators != null && (level || held));
         return run.caughtUp ? rows.waitingFor() : "loading the window of " + task.name() + " at " + rows.id();

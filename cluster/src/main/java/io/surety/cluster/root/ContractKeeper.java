@@ -187,8 +187,7 @@ final class ContractKeeper {
                     .reduce(Math.min(through, Math.min(terms.through(), alikeThrough)), Math::min);
             ResultHeader.Coverage covered = tally != null
                     ? tally.coverage()
-                    : ResultHeader.Coverage.of(
-                            List.of(), mayWithhold(task, contract) ? rows.countsAt(task, done) : List.of());
+                    : mayWithhold(task, contract) ? rows.completeAt(task, done) : ResultHeader.Coverage.WHOLE;
             long readings = tally == null ? Globals.UNCOUNTED : tally.slideReadings();
             headers.add(new Span.Item(
                     done,

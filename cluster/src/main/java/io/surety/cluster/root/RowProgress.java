@@ -7,6 +7,7 @@ import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.control.ResultHeader;
+import io.surety.cluster.control.ResultHeader.Inherited;
 import io.surety.cluster.dataflow.FailedSlides;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.dataflow.PartitionCalls;
@@ -22,12 +23,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** How far each partition has come with a task's rows, by its quickest replica, and how many rows it has. */
 final class RowProgress {
@@ -54,10 +57,26 @@ final class RowProgress {
         final List<FailedSlides> failures = new ArrayList<>();
         long progressedAtMs;
 
+        /** The last result that it had made when it began to be followed, until it has been asked about that. */
+        @Nullable
+        Long unaskedResult;
+
+        @Nullable
+        Inherited inherited;
+
         Followed(PartitionEntry entry, long through, long nowMs) {
             this.entry = entry;
             this.through = through;
             this.progressedAtMs = nowMs;
+        }
+
+        boolean isUncounted() {
+            return counts.newest() == UNKNOWN;
+        }
+
+        @Nullable
+        Inherited legacy() {
+            return isUncounted() ? inherited : new Inherited(entry.number(), counts.newest());
         }
     }
 
@@ -86,11 +105,14 @@ final class RowProgress {
                             new Followed(entry, from, services.links().clock().nowMs());
                     // A partition that takes over later starts with rows of its parent.
                     followed.counts.note(from, from == task.start() ? 0 : UNKNOWN);
+                    long result = task.resultThrough(from);
+                    followed.unaskedResult = result > entry.rowsStart(task) ? result : null;
                     partitions.put(entry.number(), followed);
                     added.add(followed);
                 }
             }
         }
+        passOnCounts();
         partitions.values().removeIf(followed -> followed.entry.through() <= decided);
         for (Followed followed : partitions.values()) {
             followed.counts.forgetBefore(decided);
@@ -98,13 +120,26 @@ final class RowProgress {
         }
         poller.follow(followedEntries());
         added.forEach(this::follow);
+        added.stream().filter(followed -> followed.entry.after() >= decided).forEach(this::askForLastCount);
     }
 
     /** Takes the row counts of the last decided result. */
-    void recall(long decided, List<Long> counts) {
-        for (Followed followed : partitions.headMap(counts.size()).values()) {
-            if (followed.entry.owns(decided)) {
-                followed.counts.note(followed.through, counts.get(followed.entry.number()));
+    void recall(long decided, ResultHeader.Coverage last) {
+        List<Long> counts = last.rowCounts();
+        for (Followed followed : partitions.values()) {
+            int number = followed.entry.number();
+            if (number < counts.size() && followed.entry.owns(decided)) {
+                followed.counts.note(followed.through, counts.get(number));
+            }
+            PartitionEntry.Parent parent = followed.entry.parent();
+            followed.inherited = parent != null && !followed.entry.owns(decided)
+                    ? last.legacyOf(parent.number())
+                    : last.inherited().get(number);
+            // The last root may have withheld its parent without knowing of the split.
+            for (ResultHeader.Withheld part : last.withheld()) {
+                if (part.partition() != number && part.keys().contains(followed.entry.keys())) {
+                    followed.inherited = last.legacyOf(part.partition());
+                }
             }
         }
     }
@@ -118,8 +153,14 @@ final class RowProgress {
                 .orElse(Long.MAX_VALUE);
     }
 
-    List<Long> countsAt(TaskEntry task, long slide) {
-        return byNumber(followed -> followed.counts.at(slide, task.plan()), UNKNOWN);
+    /** The counts to keep with a result that has all its rows. */
+    ResultHeader.Coverage completeAt(TaskEntry task, long slide) {
+        List<Long> counts = byNumber(followed -> followed.counts.at(slide, task.plan()), UNKNOWN);
+        return ResultHeader.Coverage.of(
+                List.of(),
+                counts,
+                inheritedBy(partitions.values().stream()
+                        .filter(followed -> counts.get(followed.entry.number()) == UNKNOWN)));
     }
 
     /** Where the query fails at the partitions that are not withheld, in the order of their numbers. */
@@ -156,6 +197,9 @@ final class RowProgress {
         List<ResultHeader.Withheld> withheld = laggards(slide)
                 .map(followed -> new ResultHeader.Withheld(followed.entry.number(), followed.entry.keys()))
                 .toList();
+        List<Followed> uncounted = laggards(slide).filter(Followed::isUncounted).toList();
+        SortedMap<Integer, Inherited> inherited = inheritedBy(uncounted.stream());
+        uncounted.forEach(this::askForLastCount);
         Poller<PartitionCalls.RowsReached> counts = pollerUpTo(slide);
         counts.follow(followedEntries());
         List<CompletableFuture<Count>> parts = byNumber(
@@ -167,9 +211,9 @@ final class RowProgress {
                     countsReadings ? all.stream().mapToLong(Count::readings).sum() : Globals.UNCOUNTED;
             boolean unknown = countsReadings && all.stream().anyMatch(count -> count.readings == Globals.UNCOUNTED);
 
-            return unknown || rowCounts.contains(UNKNOWN)
+            return unknown || Collections.frequency(rowCounts, UNKNOWN) > inherited.size()
                     ? Optional.empty()
-                    : Optional.of(new Tally(ResultHeader.Coverage.of(withheld, rowCounts), readings));
+                    : Optional.of(new Tally(ResultHeader.Coverage.of(withheld, rowCounts, inherited), readings));
         });
     }
 
@@ -189,6 +233,45 @@ final class RowProgress {
                 .thenApply(reached -> new Count(reached.rowCount(), reached.slideReadings()));
         return Async.orElse(
                 Async.within(loop, COUNT_PATIENCE_MS, "a row count", count), new Count(UNKNOWN, Globals.UNCOUNTED));
+    }
+
+    /** Parents have lower numbers, so a count passes down any number of splits. */
+    private void passOnCounts() {
+        for (Followed child : partitions.values()) {
+            PartitionEntry.Parent splitFrom = child.entry.parent();
+            Followed parent = splitFrom == null ? null : partitions.get(splitFrom.number());
+            if (parent != null) {
+                child.inherited = parent.legacy();
+            }
+        }
+    }
+
+    private static SortedMap<Integer, Inherited> inheritedBy(Stream<Followed> uncounted) {
+        SortedMap<Integer, Inherited> inherited = new TreeMap<>();
+        uncounted.forEach(followed -> {
+            if (followed.inherited != null) {
+                inherited.put(followed.entry.number(), followed.inherited);
+            }
+        });
+        return inherited;
+    }
+
+    /** A partition reports only as it moves on, and one that is held does not. */
+    private void askForLastCount(Followed followed) {
+        Long result = followed.unaskedResult;
+        if (result != null) {
+            followed.unaskedResult = null;
+            int number = followed.entry.number();
+            Poller<PartitionCalls.RowsReached> upToResult = pollerUpTo(result);
+            Async.insist(
+                    loop,
+                    () -> !stopped && partitions.get(number) == followed && followed.isUncounted(),
+                    () -> upToResult.ask(new PartitionPoll.Ask(number, result - 1)),
+                    reached -> {
+                        followed.counts.note(followed.through, reached.rowCount());
+                        onProgress.run();
+                    });
+        }
     }
 
     private Poller<PartitionCalls.RowsReached> pollerUpTo(long limit) {

@@ -67,7 +67,7 @@ final class TaskRoot {
         this.rows = new RowProgress(services, loop, taskId, this::advance);
         this.gather = new GatherProgress(services, loop, taskId, this::advance);
         rows.update(stream(), task, resultsThrough());
-        rows.recall(resultsThrough(), lastRowCounts(task));
+        rows.recall(resultsThrough(), lastCoverage(task));
         ClusterClock clock = services.links().clock();
         this.keeper = new ContractKeeper(
                 loop,
@@ -201,17 +201,15 @@ final class TaskRoot {
         decide(feed, justCommitted || !stream().hasCeilingAt(through) ? decisions.get() : List.of());
     }
 
-    private List<Long> lastRowCounts(TaskEntry task) {
+    private ResultHeader.Coverage lastCoverage(TaskEntry task) {
         if (resultsThrough() == task.start()) {
-            return List.of();
+            return ResultHeader.Coverage.WHOLE;
         }
         try {
             byte[] header = control.machine().feed(FeedId.results(taskId)).log().get(resultsThrough());
-            return ResultHeader.decode(Objects.requireNonNull(header))
-                    .coverage()
-                    .rowCounts();
+            return ResultHeader.decode(Objects.requireNonNull(header)).coverage();
         } catch (MissingSlidesException underRepair) {
-            return List.of();
+            return ResultHeader.Coverage.WHOLE;
         }
     }
 

@@ -6,6 +6,7 @@ import io.surety.simulation.history.History;
 import io.surety.simulation.history.Sighting;
 import io.surety.simulation.setup.Task;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -86,7 +87,7 @@ final class LabelsKeepTheContract {
                 || (underManualClock && result.windowEnd() * 1000 <= history.liveConfirmedMs);
     }
 
-    /** A withheld partition's last known row count is one that it had at some result since the last complete one. */
+    /** A withheld partition's last known row count is one that it had at some result since the last complete one. If it was split off since, its parent's may stand for it. */
     private static void checkCoverage(Evidence evidence, Task task, Result result, Map<List<Long>, List<Long>> rows) {
         NavigableMap<Long, Result> earlier = evidence.resultsOf(task).headMap(result.windowEnd(), false);
         long since = earlier.reversed().values().stream()
@@ -109,7 +110,8 @@ final class LabelsKeepTheContract {
             most[evidence.partitionOf(key, result.windowEnd())] = 0;
         }
         boolean possible = LongStream.rangeClosed(
-                        Arrays.stream(fewest).sum(), Arrays.stream(most).sum())
+                        Arrays.stream(fewest).sum(),
+                        Arrays.stream(most).sum() + mostOfParents(evidence, task, oldest, result.windowEnd(), rows))
                 .mapToDouble(withheld -> withheld == 0 ? 1 : (double) rows.size() / (rows.size() + withheld))
                 .anyMatch(ofRows -> sharesOfKeys.stream()
                         .anyMatch(ofKeys -> Math.abs(Math.min(ofRows, ofKeys)
@@ -123,6 +125,24 @@ final class LabelsKeepTheContract {
                 Arrays.toString(fewest),
                 Arrays.toString(most),
                 result);
+    }
+
+    /** The most rows, since a slide, of the partitions that the withheld ones have been split from since then. */
+    private static long mostOfParents(
+            Evidence evidence, Task task, long oldest, long windowEnd, Map<List<Long>, List<Long>> rows) {
+        Map<Integer, HashRange> unseen = evidence.history.layout.ownersOf(windowEnd);
+        unseen.keySet().removeAll(evidence.partitionsOf(rows, windowEnd));
+        Map<Integer, Long> most = new HashMap<>();
+        for (long slide = windowEnd; slide >= oldest; slide -= task.slideSeconds()) {
+            for (Map.Entry<Integer, HashRange> child : unseen.entrySet()) {
+                int parent =
+                        evidence.history.layout.partitionOfHash(child.getValue().from(), slide);
+                if (parent != child.getKey()) {
+                    most.merge(parent, rowCounts(evidence, task, slide, slide)[parent], Math::max);
+                }
+            }
+        }
+        return most.values().stream().mapToLong(Long::longValue).sum();
     }
 
     /** A removed key is withheld if its partition has true rows and shows none, and is not if that shows some. */

@@ -53,7 +53,7 @@ public final class Layout {
         return owners;
     }
 
-    private int partitionOfHash(long hash, long slide) {
+    public int partitionOfHash(long hash, long slide) {
         return partitions.values().stream()
                 .filter(partition -> partition.hashes().contains(hash)
                         && (partition.afterSlide() == null || partition.afterSlide() < slide))
