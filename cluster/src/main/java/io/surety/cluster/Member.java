@@ -122,6 +122,10 @@ final class Member {
         return requests.streams();
     }
 
+    Links links() {
+        return services.links();
+    }
+
     ControlView control() {
         return services.control();
     }

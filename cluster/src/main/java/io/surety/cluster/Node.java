@@ -6,6 +6,7 @@ import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.KeptBatches;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.api.NodeSettings;
+import io.surety.cluster.api.OtherServers;
 import io.surety.cluster.api.RecordReport;
 import io.surety.cluster.api.Refusals;
 import io.surety.cluster.api.ResultQuery;
@@ -14,6 +15,7 @@ import io.surety.cluster.api.Subscription;
 import io.surety.cluster.api.Ticket;
 import io.surety.cluster.api.Waited;
 import io.surety.cluster.gateway.ClientRequests;
+import io.surety.cluster.gateway.ServerQuestions;
 import io.surety.cluster.gateway.StatusReport;
 import io.surety.cluster.kept.KeptRequests;
 import io.surety.cluster.net.Async;
@@ -29,6 +31,7 @@ import io.surety.query.manifest.Manifest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One node of a cluster, as its servers see it. */
@@ -39,6 +42,7 @@ public final class Node implements Gateway {
     private final Formation formation;
     private final NodeSettings settings;
     private final Refusals refusals = new Refusals();
+    private final ServerQuestions questions;
     private volatile @Nullable Member member;
 
     private Node(Platform platform, NodeSettings settings) {
@@ -47,6 +51,8 @@ public final class Node implements Gateway {
         this.messenger = new Messenger(platform, settings.address());
         this.formation = new Formation(platform, messenger, settings.seeds());
         this.settings = settings;
+        this.questions =
+                new ServerQuestions(platform, () -> formation.identity().nodes());
     }
 
     /** Starts a node on a platform. It runs until the platform stops; stopping is always a crash. */
@@ -119,6 +125,12 @@ public final class Node implements Gateway {
     }
 
     @Override
+    public OtherServers meetOtherServers(UnaryOperator<byte[]> answers) {
+        questions.answerBy(answers);
+        return questions;
+    }
+
+    @Override
     public KeptBatches kept() {
         return new KeptRequests(loop, () -> member().servingWith());
     }
@@ -166,6 +178,7 @@ public final class Node implements Gateway {
     private void becomeMember() {
         if (member == null) {
             member = new Member(platform, messenger, formation, settings, refusals);
+            questions.open(member.links());
         }
     }
 

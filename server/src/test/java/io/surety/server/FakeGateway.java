@@ -8,6 +8,7 @@ import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.KeptBatches;
 import io.surety.cluster.api.NodeAddress;
+import io.surety.cluster.api.OtherServers;
 import io.surety.cluster.api.RecordReport;
 import io.surety.cluster.api.Refusals;
 import io.surety.cluster.api.ResultQuery;
@@ -46,6 +47,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A node with one stream and one task. Nodes that share a map of saved readings act as a cluster. */
@@ -69,6 +71,7 @@ final class FakeGateway implements Gateway {
     final Map<List<Long>, Long> saved;
     final HeapBudget heap = new HeapBudget(4L << 30);
     final Refusals refusals = new Refusals();
+    final FakeServers servers = new FakeServers();
     final FakeKept kept = new FakeKept();
     final AtomicInteger batches = new AtomicInteger();
     final AtomicInteger resultsRead = new AtomicInteger();
@@ -154,6 +157,11 @@ final class FakeGateway implements Gateway {
     @Override
     public CompletableFuture<Void> updateStreams() {
         return beforeUpdate.get();
+    }
+
+    @Override
+    public OtherServers meetOtherServers(UnaryOperator<byte[]> answers) {
+        return servers.add(answers);
     }
 
     @Override

@@ -26,6 +26,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Mapped messages that meet a change of their mapping, the close of their second, or the end of their connection. */
@@ -36,6 +39,7 @@ class MappedFaultsTest {
     private final FakeGateway gateway = new FakeGateway();
     private final List<AutoCloseable> open = new ArrayList<>();
     private Server server;
+    private Server other;
     private MqttClient client;
 
     @BeforeEach
@@ -43,6 +47,7 @@ class MappedFaultsTest {
         map(BY_ARRIVAL);
         setClock(7_000);
         server = startNode();
+        other = startNode();
         client = connect(server);
     }
 
@@ -60,7 +65,12 @@ class MappedFaultsTest {
     }
 
     private MqttClient connect(Server node) throws IOException {
-        MqttClient connected = new MqttClient(node.mqttPort(), MqttVersion.MQTT_5, "plug");
+        return connect(node, false);
+    }
+
+    private MqttClient connect(Server node, boolean cleanStart) throws IOException {
+        gateway.servers.nowMs.addAndGet(10);
+        MqttClient connected = new MqttClient(node.mqttPort(), MqttVersion.MQTT_5, "plug", cleanStart);
         open.add(connected);
         return connected;
     }
@@ -245,9 +255,36 @@ class MappedFaultsTest {
     }
 
     @Test
-    @ExpectedToFail("after a lost reply, another message's reading cannot be told from this one's own copy")
+    void soDoesOneWhoseMessageRepeatsAnotherKey() throws IOException {
+        gateway.saved.put(List.of(7_000L, 1L), 1_000L);
+        client.publish(1, "meter", "1,1\n2,1\n2,1\n1,1");
+        assertSaved(client);
+        assertThat(gateway.saved).containsOnlyKeys(List.of(7_000L, 1L), List.of(7_000L, 2L), List.of(7_001L, 1L));
+    }
+
+    @Test
+    void equalReadingsOfOneMillisecondAllCountThoughTheirAttemptsFail() throws Exception {
+        CompletableFuture<Void> fault = new CompletableFuture<>();
+        gateway.beforeIngest = () -> fault;
+        for (int packet = 1; packet <= 3; packet++) {
+            client.publish(packet, "meter", "1,1");
+        }
+        ping(client);
+        fault.completeExceptionally(SuretyException.unavailable("no leader"));
+        while (gateway.batches.get() < 2) {
+            Thread.sleep(1);
+        }
+        gateway.beforeIngest = () -> completedFuture(null);
+        for (int packet = 1; packet <= 3; packet++) {
+            assertSaved(client);
+        }
+        assertThat(gateway.saved).containsOnlyKeys(List.of(7_000L, 1L), List.of(7_001L, 1L), List.of(7_002L, 1L));
+    }
+
+    @Test
+    @ExpectedToFail("after a lost reply, a reading that another node stamped cannot be told from this one's own copy")
     void soDoesOneWhoseFirstAttemptGotNoReply() throws IOException {
-        // Here that reading is another message's, and the first attempt saved nothing.
+        // Here that reading is another node's, and the first attempt saved nothing.
         loseFirstReply(() -> setClock(7_001));
         client.publish(1, "meter", "1,1");
         assertSaved(client);
@@ -304,15 +341,91 @@ class MappedFaultsTest {
         assertThat(gateway.saved).hasSize(4);
     }
 
-    @Test
-    @ExpectedToFail("only the node that gave a message its time can recognise it")
-    void aMessageThatIsSentAgainToAnotherNodeCountsOnce() throws IOException {
+    /** Sends the same message at QoS 2 with the DUP flag, a second later, and says how many readings there are then. */
+    private int countAfterDup(MqttClient sender) throws IOException {
+        setClock(gateway.streams().clockMs(7) + 1000);
+        sender.publishAgain(1, EXACTLY_ONCE, "meter", "1,1");
+        assertSaved(sender);
+        return gateway.saved.size();
+    }
+
+    private void publishWithNoRelease() throws IOException {
         client.publish(1, EXACTLY_ONCE, "meter", "1,1".getBytes(UTF_8));
         assertSaved(client);
+    }
+
+    @Test
+    void aMessageThatIsSentAgainToAnotherNodeCountsOnce() throws IOException {
+        publishWithNoRelease();
+        assertThat(countAfterDup(connect(other))).isOne();
+        assertThat(countAfterDup(connect(server))).isOne();
+    }
+
+    @Test
+    void soDoesOneThatTheFirstNodeIsStillSaving() throws Exception {
+        CompletableFuture<Void> judging = new CompletableFuture<>();
+        gateway.beforeIngest = () -> judging;
+        client.publish(1, "meter", "1,1\n2,x");
+        ping(client);
         setClock(8_000);
-        MqttClient again = connect(startNode());
-        again.publishAgain(1, EXACTLY_ONCE, "meter", "1,1");
-        assertSaved(again);
+        MqttClient again = connect(other);
+        again.publishAgain(1, AT_LEAST_ONCE, "meter", "1,1\n2,x");
+        while (gateway.servers.questions.get() == 0) {
+            Thread.sleep(1);
+        }
+        judging.complete(null);
+        assertThat(again.readAck().reasonCode()).isEqualTo(MqttReasonCodes.PubAck.PAYLOAD_FORMAT_INVALID.byteValue());
         assertThat(gateway.saved).hasSize(1);
+    }
+
+    /** On the connection in between, the client released the id, and its next reading's first send was lost. */
+    @ParameterizedTest
+    @CsvSource({
+        "true, true, false",
+        "false, true, false",
+        "true, false, false",
+        "false, false, false",
+        "true, true, true"
+    })
+    void aPacketIdThatMayHaveBeenFreedHidesNoNewReading(boolean betweenElsewhere, boolean backHere, boolean oneIsDown)
+            throws IOException {
+        publishWithNoRelease();
+        connect(betweenElsewhere ? other : server);
+        gateway.servers.oneIsDown = oneIsDown;
+        assertThat(countAfterDup(connect(backHere ? server : other))).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void norDoesOneThatACleanStartHasFreed(boolean backHere) throws IOException {
+        publishWithNoRelease();
+        assertThat(countAfterDup(connect(backHere ? server : other, true))).isEqualTo(2);
+    }
+
+    @Test
+    void aResendOnTheSameConnectionNeedsNoOtherNode() throws IOException {
+        publishWithNoRelease();
+        gateway.servers.oneIsDown = true;
+        assertThat(countAfterDup(client)).isOne();
+    }
+
+    @Test
+    @ExpectedToFail("the answer freed the packet id, so a new reading whose first send was lost would look the same")
+    void aMessageThatIsSentAgainAfterALostRefusalCountsOnce() throws IOException {
+        client.publish(1, EXACTLY_ONCE, "meter", "1,1\n2,x".getBytes(UTF_8));
+        client.readAck();
+        setClock(8_000);
+        MqttClient again = connect(server);
+        again.publishAgain(1, EXACTLY_ONCE, "meter", "1,1\n2,x");
+        again.readAck();
+        assertThat(gateway.saved).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail("only the node that gave a message its time has it, and any node may have seen its id freed")
+    void aMessageThatIsSentAgainWhileANodeIsDownCountsOnce() throws IOException {
+        publishWithNoRelease();
+        gateway.servers.oneIsDown = true;
+        assertThat(countAfterDup(connect(other))).isOne();
     }
 }

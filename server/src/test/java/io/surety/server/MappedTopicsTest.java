@@ -108,7 +108,7 @@ class MappedTopicsTest {
             nested/3    | {"ts": 1, "ENERGY": {"load": 1}}         | not_found: no stream takes
             list        | {"ts": 1}                                | invalid: row 1: column home: /plugs/*/id is missing
             named       | {"ts": 1, "sw:0": {"w": null}}           | not_found: no stream takes
-            named       | 1,2,3                                    | bad_request: the payload is not valid JSON
+            named       | 1,2,3                                    | not_found: no stream takes
             flat        | {"ts": 1, "home": 2, "load": 1e999999999999} | invalid: row 1: column load
             bare/8      | on                                       | invalid: row 1: column load: 'on'
             $SYS/fields | 2,x,1,3                                  | not_found: no stream takes

@@ -34,8 +34,16 @@ final class MqttClient implements AutoCloseable {
     private final Socket socket;
 
     MqttClient(int port, MqttVersion version, String id) throws IOException {
+        this(port, version, id, false);
+    }
+
+    MqttClient(int port, MqttVersion version, String id, boolean cleanStart) throws IOException {
         this(port);
-        send(MqttMessageBuilders.connect().protocolVersion(version).clientId(id).build());
+        send(MqttMessageBuilders.connect()
+                .protocolVersion(version)
+                .clientId(id)
+                .cleanSession(cleanStart)
+                .build());
         assertThat(readConnAck()).isEqualTo(MqttConnectReturnCode.CONNECTION_ACCEPTED);
     }
 

@@ -9,6 +9,7 @@ import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.StreamsView;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
+import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
 import io.surety.query.manifest.Manifest;
 import io.surety.server.access.Access;
@@ -147,6 +148,23 @@ class SharedTopicTest {
         assertThat(refusalOf("streams/s1/" + format + "/17", "{\"m1\": 1}\n" + other))
                 .startsWith("invalid: row 2: " + detail);
         assertThat(homesSaved).containsExactly(17L);
+    }
+
+    @Test
+    void aPayloadThatIsNotJsonFitsNoCondition() throws IOException {
+        assertThat(refusalOf("tele/17", "Online")).startsWith("not_found: no stream takes");
+        assertThat(refusalOf("tele/17", "{\"m1\": 1")).startsWith("bad_request: the payload is not valid JSON");
+    }
+
+    @Test
+    void aStreamThatIsBusyHoldsUpNoLaterOne() throws IOException {
+        onSave = () -> {
+            if (!timeSavedByStream.containsKey(4L)) {
+                throw SuretyException.unavailable("no leader");
+            }
+        };
+        publish("{\"m1\": 1, \"m4\": 1}");
+        assertThat(timeSavedByStream).containsKeys(1L, 4L);
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.surety.protocol.Verdicts;
 import io.surety.query.manifest.Manifest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +71,9 @@ public interface Gateway {
     CompletableFuture<Void> updateStreams();
 
     KeptBatches kept();
+
+    /** Takes the way in which this server answers the others. That is called on the main loop, and must not block. */
+    OtherServers meetOtherServers(UnaryOperator<byte[]> answers);
 
     CompletableFuture<StreamRoute> route(String stream);
 

@@ -78,9 +78,10 @@ public record KeptMessage(String topic, String clientId, byte[] payload, int pay
     /** @param showForeign whether to show a payload that no stream wants, which may hold a device's settings and keys */
     ObjectNode document(long keptAtUs, boolean showForeign) {
         ObjectNode reason = (ObjectNode) Json.MAPPER.readTree(rejection);
-        byte[] shown = showForeign || !reason.path("detail").asString("").startsWith(NO_STREAM_TAKES_IT)
-                ? payload
-                : new byte[0];
+        // A mapping's topic may carry settings too, and what could not be read has not shown itself to be a reading.
+        boolean foreign = reason.path("detail").asString("").startsWith(NO_STREAM_TAKES_IT)
+                || (reason.has("error") && !topic.startsWith("streams/"));
+        byte[] shown = showForeign || !foreign ? payload : new byte[0];
         String text = new String(shown, UTF_8);
         ObjectNode document = Json.MAPPER
                 .createObjectNode()

@@ -99,11 +99,10 @@ final class Delivery {
             throw new SuretyException(ErrorCode.TOO_LARGE, "a message may hold " + MAX_ROWS + " rows at most");
         }
         lease.take(Merger.bytesHeldBy(rows.chunk()));
-        Parcel parcel = new Parcel(publisher, destination.stream(), rows);
-        if (parcel.stamped()) {
-            parcel.stamp(arrivalMs(destination.stream().id(), view));
-        }
-        parcels.add(parcel);
+        long arrivalMs = rows.needTime().isEmpty()
+                ? StreamsView.UNKNOWN_CLOCK
+                : arrivalMs(destination.stream().id(), view);
+        parcels.add(new Parcel(publisher, destination.stream(), rows, arrivalMs));
     }
 
     /** A wall clock is read as the packet was, to tell apart messages that then waited together. */

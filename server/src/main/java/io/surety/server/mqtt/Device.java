@@ -52,9 +52,6 @@ final class Device {
     /** Owned by the channel's loop. */
     OwnRejections ownRejections = OwnRejections.NOT_MENTIONED;
 
-    /** The time last given to a reading of its own that had missed its second. Owned by the channel's loop. */
-    long lastNewStampMs = Long.MIN_VALUE;
-
     private final boolean namedByUs;
     private final boolean wantsReasons;
     private final long itsMaxPacketBytes;

@@ -4,6 +4,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.mqtt.MqttReasonCodes;
 import io.surety.query.Json;
 import io.surety.server.access.Role;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,7 +20,11 @@ final class Devices {
     private static final WriteBufferWaterMark WATCHER_UNSENT_BYTES = new WriteBufferWaterMark(1 << 20, 1 << 20);
 
     /** One token must not be enough to take the place of a client that has another, and so cut it off. */
-    record Name(String id, String tokenHolder) {}
+    record Name(String id, String tokenHolder) {
+        long digest() {
+            return Digests.of(id, tokenHolder.getBytes(StandardCharsets.UTF_8));
+        }
+    }
 
     private final Map<Name, Device> byName = new ConcurrentHashMap<>();
     private final Set<Device> watchers = ConcurrentHashMap.newKeySet();

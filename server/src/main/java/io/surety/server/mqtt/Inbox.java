@@ -40,14 +40,16 @@ final class Inbox {
 
     private final MqttPort port;
     private final Device client;
+    private final Resends.Sender sender;
     private final BiConsumer<Disconnect, String> end;
     private final Runnable onAnswers;
     private final ArrayDeque<Unanswered> unanswered = new ArrayDeque<>();
     private boolean resendAsked;
 
-    Inbox(MqttPort port, Device client, BiConsumer<Disconnect, String> end, Runnable onAnswers) {
+    Inbox(MqttPort port, Device client, Resends.Sender sender, BiConsumer<Disconnect, String> end, Runnable onAnswers) {
         this.port = port;
         this.client = client;
+        this.sender = sender;
         this.end = end;
         this.onAnswers = onAnswers;
     }
@@ -70,7 +72,7 @@ final class Inbox {
 
     /** Answers a PUBREL. */
     void release(int packetId) {
-        port.resends.forget(new Resends.Id(client.name, packetId));
+        port.resends.forget(sender, packetId);
         client.complete(packetId);
     }
 
@@ -88,10 +90,11 @@ final class Inbox {
         }
         Visit visit = new Visit(client, Arrival.now(port.publisher.gateway), header.qosLevel() != MqttQoS.AT_MOST_ONCE);
         Delivery delivery = new Delivery(port.publisher, message, visit, lease);
-        CompletableFuture<List<Parcel>> earlier = visit.acknowledged()
-                ? port.resends.add(new Resends.Id(client.name, packetId), message, header.isDup(), delivery)
-                : CompletableFuture.completedFuture(List.of());
-        var _ = earlier.thenAccept(delivery::start);
+        if (visit.acknowledged()) {
+            new Recognition(port, sender, packetId, message, visit, delivery).start(header.isDup());
+        } else {
+            delivery.start(List.of());
+        }
         return delivery.result;
     }
 
@@ -167,8 +170,10 @@ final class Inbox {
         Refusal first = outcome.refusals().isEmpty() ? null : outcome.refusals().getFirst();
         if (acknowledged && outcome.mayAcknowledge()) {
             boolean releaseFollows = message.qos() == MqttQoS.EXACTLY_ONCE && (first == null || !client.version5);
-            if (!releaseFollows && client.channel.isActive()) {
-                port.resends.forget(new Resends.Id(client.name, message.packetId()));
+            if (client.channel.isActive() && releaseFollows) {
+                port.resends.received(sender, message.packetId());
+            } else if (client.channel.isActive()) {
+                port.resends.forget(sender, message.packetId());
             }
             client.acknowledge(message.packetId(), message.qos(), first);
         } else if (first != null && first.forbidden()) {

@@ -7,6 +7,10 @@ package io.surety.server.mqtt;
  * @param packetBytes the length of the packet as it was sent, without its fixed header
  */
 record Message(String topic, byte[] payload, int packetBytes) {
+    long digest() {
+        return Digests.of(topic, payload);
+    }
+
     int payloadBytes() {
         return payload.length + Math.max(0, packetBytes - Packets.MAX_READ_BYTES);
     }

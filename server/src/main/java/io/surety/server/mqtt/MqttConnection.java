@@ -95,8 +95,10 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
         long silenceMs = 1500L * connect.variableHeader().keepAliveTimeSeconds();
         context.pipeline()
                 .replace(IdleStateHandler.class, null, new IdleStateHandler(silenceMs, 0, 0, TimeUnit.MILLISECONDS));
+        Resends.Sender sender =
+                port.resends.connected(device.name, connect.variableHeader().isCleanSession());
         session = new Session(
-                device, new Inbox(port, device, (code, why) -> end(context, code, why), () -> pace(context)));
+                device, new Inbox(port, device, sender, (code, why) -> end(context, code, why), () -> pace(context)));
         device.welcome();
         port.devices.add(device);
     }

@@ -29,7 +29,7 @@ public final class MqttPort {
     final Refusals refusals;
     final Keeping keeping;
     final Devices devices = new Devices();
-    final Resends resends = new Resends(Runtime.getRuntime().maxMemory() / 64);
+    final Resends resends;
 
     /** Refused messages are compressed on a thread of their own, {@code keeping}, so that they hold up no readings. */
     public MqttPort(
@@ -37,6 +37,7 @@ public final class MqttPort {
         this.access = access;
         this.budget = budget;
         this.publisher = new Publisher(gateway, merger);
+        this.resends = new Resends(gateway, Runtime.getRuntime().maxMemory() / 64);
         this.refusals = gateway.refusals();
         this.keeping = new Keeping(gateway, keeping);
     }

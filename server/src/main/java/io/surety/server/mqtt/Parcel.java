@@ -3,6 +3,7 @@ package io.surety.server.mqtt;
 import io.surety.cluster.api.StreamsView;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
@@ -13,8 +14,11 @@ import io.surety.server.text.Chunk;
 import io.surety.server.text.MessageRows;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Rows with no time of their own are stamped. They keep their stamp while any attempt may have saved them. One that
  * is `late` is not in its second, which is closed, so no attempt can ever count, and the row gets a new stamp.
- * So does one whose stamp another message has taken.
+ * So does one whose stamp a message at another node has taken.
  */
 final class Parcel {
     /** Before any clock's start. The cluster then says that the clock has not started, or that the row is late. */
@@ -41,6 +45,13 @@ final class Parcel {
     private int[] messageRows = new int[0];
     private int rowsInMessage;
     private boolean visited;
+
+    /** Whether rows that need a time have none that they may be sent with. */
+    private boolean awaitsStamp;
+
+    /** The time to give them, if not the present one. */
+    private long arrivalMs = StreamsView.UNKNOWN_CLOCK;
+
     private boolean streamIsGone;
 
     /** Whether an earlier visit may have saved the rows under their present stamp. */
@@ -48,11 +59,13 @@ final class Parcel {
 
     private @Nullable Refusal refusal;
 
-    Parcel(Publisher publisher, StreamsView.Stream stream, MessageRows rows) {
+    Parcel(Publisher publisher, StreamsView.Stream stream, MessageRows rows, long arrivalMs) {
         this.publisher = publisher;
         this.stream = stream;
         open = rows.chunk();
         needTime = rows.needTime();
+        awaitsStamp = !needTime.isEmpty();
+        this.arrivalMs = arrivalMs;
         rowsInMessage = rows.chunk().rows();
         messageRows = IntStream.range(0, rowsInMessage).toArray();
     }
@@ -86,15 +99,50 @@ final class Parcel {
         return (open == null ? 0 : Merger.bytesHeldBy(open)) + 64L * rowsInMessage;
     }
 
-    void stamp(long clockMs) {
+    /** Returns how long it is until the time that it gave, or -1 if none is free. */
+    private long stamp() {
         Chunk chunk = Objects.requireNonNull(open);
-        long[] timesMs = chunk.readings().longs(chunk.readings().schema().timeColumn());
-        long timeMs = clockMs == StreamsView.UNKNOWN_CLOCK ? NO_TIME_MS : clockMs;
-        for (int reading = 0; reading < chunk.readings().size(); reading++) {
-            if (needTime.get(messageRows[chunk.rowOfReading()[reading]])) {
-                timesMs[reading] = timeMs;
+        ReadingBatch readings = chunk.readings();
+        int[] timeless = IntStream.range(0, readings.size())
+                .filter(reading -> needTime.get(messageRows[chunk.rowOfReading()[reading]]))
+                .toArray();
+        long nowMs = publisher.gateway.streams().clockMs(stream.id());
+        long timeMs = arrivalMs == StreamsView.UNKNOWN_CLOCK ? nowMs : arrivalMs;
+        nowMs = Math.max(nowMs, timeMs);
+        long leadMs = 0;
+        if (timeMs == StreamsView.UNKNOWN_CLOCK) {
+            timeMs = NO_TIME_MS;
+        } else if (stream.definition().wallClock()) {
+            long[] keys = Arrays.stream(timeless)
+                    .mapToLong(reading -> hashOfKey(readings, reading))
+                    .toArray();
+            OptionalLong free = publisher.stamps.take(keys, timeMs, nowMs);
+            if (free.isEmpty()) {
+                return -1;
             }
+            timeMs = free.getAsLong();
+            leadMs = Math.max(0, timeMs - nowMs);
         }
+        for (int reading : timeless) {
+            readings.longs(readings.schema().timeColumn())[reading] = timeMs;
+        }
+        awaitsStamp = false;
+        arrivalMs = StreamsView.UNKNOWN_CLOCK;
+        return leadMs;
+    }
+
+    private long hashOfKey(ReadingBatch readings, int reading) {
+        long hash = stream.id();
+        for (Object value : keyAndSequence(readings, reading)) {
+            hash = hash * 0x9E37_79B9_7F4A_7C15L + value.hashCode();
+        }
+        return hash;
+    }
+
+    private static List<Object> keyAndSequence(ReadingBatch readings, int reading) {
+        StreamSchema schema = readings.schema();
+        return readings.valuesOf(
+                reading, IntStream.range(0, schema.columns().size()).filter(schema::identifies));
     }
 
     /** Completes on the visit's loop, and fails if the outcome is unknown. A later visit may then call it again. */
@@ -102,10 +150,14 @@ final class Parcel {
         if (open == null) {
             return CompletableFuture.completedFuture(null);
         }
-        leftInDoubt = visited;
+        leftInDoubt = visited && !awaitsStamp;
         visited = true;
         Attempts attempts = new Attempts(visit);
-        attempts.send();
+        if (awaitsStamp) {
+            attempts.stampAndSend();
+        } else {
+            attempts.send();
+        }
         return attempts.over;
     }
 
@@ -168,16 +220,16 @@ final class Parcel {
 
         private void settle(Chunk chunk, Verdicts verdicts) {
             BitSet missed = new BitSet(0);
-            // A row may repeat a saved one of its own message. Under a manual clock there is no other time to give.
-            boolean othersHoldTheirStamp = !attemptAtLarge
-                    && !leftInDoubt
-                    && verdicts.runs().stream().anyMatch(Attempts::isTaken)
-                    && (verdicts.count(Verdict.SAVED) == 0 || keysDiffer(chunk.readings()))
-                    && stream.definition().wallClock();
+            // Under a manual clock there is no other time to give.
+            BitSet takenByOthers = !attemptAtLarge
+                            && !leftInDoubt
+                            && stamped()
+                            && stream.definition().wallClock()
+                    ? takenByOthers(chunk, verdicts)
+                    : new BitSet(0);
             for (Verdicts.Run run : verdicts.runs()) {
-                boolean ofTime = missedItsSecond(run) || (othersHoldTheirStamp && isTaken(run));
                 for (int row = run.first(); row <= run.last(); row++) {
-                    if (ofTime && needTime.get(messageRows[row])) {
+                    if ((missedItsSecond(run) || takenByOthers.get(row)) && needTime.get(messageRows[row])) {
                         missed.set(row);
                     } else {
                         settled.add(messageRows[row], run.verdict(), run.detail());
@@ -203,6 +255,7 @@ final class Parcel {
                     List.of());
             attemptAtLarge = false;
             leftInDoubt = false;
+            awaitsStamp = true;
             retry(0, this::stampAgain, tooSlow());
         }
 
@@ -211,30 +264,51 @@ final class Parcel {
                     && !(leftInDoubt && run.forgotten());
         }
 
-        private static boolean isTaken(Verdicts.Run run) {
-            return run.verdict() == Verdict.DUPLICATE || run.verdict() == Verdict.CONFLICT;
-        }
-
-        private static boolean keysDiffer(ReadingBatch readings) {
-            return IntStream.range(0, readings.size())
-                            .mapToObj(readings::keyOf)
-                            .distinct()
-                            .count()
-                    == readings.size();
+        /** The rows whose identity was taken, other than by a row of their own message. */
+        private static BitSet takenByOthers(Chunk chunk, Verdicts verdicts) {
+            BitSet taken = new BitSet(0);
+            for (Verdicts.Run run : verdicts.runs()) {
+                taken.set(
+                        run.first(),
+                        run.last() + 1,
+                        run.verdict() == Verdict.DUPLICATE || run.verdict() == Verdict.CONFLICT);
+            }
+            if (taken.isEmpty()) {
+                return taken;
+            }
+            ReadingBatch readings = chunk.readings();
+            long[] timesMs = readings.longs(readings.schema().timeColumn());
+            Map<List<Object>, Integer> firstRows = new HashMap<>();
+            for (int reading = 0; reading < readings.size(); reading++) {
+                int row = chunk.rowOfReading()[reading];
+                Integer first =
+                        firstRows.putIfAbsent(List.of(timesMs[reading], keyAndSequence(readings, reading)), row);
+                if (first != null && !taken.get(first)) {
+                    taken.clear(row);
+                }
+            }
+            return taken;
         }
 
         private void stampAgain() {
-            long clockMs = publisher.gateway.streams().clockMs(stream.id());
             if (visit.abandoned()) {
                 giveUp(tooSlow());
-            } else if (stream.definition().wallClock()
-                    && clockMs != StreamsView.UNKNOWN_CLOCK
-                    && clockMs == visit.device().lastNewStampMs) {
-                // A device's messages that waited together would otherwise share one identity.
-                retry(1, this::stampAgain, tooSlow());
             } else {
-                visit.device().lastNewStampMs = clockMs;
-                stamp(clockMs);
+                stampAndSend();
+            }
+        }
+
+        void stampAndSend() {
+            long leadMs = stamp();
+            if (leadMs < 0) {
+                retry(
+                        Visit.RETRY_MS,
+                        this::stampAgain,
+                        new SuretyException(
+                                ErrorCode.OVERLOADED, "a key with time: arrival takes one message a millisecond"));
+            } else if (leadMs > 0) {
+                retry(leadMs, this::send, tooSlow());
+            } else {
                 send();
             }
         }

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 final class Publisher {
     final Gateway gateway;
     final CurrentStreams currentStreams;
+    final Stamps stamps = new Stamps();
     private final Merger merger;
     private volatile Topics topics;
 

@@ -1,91 +1,219 @@
 package io.surety.server.mqtt;
 
+import io.surety.cluster.api.Gateway;
+import io.surety.cluster.api.OtherServers;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import io.surety.query.Json;
+import io.surety.server.mqtt.Connections.Connection;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 
 /**
- * Recognises a message that a client sends again, so that rows with no time of their own keep the one that they were
- * given. A packet id stands for its message until the node has sent the PUBACK, or at QoS 2 has had the PUBREL. After
- * that the standard lets a client use it for a new one, even with the same content. Thread-safe.
+ * Remembers messages that got their time here, for as long as their packet ids may stand for them: until the node has sent
+ * the PUBACK, or at QoS 2 has had the PUBREL. On a later connection, to any node, a client may have freed the id and used
+ * it for a new message with the same content. So a message is known again only on the very next one. Thread-safe.
  */
 final class Resends {
-    private static final long KEEP_NS = Duration.ofMinutes(10).toNanos();
-    private static final int ENTRY_BYTES = 1024;
+    private static final long KEEP_MS = Duration.ofMinutes(10).toMillis();
 
-    /** A client's name for a message. */
-    record Id(Devices.Name client, int packetId) {}
+    /** How long before a node reads a packet its client may have left. */
+    private static final long TRANSIT_MS = Duration.ofMinutes(1).toMillis();
+
+    private static final int ENTRY_BYTES = 1024;
+    private static final int MAX_QUESTIONS = 64;
+
+    /**
+     * A client on one connection.
+     *
+     * @param previous its last one before that, at this node
+     */
+    record Sender(long client, Connection connection, Connection previous, boolean cleanStart) {}
+
+    /**
+     * How far a message got.
+     *
+     * @param answer null if its outcome is unknown
+     * @param presentMs when its client was still on that connection
+     */
+    record Progress(List<Parcel> stamped, @Nullable List<Refusal> answer, Connection connection, long presentMs) {}
+
+    /** What the other nodes are asked about a message with the DUP flag. */
+    record Question(long client, int packetId, long digest, boolean cleanStart) {}
+
+    /**
+     * @param absentMs for how long the client has made no connection to the node
+     * @param busy whether the node is still saving the message
+     * @param answer its refusals, if the node has saved it and it came on the client's last connection there
+     * @param presentAgoMs how long ago the client was still on that connection
+     */
+    record Reply(long absentMs, boolean busy, @Nullable List<Refusal> answer, long presentAgoMs) {}
+
+    private record Id(long client, int packetId) {}
 
     private static final class Sent {
         final Message message;
-        final CompletableFuture<List<Parcel>> stamped;
-        final long atNs = System.nanoTime();
+        final Connection connection;
+        final long presentMs;
+        final long atMs;
+        final CompletableFuture<Optional<Progress>> progress;
+        boolean received;
+
+        /** Whether another node waits for its outcome, so that the client is not there to get the answer. */
+        boolean askedFor;
 
         /** None while it is being delivered, since its lease covers it. */
         long bytes;
 
-        Sent(Message message, CompletableFuture<List<Parcel>> stamped) {
+        Sent(Message message, Connection connection, long nowMs, CompletableFuture<Optional<Progress>> progress) {
             this.message = message;
-            this.stamped = stamped;
-        }
-
-        boolean expired() {
-            return System.nanoTime() - atNs > KEEP_NS;
+            this.connection = connection;
+            this.presentMs = presentMs(connection, nowMs);
+            this.atMs = nowMs;
+            this.progress = progress;
         }
     }
 
+    /** Each question takes the main loops of all nodes, and a whole fleet may have one at once. */
+    final Semaphore questions = new Semaphore(MAX_QUESTIONS);
+
+    final OtherServers others;
     private final long maxBytes;
+    private final Connections connections;
     private final LinkedHashMap<Id, Sent> oldestFirst = new LinkedHashMap<>();
     private long bytes;
 
-    Resends(long maxBytes) {
+    /** @param maxBytes for messages, and as much again for connections */
+    Resends(Gateway gateway, long maxBytes) {
         this.maxBytes = maxBytes;
+        // Questions may come at once.
+        synchronized (this) {
+            others = gateway.meetOtherServers(this::reply);
+            connections = new Connections(maxBytes, KEEP_MS + TRANSIT_MS, others.nowMs());
+        }
+    }
+
+    static long presentMs(Connection connection, long readAtMs) {
+        return Math.max(connection.atMs(), readAtMs - TRANSIT_MS);
+    }
+
+    /** Called before the client is told that it is connected. */
+    Sender connected(Devices.Name name, boolean cleanStart) {
+        long client = name.digest();
+        synchronized (this) {
+            Connection previous = connections.lastOf(client);
+            return new Sender(client, connections.add(client, others.nowMs()), previous, cleanStart);
+        }
     }
 
     /**
-     * Notes a message. If it repeats one, returns that one's stamped parcels, once nothing else uses them.
+     * Notes a message. If it repeats one as far as this node can tell, returns how far that got, once it has stopped.
      *
      * @param repeated its DUP flag
      */
-    CompletableFuture<List<Parcel>> add(Id id, Message message, boolean repeated, Delivery delivery) {
-        Sent sent = new Sent(message, delivery.result.handle((_, _) -> delivery.stamped()));
+    CompletableFuture<Optional<Progress>> add(
+            Sender sender,
+            int packetId,
+            Message message,
+            boolean repeated,
+            CompletableFuture<Optional<Progress>> progress) {
+        Id id = new Id(sender.client, packetId);
+        Sent sent = new Sent(message, sender.connection, others.nowMs(), progress);
         Sent earlier;
         synchronized (this) {
             earlier = oldestFirst.get(id);
+            boolean holdsItsId = earlier != null
+                    && (earlier.connection.equals(sender.connection)
+                            || lastsPast(earlier, sender.previous, sender.cleanStart));
+            earlier = holdsItsId ? earlier : null;
             forget(id);
             oldestFirst.put(id, sent);
         }
-        var _ = sent.stamped.thenAccept(parcels -> weigh(id, sent, parcels));
+        var _ = progress.thenAccept(reached -> weigh(id, sent, reached));
         return repeated
                         && earlier != null
-                        && !earlier.expired()
                         && earlier.message.topic().equals(message.topic())
                         && Arrays.equals(earlier.message.payload(), message.payload())
-                ? earlier.stamped
-                : CompletableFuture.completedFuture(List.of());
+                ? earlier.progress
+                : CompletableFuture.completedFuture(Optional.empty());
     }
 
-    synchronized void forget(Id id) {
+    /** The client has been sent a PUBREC. */
+    synchronized void received(Sender sender, int packetId) {
+        Sent sent = oldestFirst.get(new Id(sender.client, packetId));
+        if (sent != null && !sent.askedFor) {
+            sent.received = true;
+        }
+    }
+
+    synchronized void forget(Sender sender, int packetId) {
+        Id id = new Id(sender.client, packetId);
+        Sent sent = oldestFirst.get(id);
+        if (sent != null && !sent.askedFor) {
+            forget(id);
+        }
+    }
+
+    /** A client that starts clean owes no PUBREL. Many still send again what had no answer. */
+    private boolean lastsPast(Sent sent, Connection last, boolean cleanStart) {
+        return !expired(sent) && last.isNoLaterThan(sent.connection, sent.presentMs) && !(cleanStart && sent.received);
+    }
+
+    private boolean expired(Sent sent) {
+        return others.nowMs() - sent.atMs > KEEP_MS;
+    }
+
+    private byte[] reply(byte[] question) {
+        try {
+            return Json.MAPPER.writeValueAsBytes(reply(Json.MAPPER.readValue(question, Question.class)));
+        } catch (JacksonException e) {
+            throw new SuretyException(ErrorCode.BAD_REQUEST, "not a question: " + e.getOriginalMessage());
+        }
+    }
+
+    private synchronized Reply reply(Question question) {
+        Connection last = connections.lastOf(question.client);
+        Sent sent = oldestFirst.get(new Id(question.client, question.packetId));
+        long nowMs = others.nowMs();
+        Reply nothing = new Reply(nowMs - last.atMs(), false, null, 0);
+        if (sent == null || !lastsPast(sent, last, question.cleanStart) || sent.message.digest() != question.digest) {
+            return nothing;
+        } else if (!sent.progress.isDone()) {
+            sent.askedFor = true;
+            return new Reply(nothing.absentMs, true, null, 0);
+        }
+        return sent.progress
+                .resultNow()
+                .map(reached -> new Reply(nothing.absentMs, false, reached.answer, nowMs - reached.presentMs))
+                .orElse(nothing);
+    }
+
+    private void forget(Id id) {
         Sent sent = oldestFirst.remove(id);
         bytes -= sent == null ? 0 : sent.bytes;
     }
 
-    private synchronized void weigh(Id id, Sent sent, List<Parcel> parcels) {
+    private synchronized void weigh(Id id, Sent sent, Optional<Progress> reached) {
         if (!sent.equals(oldestFirst.get(id))) {
             return;
-        } else if (parcels.isEmpty()) {
+        } else if (reached.isEmpty()) {
             forget(id);
             return;
         }
         sent.bytes = (long) ENTRY_BYTES
                 + sent.message.topic().length()
                 + sent.message.payload().length
-                + parcels.stream().mapToLong(Parcel::bytes).sum();
+                + reached.get().stamped.stream().mapToLong(Parcel::bytes).sum();
         bytes += sent.bytes;
         while (!oldestFirst.isEmpty()
-                && (bytes > maxBytes || oldestFirst.firstEntry().getValue().expired())) {
+                && (bytes > maxBytes || expired(oldestFirst.firstEntry().getValue()))) {
             forget(oldestFirst.firstEntry().getKey());
         }
     }

@@ -118,6 +118,12 @@ final class Topics {
                 .toList();
     }
 
+    boolean mayStamp(String topic) {
+        return destinationsOf(topic).stream()
+                .flatMap(destination -> destination.mappings.stream())
+                .anyMatch(MappedMessages::arrivalTime);
+    }
+
     /** Judges a message that no stream takes by whether one would have, had its topic been spelt otherwise. */
     Keeping.Worth worthOfStray(byte[] payload) {
         if (streams.values().stream().anyMatch(stream -> stream.readsAsItsOwn(payload))) {

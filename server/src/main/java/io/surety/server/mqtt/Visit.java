@@ -23,6 +23,10 @@ record Visit(Device device, Arrival arrival, boolean acknowledged) {
         return acknowledged && !device.channel.isActive();
     }
 
+    boolean halfOver() {
+        return arrival.waitedNs() >= PATIENCE_NS / 2;
+    }
+
     /** Returns false, and does nothing, if the message has waited too long. */
     boolean retry(long delayMs, Runnable step) {
         if (arrival.waitedNs() >= PATIENCE_NS) {

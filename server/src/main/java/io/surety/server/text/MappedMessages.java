@@ -71,7 +71,7 @@ public final class MappedMessages {
     }
 
     /** Whether the caller must set the time of the rows that are read. */
-    boolean arrivalTime() {
+    public boolean arrivalTime() {
         return mapping.arrivalTime();
     }
 

@@ -52,7 +52,7 @@ public final class MessageReader {
         try {
             documents = forJson.isEmpty() ? documents : MappedJson.parse(payload);
         } catch (SuretyException notJson) {
-            if (jsonTakesAll || (forCsv == null && ownFormat == null)) {
+            if (jsonTakesAll || (forCsv == null && ownFormat == null && opensAsJson(payload))) {
                 throw notJson;
             }
         }
@@ -68,6 +68,12 @@ public final class MessageReader {
                 ? null
                 : new MessageRows(
                         TextReader.ofMessage(ownFormat, payload, schema).read(maxRows), needTime);
+    }
+
+    /** Such a payload may be a damaged reading. Any other, such as `Online`, just fits no condition. */
+    private static boolean opensAsJson(byte[] payload) {
+        String text = Decoding.message(payload).stripLeading();
+        return text.startsWith("{") || text.startsWith("[");
     }
 
     private void readDocument(JsonNode document, int maxRows) {

@@ -9,6 +9,7 @@ import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.KeptBatches;
 import io.surety.cluster.api.NodeAddress;
+import io.surety.cluster.api.OtherServers;
 import io.surety.cluster.api.RecordReport;
 import io.surety.cluster.api.Refusals;
 import io.surety.cluster.api.ResultQuery;
@@ -23,6 +24,7 @@ import io.surety.protocol.Verdicts;
 import io.surety.query.manifest.Manifest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Counts and times the batches that clients of every protocol send through a node. Nothing is paid for each reading. */
@@ -144,6 +146,11 @@ public final class MeteredGateway implements Gateway {
     @Override
     public CompletableFuture<Void> updateStreams() {
         return node.updateStreams();
+    }
+
+    @Override
+    public OtherServers meetOtherServers(UnaryOperator<byte[]> answers) {
+        return node.meetOtherServers(answers);
     }
 
     @Override

@@ -1,0 +1,13 @@
+package io.surety.cluster.api;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A server's way to put a question to those of all other nodes. The cluster does not read it. Any thread may call it. */
+public interface OtherServers {
+    /** Fails within seconds unless every other member answers. */
+    CompletableFuture<List<byte[]>> askAll(byte[] question);
+
+    /** This node's monotonic clock, by which to date the answers. */
+    long nowMs();
+}

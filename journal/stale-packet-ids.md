@@ -1,0 +1,24 @@
+# A new reading was taken for a resend
+
+**Found by** an independent test of the fix for [resends with no time](arrival-resends.md). That fix had brought it.
+
+**How it showed.** A meter sends the pulse `1` with packet id 1, at QoS 2. One reading got its PUBREC at node A, and its PUBREL went to B. The next was sent to B, which died, and then to A with the DUP flag.
+A acknowledged it and saved nothing: 20 of 40 counted. One node did the same to a client that starts clean, and so never sends the PUBREL.
+
+**Cause.** A node forgot a packet id only if it saw it freed. A client can free one on any connection, to any node.
+
+**Fix.** A message is known again only on its client's very next connection. Each node notes when each client last connected, and one that gets a DUP for a mapping with `time: arrival` asks all the others.
+They answer with ages, so no two clocks are compared. If one does not answer, or has restarted since, the message is new. Clean Start frees the ids that have had a PUBREC.
+
+| option | why not |
+| --- | --- |
+| Forget only on Clean Start | It leaves the case with two nodes. |
+| Trust clients whose packet ids have been rising | A guess, and many start again at 1 on each connection. |
+| Forget everything on Clean Start | Some libraries start clean and still resend what had no answer. Merging that with a new message loses no acknowledged reading. |
+| Tell a majority of each connection before its CONNACK | It would bear one dead node, but every connection would wait for the cluster. |
+| Remove the memory | Every resend would count twice again. |
+
+**Cost.** A resend to the same node counts twice while another node is down, where it counted once. That is the lesser harm, and what the first release did.
+Such a message waits for a round trip to every node, or about 2 s if one is down. Connections take up to 1/64 of the heap, and one hash each.
+
+**Tests.** In `MappedFaultsTest`, `aPacketIdThatMayHaveBeenFreedHidesNoNewReading` and `norDoesOneThatACleanStartHasFreed` failed before. `OtherServersTest` covers the asking. The tester's two runs count 40 of 40.

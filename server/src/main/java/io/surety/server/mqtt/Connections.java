@@ -1,0 +1,48 @@
+package io.surety.server.mqtt;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** When each client last connected to this node. Not thread-safe. */
+final class Connections {
+    private static final int ENTRY_BYTES = 128;
+
+    /**
+     * One connection of a client.
+     *
+     * @param number 0 if nothing is known but that the client has not connected since this time
+     */
+    record Connection(long number, long atMs) {
+        /** Whether this, being its last, shows that the client has made no other since it was on that one. */
+        boolean isNoLaterThan(Connection other, long onItMs) {
+            return number == other.number || atMs < onItMs;
+        }
+    }
+
+    private final LinkedHashMap<Long, Connection> oldestFirst = new LinkedHashMap<>();
+    private final long maxEntries;
+    private final long keepMs;
+    private long count;
+    private long forgottenThroughMs;
+
+    Connections(long maxBytes, long keepMs, long nowMs) {
+        maxEntries = maxBytes / ENTRY_BYTES;
+        this.keepMs = keepMs;
+        forgottenThroughMs = nowMs;
+    }
+
+    Connection add(long client, long nowMs) {
+        Connection connection = new Connection(++count, nowMs);
+        oldestFirst.putLast(client, connection);
+        for (Map.Entry<Long, Connection> oldest = oldestFirst.firstEntry();
+                oldest != null && (oldestFirst.size() > maxEntries || oldest.getValue().atMs < nowMs - keepMs);
+                oldest = oldestFirst.firstEntry()) {
+            forgottenThroughMs = oldestFirst.pollFirstEntry().getValue().atMs;
+        }
+        return connection;
+    }
+
+    Connection lastOf(long client) {
+        return oldestFirst.getOrDefault(client, new Connection(0, forgottenThroughMs));
+    }
+}

@@ -1,0 +1,161 @@
+package io.surety.server.mqtt;
+
+import io.surety.protocol.SuretyException;
+import io.surety.query.Json;
+import io.surety.server.mqtt.Resends.Progress;
+import io.surety.server.mqtt.Resends.Reply;
+import io.surety.server.request.Failures;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts a message's delivery, from where an earlier send left it if there surely was one. That takes every node's word
+ * that the client has not connected in between. In doubt the message is new, since it would otherwise be acknowledged
+ * and lost. Its steps run on the connection's loop.
+ */
+final class Recognition {
+    /** For a node that comes back a little after the others. */
+    private static final int TRIES_WITH_A_MAJORITY = 20;
+
+    private final Resends resends;
+    private final Publisher publisher;
+    private final Resends.Sender sender;
+    private final int packetId;
+    private final Message message;
+    private final Visit visit;
+    private final Delivery delivery;
+    private final long presentMs;
+
+    /** What this node has of an earlier send, until that has been confirmed or ruled out. */
+    private @Nullable Progress unconfirmed;
+
+    private boolean answeredBefore;
+    private int tries;
+
+    Recognition(MqttPort port, Resends.Sender sender, int packetId, Message message, Visit visit, Delivery delivery) {
+        this.resends = port.resends;
+        this.publisher = port.publisher;
+        this.sender = sender;
+        this.packetId = packetId;
+        this.message = message;
+        this.visit = visit;
+        this.delivery = delivery;
+        this.presentMs = Resends.presentMs(sender.connection(), resends.others.nowMs());
+    }
+
+    /** @param repeated the DUP flag */
+    void start(boolean repeated) {
+        CompletableFuture<Optional<Progress>> earlier = resends.add(
+                sender, packetId, message, repeated, delivery.result.handle((answer, _) -> progress(answer)));
+        if (repeated) {
+            var _ = earlier.thenAcceptAsync(found -> consider(found.orElse(null)), visit.loop());
+        } else {
+            resume(null);
+        }
+    }
+
+    private Optional<Progress> progress(@Nullable List<Refusal> answer) {
+        List<Parcel> stamped = delivery.stamped();
+        return stamped.isEmpty() && !answeredBefore
+                ? Optional.ofNullable(unconfirmed)
+                : Optional.of(new Progress(stamped, answer, sender.connection(), presentMs));
+    }
+
+    private void consider(@Nullable Progress earlier) {
+        boolean certain = earlier == null
+                ? !publisher.topicsOf(publisher.gateway.streams()).mayStamp(message.topic())
+                : earlier.connection().equals(sender.connection());
+        if (certain) {
+            resume(earlier);
+        } else {
+            unconfirmed = earlier;
+            ask();
+        }
+    }
+
+    private void ask() {
+        if (!resends.questions.tryAcquire()) {
+            askAgain(SuretyException.unavailable("many messages are being sent again"));
+            return;
+        }
+        byte[] question = Json.MAPPER.writeValueAsBytes(
+                new Resends.Question(sender.client(), packetId, message.digest(), sender.cleanStart()));
+        long askedMs = resends.others.nowMs();
+        var _ = Failures.attempt(() -> resends.others.askAll(question))
+                .whenComplete((_, _) -> resends.questions.release())
+                .thenApplyAsync(
+                        replies -> replies.stream()
+                                .map(reply -> Json.MAPPER.readValue(reply, Reply.class))
+                                .toList(),
+                        visit.loop())
+                .whenCompleteAsync(
+                        (replies, thrown) -> {
+                            if (thrown == null) {
+                                decide(replies, askedMs);
+                            } else {
+                                unanswered(Failures.explainIngest(thrown));
+                            }
+                        },
+                        visit.loop());
+    }
+
+    /** A reply was made at some time between the question and now, and each is dated in the way that proves least. */
+    private void decide(List<Reply> replies, long askedMs) {
+        if (replies.stream().anyMatch(Reply::busy)) {
+            askAgain(SuretyException.unavailable("another node is still saving this message"));
+            return;
+        }
+        for (int node = 0; node < replies.size(); node++) {
+            Reply reply = replies.get(node);
+            long thereMs = askedMs - reply.presentAgoMs();
+            if (reply.answer() != null && sender.previous().atMs() < thereMs && absentSince(thereMs, replies, node)) {
+                answer(reply.answer());
+                return;
+            }
+        }
+        resume(unconfirmed != null && absentSince(unconfirmed.presentMs(), replies, -1) ? unconfirmed : null);
+    }
+
+    private boolean absentSince(long timeMs, List<Reply> replies, int exceptNode) {
+        long nowMs = resends.others.nowMs();
+        return IntStream.range(0, replies.size())
+                .allMatch(
+                        node -> node == exceptNode || nowMs - replies.get(node).absentMs() < timeMs);
+    }
+
+    /** While nothing can be saved, waiting for the others costs nothing. */
+    private void unanswered(SuretyException failure) {
+        publisher.currentStreams.check(thrown -> visit.loop().execute(() -> {
+            if (thrown != null) {
+                askAgain(Failures.explainIngest(thrown));
+            } else if (unconfirmed != null && ++tries < TRIES_WITH_A_MAJORITY && !visit.halfOver()) {
+                askAgain(failure);
+            } else {
+                resume(null);
+            }
+        }));
+    }
+
+    private void askAgain(SuretyException failure) {
+        if (!visit.retry(Visit.RETRY_MS, this::ask)) {
+            publisher.giveUp(delivery.result, Topics.streamNamedBy(message.topic()), failure);
+        }
+    }
+
+    private void resume(@Nullable Progress earlier) {
+        unconfirmed = null;
+        if (earlier != null && earlier.answer() != null) {
+            answer(earlier.answer());
+        } else {
+            delivery.start(earlier == null ? List.of() : earlier.stamped());
+        }
+    }
+
+    private void answer(List<Refusal> refusals) {
+        answeredBefore = true;
+        delivery.result.complete(refusals);
+    }
+}

@@ -1,0 +1,40 @@
+package io.surety.server;
+
+import io.surety.cluster.api.OtherServers;
+import io.surety.protocol.SuretyException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
+
+/** The servers that share a gateway, as each other's peers. Their clock moves only when a test moves it. */
+final class FakeServers {
+    final AtomicLong nowMs = new AtomicLong();
+    final AtomicInteger questions = new AtomicInteger();
+    volatile boolean oneIsDown;
+    private final List<UnaryOperator<byte[]>> servers = new CopyOnWriteArrayList<>();
+
+    OtherServers add(UnaryOperator<byte[]> self) {
+        servers.add(self);
+        return new OtherServers() {
+            @Override
+            public CompletableFuture<List<byte[]>> askAll(byte[] question) {
+                CompletableFuture<List<byte[]>> answers = oneIsDown
+                        ? CompletableFuture.failedFuture(SuretyException.unavailable("a node is down"))
+                        : CompletableFuture.completedFuture(servers.stream()
+                                .filter(server -> !server.equals(self))
+                                .map(server -> server.apply(question))
+                                .toList());
+                questions.incrementAndGet();
+                return answers;
+            }
+
+            @Override
+            public long nowMs() {
+                return nowMs.get();
+            }
+        };
+    }
+}
