@@ -11,14 +11,20 @@
 | the payload | is kept |
 | --- | --- |
 | is a stream's own CSV or JSON, with every column | as that stream's refusals are: for a day, or not acknowledged |
-| fits a mapping, apart from the topic | there too while that space is under half full, and otherwise as a status |
-| neither | as a status |
+| fits a mapping, apart from the topic | there too while that space is under half full, and otherwise as the next |
+| neither | for a day in a third space, unless its kind comes in a flood or that space is full |
 
 Never letting an acknowledged message give way would be simplest. But Shelly's statuses come at QoS 1, and 60,000 plugs would fill any space in hours.
 They would then get no PUBACKs, and stop sending their readings. The second row has its limit for that reason: a mapping of bare numbers fits every temperature.
 
-**Still open:** the second row past its limit, and a reading whose stream or mapping is not yet declared. Version 5 has neither, since the device is told.
+At first the last row gave way with the statuses. Letting the topics that hold the most give way first would not have helped: each device has its own topics, so a fleet's statuses are 60,000 small ones.
+And the group keeps compressed batches that it never reads. So the node chooses as a message comes, by its kind: the names in its JSON, or else its topic's last level.
+A kind that brings over 2 MiB an hour is a flood. Another mark in the first space would have needed no new format, but statuses would then have taken room from readings.
 
-**Cost.** Each acknowledged 3.1.1 status is tried against every stream and mapping.
+**Still open:** readings that no stream could read, and that come in a flood themselves. Nothing tells them from statuses, and a bounded space must either drop a flood or stop its senders. Version 5 is not affected, since the device is told.
 
-**Tests.** `KeptMessagesTest.aReadingOnAMistypedTopicDoesNotGiveWayToStatuses` failed before. `aReadingForAStreamThatIsNotYetDeclaredDoesNotGiveWay` is expected to fail.
+**Cost.** Each acknowledged 3.1.1 status is tried against every stream and mapping. Up to 128 MiB more on three disks, and version 2 of the group's commands and snapshots.
+Each space takes a batch every 6 ms, not 4.
+
+**Tests.** In `KeptMessagesTest`, `aReadingOnAMistypedTopicDoesNotGiveWayToStatuses` failed before the first step, and `aReadingForAStreamThatIsNotYetDeclaredDoesNotGiveWay` before the second.
+`norDoesAWholeFleetsReading` is expected to fail. A real space was not filled.

@@ -166,7 +166,11 @@ class KeptMessagesTest {
         assertThat(counted()).contains("overloaded 1");
     }
 
-    /** Publishes to a topic that no stream takes, and says whether the message can be pushed out. */
+    /**
+     * Publishes to a topic that no stream takes, and says whether the message can be pushed out.
+     *
+     * @param strictBytesHeld in each space that keeps its messages for a day
+     */
     private boolean givesWay(String payload, long strictBytesHeld) throws IOException {
         gateway.mappings = ManifestCompiler.compile("""
                         streams:
@@ -196,9 +200,23 @@ class KeptMessagesTest {
         assertThat(givesWay(GOOD, 200 << 20)).isFalse();
         assertThat(givesWay("{\"ts\": 1, \"home\": 17, \"load\": 2}", 200 << 20))
                 .isFalse();
+        flood("{\"Time\": 1, \"Power\": 2}");
+        flood("{\"Time\": 1, \"Uptime\": 2}");
+        flood("online");
         assertThat(givesWay("{\"Time\": 1, \"Power\": 2}", 0)).isFalse();
         assertThat(givesWay("{\"Time\": 1, \"Uptime\": 2}", 0)).isTrue();
         assertThat(givesWay("online", 0)).isTrue();
+    }
+
+    /** Sends 5 MB of such messages, each from another device. */
+    private void flood(String payload) throws IOException {
+        for (int device = 1; device <= 25; device++) {
+            client.publish(
+                    device, "plug-" + device + "/mistyped", payload.replace("2", "2" + device) + " ".repeat(200_000));
+        }
+        for (int device = 1; device <= 25; device++) {
+            assertThat(nextAnswer()).isEqualTo("PUBACK " + device);
+        }
     }
 
     @Test
@@ -207,8 +225,16 @@ class KeptMessagesTest {
     }
 
     @Test
-    @ExpectedToFail("a reading that no stream could read cannot be told from a status")
     void aReadingForAStreamThatIsNotYetDeclaredDoesNotGiveWay() throws IOException {
+        flood("{\"at\": 1, \"uptime\": 2}");
+        assertThat(givesWay("{\"at\": 1, \"litres\": 2}", 0)).isFalse();
+        assertThat(givesWay("{\"at\": 1, \"uptime\": 2}", 0)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("a flood of readings that no stream could read cannot be told from one of statuses")
+    void norDoesAWholeFleetsReading() throws IOException {
+        flood("{\"at\": 1, \"litres\": 2}");
         assertThat(givesWay("{\"at\": 1, \"litres\": 2}", 0)).isFalse();
     }
 

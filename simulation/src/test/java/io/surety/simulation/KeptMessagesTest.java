@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.surety.cluster.api.FileSizes;
 import io.surety.cluster.api.KeptBatches;
 import io.surety.cluster.api.KeptBatches.Batch;
+import io.surety.cluster.api.KeptBatches.Shelf;
 import io.surety.cluster.api.KeptBatches.Space;
 import io.surety.platform.sim.SimulatedDisk;
 import io.surety.platform.sim.SimulatedMachine;
@@ -25,8 +26,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Batches of refused messages, each filled with its own number. */
 class KeptMessagesTest {
-    private static final Space STRICT = new Space(false, 1L << 30);
-    private static final Space DISPLACING = new Space(true, 1L << 30);
+    private static final Space STRICT = new Space(Shelf.READINGS, 1L << 30);
+    private static final Space DISPLACING = new Space(Shelf.PASSING, 1L << 30);
     private static final FileSizes SMALL_LOGS = new FileSizes(256 << 10, 128 << 10, FileSizes.DEFAULT.feeds());
 
     private final Set<Integer> acknowledged = new TreeSet<>();
@@ -209,8 +210,8 @@ class KeptMessagesTest {
     @Test
     void aFullSpaceRefusesUntilSomeAreDeletedAndTheOtherDisplaces() {
         cluster = new SimulatedCluster(1, 3);
-        Space strict = new Space(false, 1_000_000);
-        Space displacing = new Space(true, 1_000_000);
+        Space strict = new Space(Shelf.READINGS, 1_000_000);
+        Space displacing = new Space(Shelf.PASSING, 1_000_000);
         assertThat(IntStream.range(0, 4).mapToObj(_ -> keep(0, strict, 300_000)).toList())
                 .containsExactly(true, true, true, false);
         assertThat(IntStream.range(0, 5)
@@ -222,6 +223,14 @@ class KeptMessagesTest {
                 .await(cluster.gateway(1).kept().discard(batches(1).getFirst().keptAtMs()));
         assertThat(keep(0, strict, 300_000)).isTrue();
         assertThat(read(2)).containsExactly(1, 2, 6, 7, 8, 9);
+        assertThat(IntStream.range(0, 4)
+                        .mapToObj(_ -> keep(0, new Space(Shelf.STRAYS, 1_000_000), 300_000))
+                        .toList())
+                .containsExactly(true, true, true, false);
+        IntStream.range(0, 3).forEach(node -> cluster.machine(node).powerLoss());
+        IntStream.range(0, 3).forEach(cluster::restart);
+        cluster.awaitServing();
+        assertThat(read(2)).containsExactly(1, 2, 6, 7, 8, 9, 10, 11, 12);
     }
 
     @Test
@@ -240,6 +249,7 @@ class KeptMessagesTest {
     private void passTime(Duration time) {
         IntStream.range(0, 3).forEach(node -> cluster.machine(node).kill());
         cluster.simulation().runFor(time.toMillis());
+        IntStream.range(0, 3).forEach(node -> cluster.machine(node).powerLoss());
         IntStream.range(0, 3).forEach(cluster::restart);
         cluster.awaitServing();
     }

@@ -8,12 +8,22 @@ public interface KeptBatches {
     /** Its time is cluster time, and is later than that of the batch before. */
     record Batch(long keptAtMs, byte[] content) {}
 
-    /**
-     * One of the two spaces for batches. Each has its own size and rate, so neither can crowd the other out.
-     *
-     * @param displacing whether its oldest batches give way to new ones when it is full
-     */
-    record Space(boolean displacing, long maxBytes) {}
+    /** Each has its own size and rate, so none can crowd another out. They are stored by position. */
+    enum Shelf {
+        /** For a stream's messages. */
+        READINGS,
+        /** The only one whose oldest batches give way to new ones when it is full. */
+        PASSING,
+        /** For messages that no stream takes, and that are few. */
+        STRAYS
+    }
+
+    /** A shelf, and the mark to which a batch may fill it. */
+    record Space(Shelf shelf, long maxBytes) {
+        public boolean displacing() {
+            return shelf == Shelf.PASSING;
+        }
+    }
 
     /** True once the batch is on two machines, and false if there is no room. After a failure it may be kept too. */
     CompletableFuture<Boolean> keep(Space space, byte[] content);

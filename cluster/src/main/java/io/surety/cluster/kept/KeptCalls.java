@@ -1,6 +1,7 @@
 package io.surety.cluster.kept;
 
 import io.surety.cluster.api.KeptBatches.Batch;
+import io.surety.cluster.api.KeptBatches.Shelf;
 import io.surety.cluster.api.KeptBatches.Space;
 import io.surety.cluster.net.Codec;
 import io.surety.cluster.net.Method;
@@ -22,10 +23,12 @@ final class KeptCalls {
             "kept.keep",
             Network.Lane.BULK,
             new Codec<>(
-                    (out, keep) -> out.putBoolean(keep.space.displacing())
+                    (out, keep) -> out.putVarint(keep.space.shelf().ordinal())
                             .putVarint(keep.space.maxBytes())
                             .putBytes(keep.content),
-                    in -> new Keep(new Space(in.getBoolean(), in.getVarint()), in.getBytes())),
+                    in -> new Keep(
+                            new Space(Shelf.values()[in.getCount(Shelf.values().length - 1)], in.getVarint()),
+                            in.getBytes())),
             Codec.BOOLEAN);
 
     /** Deletes the batches up to a time, and replies with the time of the newest that was ever kept. */

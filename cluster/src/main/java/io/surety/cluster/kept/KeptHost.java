@@ -34,7 +34,7 @@ public final class KeptHost implements Hosted {
     private static final int BYTES_A_MS = 2_000;
 
     /** At most 500 batches a second in all, so that their times, which must differ, stay true. */
-    private static final int LEAST_MS_A_BATCH = 4;
+    private static final int LEAST_MS_A_BATCH = 6;
 
     private static final long BURST_MS = 250;
 
@@ -42,7 +42,7 @@ public final class KeptHost implements Hosted {
     private final Loop loop;
     private final KeptMachine machine;
     private final Group<Boolean> group;
-    private final long[] paidUpAtMs = {Long.MIN_VALUE, Long.MIN_VALUE};
+    private final long[] paidUpAtMs = {Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE};
     private Placement placement;
     private long scrubbedPage = Long.MIN_VALUE;
     private boolean deleted;
@@ -92,7 +92,7 @@ public final class KeptHost implements Hosted {
         if (clusterTimeMs == ClusterClock.UNKNOWN) {
             throw SuretyException.unavailable("too few nodes agree on the time");
         }
-        int space = keep.space().displacing() ? 1 : 0;
+        int space = keep.space().shelf().ordinal();
         long nowMs = links.platform().clock().monotonicMs();
         if (paidUpAtMs[space] > nowMs + BURST_MS) {
             throw new SuretyException(ErrorCode.OVERLOADED, "refused messages come faster than they can be kept");

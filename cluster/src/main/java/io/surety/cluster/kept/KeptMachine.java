@@ -19,7 +19,11 @@ import java.util.function.Function;
 
 /** The kept batches as replicated state. A snapshot only names the full pages, which replicas copy from each other. */
 final class KeptMachine implements ReplicatedMachine<Boolean> {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
+
+    /** It lacks the last shelf. */
+    private static final int FIRST_VERSION = 1;
+
     private static final int KEEP = 0;
     private static final int DISCARD = 1;
 
@@ -38,7 +42,7 @@ final class KeptMachine implements ReplicatedMachine<Boolean> {
         this.files = files;
         this.pace = pace;
         this.askPeers = askPeers;
-        spaces = List.of(new PagedSpace(files), new PagedSpace(files));
+        spaces = List.of(new PagedSpace(files), new PagedSpace(files), new PagedSpace(files));
     }
 
     static byte[] keep(long nowMs, KeptCalls.Keep keep) {
@@ -193,7 +197,10 @@ final class KeptMachine implements ReplicatedMachine<Boolean> {
         ByteReader in = open(snapshot);
         newestMs = in.getSigned();
         discardedThroughMs = in.getSigned();
-        spaces = List.of(PagedSpace.read(in, files), PagedSpace.read(in, files));
+        spaces = List.of(
+                PagedSpace.read(in, files),
+                PagedSpace.read(in, files),
+                snapshot[0] == FIRST_VERSION ? new PagedSpace(files) : PagedSpace.read(in, files));
     }
 
     private CompletableFuture<List<Batch>> load(long page) {
@@ -210,7 +217,7 @@ final class KeptMachine implements ReplicatedMachine<Boolean> {
     }
 
     private PagedSpace of(Space space) {
-        return spaces.get(space.displacing() ? 1 : 0);
+        return spaces.get(space.shelf().ordinal());
     }
 
     private static NavigableSet<Long> pagesOf(List<PagedSpace> spaces) {
@@ -222,7 +229,7 @@ final class KeptMachine implements ReplicatedMachine<Boolean> {
     private static ByteReader open(byte[] stored) {
         ByteReader in = new ByteReader(stored);
         int version = in.getByte();
-        if (version != FORMAT_VERSION) {
+        if (version < FIRST_VERSION || version > FORMAT_VERSION) {
             throw new IllegalStateException(
                     "the kept messages have format version " + version + ", which this release cannot read");
         }

@@ -2,6 +2,7 @@ package io.surety.cluster.kept;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.cluster.api.KeptBatches.Shelf;
 import io.surety.cluster.api.KeptBatches.Space;
 import io.surety.cluster.load.BackgroundPace;
 import io.surety.cluster.net.Async;
@@ -9,6 +10,7 @@ import io.surety.platform.Loop;
 import io.surety.platform.Platform;
 import io.surety.platform.sim.SimulatedMachine;
 import io.surety.platform.sim.Simulation;
+import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 
 class KeptMachineTest {
@@ -34,7 +36,7 @@ class KeptMachineTest {
         byte[] content = new byte[PagedSpace.PAGE_BYTES];
         simulation.random().nextBytes(content);
         byte[] snapshot = simulation.await(Async.call(loop, () -> {
-            before.apply(1, KeptMachine.keep(1, new KeptCalls.Keep(new Space(false, 1 << 30), content)));
+            before.apply(1, KeptMachine.keep(1, new KeptCalls.Keep(new Space(Shelf.READINGS, 1 << 30), content)));
             return before.snapshot();
         }));
         machine.powerLoss();
@@ -46,5 +48,25 @@ class KeptMachineTest {
                 })))
                 .singleElement()
                 .satisfies(batch -> assertThat(batch.content()).isEqualTo(content));
+    }
+
+    @Test
+    void aSnapshotAndCommandsOfTheFirstVersionAreRead() {
+        KeptMachine kept = boot();
+        // A batch at 1 ms on the first shelf, one at 2 ms on the second, and then a command for the second.
+        byte[] snapshot = HexFormat.of().parseHex("010400" + "0001020161" + "0001040162");
+        byte[] command = HexFormat.of().parseHex("010006" + "017f0163");
+        byte[] rewritten = simulation.await(Async.call(loop, () -> {
+            kept.restore(snapshot);
+            kept.apply(1, command);
+            kept.apply(2, KeptMachine.keep(4, new KeptCalls.Keep(new Space(Shelf.STRAYS, 127), new byte[] {'d'})));
+            return kept.snapshot();
+        }));
+        assertThat(simulation.await(Async.call(loop, () -> {
+                    kept.restore(rewritten);
+                    return kept.read(0, kept.newestMs());
+                })))
+                .map(batch -> (char) batch.content()[0])
+                .containsExactly('a', 'b', 'c', 'd');
     }
 }

@@ -1,6 +1,7 @@
 package io.surety.server.kept;
 
 import io.surety.cluster.api.Gateway;
+import io.surety.cluster.api.KeptBatches.Shelf;
 import io.surety.cluster.api.KeptBatches.Space;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
@@ -9,7 +10,7 @@ import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 
-/** Decides where a refused message is kept. Of the two spaces, one may be filled to several marks. Thread-safe. */
+/** Decides where a refused message is kept. The shelf for readings may be filled to several marks. Thread-safe. */
 public final class Keeping {
     /** What would be lost with a message. */
     public enum Worth {
@@ -17,12 +18,15 @@ public final class Keeping {
         READING,
         /** The same, if it is not a status that looks like one. A fleet's statuses must not block it. */
         MAYBE_A_READING,
-        /** A status, or a message whose sender wanted no acknowledgement. */
+        /** A status, or a reading for a stream or mapping that is yet to be declared. */
+        UNKNOWN,
+        /** A message whose sender wanted no acknowledgement. */
         LITTLE
     }
 
     private static final long READINGS_BYTES = 256 << 20;
     private static final long RESERVE_BYTES = 64 << 20;
+    private static final long STRAYS_BYTES = 128 << 20;
     private static final long OTHERS_BYTES = 64 << 20;
 
     /** How much of the reserve a client may take at this node in each period. */
@@ -33,7 +37,9 @@ public final class Keeping {
     private final Keeper readings;
     private final Keeper reserve;
     private final Keeper maybeReadings;
+    private final Keeper strays;
     private final Keeper others;
+    private final Floods floods = new Floods();
 
     /** By the hash of the client's id, so that it is bounded. Clients that collide share an allowance. */
     private final int[] reserveTaken = new int[1 << 16];
@@ -41,10 +47,11 @@ public final class Keeping {
     private long periodBeganNs = System.nanoTime();
 
     public Keeping(Gateway gateway, ScheduledExecutorService loop) {
-        readings = new Keeper(gateway, new Space(false, READINGS_BYTES), loop);
-        reserve = new Keeper(gateway, new Space(false, READINGS_BYTES + RESERVE_BYTES), loop);
-        maybeReadings = new Keeper(gateway, new Space(false, READINGS_BYTES / 2), loop);
-        others = new Keeper(gateway, new Space(true, OTHERS_BYTES), loop);
+        readings = new Keeper(gateway, new Space(Shelf.READINGS, READINGS_BYTES), loop);
+        reserve = new Keeper(gateway, new Space(Shelf.READINGS, READINGS_BYTES + RESERVE_BYTES), loop);
+        maybeReadings = new Keeper(gateway, new Space(Shelf.READINGS, READINGS_BYTES / 2), loop);
+        strays = new Keeper(gateway, new Space(Shelf.STRAYS, STRAYS_BYTES), loop);
+        others = new Keeper(gateway, new Space(Shelf.PASSING, OTHERS_BYTES), loop);
     }
 
     /** Completes once the message is on two machines. After a failure it may be kept or not. */
@@ -52,7 +59,8 @@ public final class Keeping {
         CompletableFuture<Boolean> kept = switch (worth) {
             case READING -> readings.keep(message).thenCompose(room -> room ? done(true) : keepInReserve(message));
             case MAYBE_A_READING ->
-                maybeReadings.keep(message).thenCompose(room -> room ? done(true) : others.keep(message));
+                maybeReadings.keep(message).thenCompose(room -> room ? done(true) : keepStray(message));
+            case UNKNOWN -> keepStray(message);
             case LITTLE -> others.keep(message);
         };
         return kept.thenAccept(room -> {
@@ -62,6 +70,12 @@ public final class Keeping {
                         "there is no room to keep a refused message; read GET /v1/refused, then make room with DELETE /v1/refused");
             }
         });
+    }
+
+    /** A fleet's statuses must not block it, so they have to give way. But they push out only other floods. */
+    private CompletableFuture<Boolean> keepStray(KeptMessage message) {
+        return (floods.add(message) ? done(false) : strays.keep(message))
+                .thenCompose(room -> room ? done(true) : others.keep(message));
     }
 
     /** So a client that has filled the space does not block those with a refusal now and then. */

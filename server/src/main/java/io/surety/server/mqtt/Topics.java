@@ -131,7 +131,7 @@ final class Topics {
         }
         return streams.values().stream().anyMatch(stream -> stream.readsByAMapping(payload))
                 ? Keeping.Worth.MAYBE_A_READING
-                : Keeping.Worth.LITTLE;
+                : Keeping.Worth.UNKNOWN;
     }
 
     private static TextReader.@Nullable Format ownFormat(String[] levels) {
