@@ -1,16 +1,17 @@
 package io.surety.operators;
 
-import io.surety.operators.expression.Numbers;
+import io.surety.operators.expression.Failure;
+import io.surety.operators.expression.Scalars;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.query.plan.GlobalAggregate;
 import io.surety.query.plan.QueryPlan;
-import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,15 +19,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param slideReadings the readings in the task's newest slide
  * @param rankError the proven bound on the quantiles' rank error; 0 if they are exact
- * @param failure why the aggregates could not be computed, such as an overflow
+ * @param failure why some aggregate could not be computed, such as an overflow
+ * @param failed the aggregates that have failed, which fail the result only if it uses them. If there is a failure and this
+ *     is empty, the result fails whatever it uses.
  */
 public record Globals(
         List<@Nullable Long> values,
         long slideReadings,
         double rankError,
-        @Nullable String failure) {
+        @Nullable String failure,
+        Set<Integer> failed) {
     /** In place of {@code slideReadings}, where the partitions count them for the result's header. */
     public static final long UNCOUNTED = -1;
+
+    public Globals(List<@Nullable Long> values, long slideReadings, double rankError, @Nullable String failure) {
+        this(values, slideReadings, rankError, failure, Set.of());
+    }
 
     /** What a slide has when its windows are empty: counts of 0, and nulls. Such slides are left out of spans. */
     public static Globals ofEmptyWindows(QueryPlan plan) {
@@ -37,24 +45,27 @@ public record Globals(
         return new Globals(values, 0, 0, null);
     }
 
-    /**
-     * The SUM or AVG of a window that has readings.
-     *
-     * @throws ArithmeticException if it does not fit its type
-     */
-    public static long ofTotal(GlobalAggregate aggregate, long count, BigInteger sum) {
-        if (!Numbers.isDouble(aggregate.type())) {
-            return sum.longValueExact();
-        }
-        int scale = Objects.requireNonNull(aggregate.measure().value()).type().scale();
-        return Numbers.bits(
-                Numbers.quotient(new BigDecimal(sum, scale), aggregate.kind() == GlobalAggregate.Kind.AVG ? count : 1));
+    /** Why the result fails whatever it uses, if it does. */
+    public @Nullable String wholeFailure() {
+        return failed.isEmpty() ? failure : null;
+    }
+
+    /** Counts do not tell the kinds of failure apart, so each goes as an overflow until {@link #explain}. */
+    public Scalars at(long windowEnd) {
+        return new Scalars(
+                windowEnd, values, failed.stream().collect(Collectors.toMap(index -> index, _ -> Failure.OVERFLOW)));
+    }
+
+    /** Names the aggregate behind a result's failure, where that may be one of these. */
+    public @Nullable String explain(@Nullable String ofResult) {
+        return failure != null && Failure.OVERFLOW.detail().equals(ofResult) ? failure : ofResult;
     }
 
     public byte[] encode() {
         ByteWriter out = new ByteWriter().putVarint(values.size());
-        for (Long value : values) {
-            out.putBoolean(value != null).putSigned(value == null ? 0 : value);
+        for (int index = 0; index < values.size(); index++) {
+            Long value = values.get(index);
+            out.putBoolean(value != null).putSigned(value != null ? value : failed.contains(index) ? 1 : 0);
         }
         out.putVarint(slideReadings).putVarint(Double.doubleToLongBits(rankError));
         return out.putString(failure == null ? "" : failure).toBytes();
@@ -63,14 +74,18 @@ public record Globals(
     public static Globals decode(byte[] encoded) {
         ByteReader in = new ByteReader(encoded);
         List<@Nullable Long> values = new ArrayList<>();
+        Set<Integer> failed = new TreeSet<>();
         for (int left = in.getCount(in.remaining()); left > 0; left--) {
             boolean present = in.getBoolean();
             long value = in.getSigned();
+            if (!present && value != 0) {
+                failed.add(values.size());
+            }
             values.add(present ? Long.valueOf(value) : null);
         }
         long slideReadings = in.getVarint();
         double rankError = Double.longBitsToDouble(in.getVarint());
         String failure = in.getString();
-        return new Globals(values, slideReadings, rankError, failure.isEmpty() ? null : failure);
+        return new Globals(values, slideReadings, rankError, failure.isEmpty() ? null : failure, failed);
     }
 }

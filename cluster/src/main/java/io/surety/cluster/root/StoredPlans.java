@@ -110,7 +110,8 @@ final class StoredPlans {
         }
         draft.put(new TaskEntry(
                 task.id(),
-                task.definition().withPlan(plan.inThisVersion()),
+                task.definition()
+                        .withPlan(plan.inThisVersion().failingAtOnceThrough(plan.keyed() == null ? null : decided)),
                 task.streamId(),
                 task.first(),
                 task.earlierContracts()));

@@ -4,10 +4,10 @@ import io.surety.cluster.catalog.GlobalWindow;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.net.Async;
 import io.surety.operators.Globals;
+import io.surety.operators.GlobalsBuilder;
 import io.surety.platform.Loop;
 import io.surety.query.plan.GlobalAggregate;
 import io.surety.query.plan.QueryPlan;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +15,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** The windows that one task's global aggregates come from. */
 record TaskWindows(QueryPlan plan, Map<GlobalWindow, WindowSeries> series) {
@@ -61,37 +60,32 @@ record TaskWindows(QueryPlan plan, Map<GlobalWindow, WindowSeries> series) {
     }
 
     private Optional<Globals> globalsOf(Function<GlobalWindow, WindowEstimator.Estimate> estimates) {
-        for (GlobalAggregate aggregate : plan.globals()) {
-            long failures = estimates.apply(GlobalWindow.of(aggregate)).failures();
-            if (failures > 0) {
-                return Optional.of(new Globals(
-                        Globals.ofEmptyWindows(plan).values(), 0, 0, WindowSummary.failureOf(aggregate, failures)));
-            }
-        }
-        List<@Nullable Long> values = new ArrayList<>();
+        GlobalsBuilder globals = new GlobalsBuilder();
         double error = 0;
         for (GlobalAggregate aggregate : plan.globals()) {
-            RankEvidence evidence =
-                    estimates.apply(GlobalWindow.of(aggregate)).evidence().get(aggregate.quantile());
+            WindowEstimator.Estimate estimate = estimates.apply(GlobalWindow.of(aggregate));
+            if (estimate.failures() > 0) {
+                globals.addFailed(aggregate, estimate.present(), estimate.failures());
+                continue;
+            }
+            RankEvidence evidence = estimate.evidence().get(aggregate.quantile());
             if (evidence == null) {
                 return Optional.empty();
             }
-            values.add(evidence.value());
+            globals.add(evidence.value());
             error = Math.max(error, evidence.error(aggregate.quantile()));
             if (evidence.maxMissing() > 0 && aggregate.measure().canFail()) {
                 error = Math.max(error, LEAST_ERROR);
             }
         }
         if (plan.keyed() != null) {
-            return Optional.of(new Globals(values, Globals.UNCOUNTED, error, null));
+            return Optional.of(globals.build(Globals.UNCOUNTED, error));
         }
         WindowEstimator.Estimate newest = estimates.apply(GlobalWindow.newestSlideOf(plan));
         boolean sawReadings = plan.globals().stream()
                 .anyMatch(
                         aggregate -> estimates.apply(GlobalWindow.of(aggregate)).seen());
         // A quantile that is only carried over from an earlier slide has seen none of this one's readings.
-        return sawReadings && !newest.seen()
-                ? Optional.empty()
-                : Optional.of(new Globals(values, newest.present(), error, null));
+        return sawReadings && !newest.seen() ? Optional.empty() : Optional.of(globals.build(newest.present(), error));
     }
 }

@@ -45,7 +45,7 @@ final class WindowEstimator {
      * A window as far as it can be seen.
      *
      * @param seen whether the range owners have answered about this slide. If not, no reading is {@code present}.
-     * @param failures the further readings whose measure cannot be computed. None ever leaves, so the slide's query fails.
+     * @param failures the further readings whose measure cannot be computed. None ever leaves, so the slide's aggregate fails.
      * @param evidence lacks the quantiles about which nothing is proven
      */
     record Estimate(

@@ -7,20 +7,33 @@ import io.surety.query.plan.Expression.Literal;
 import io.surety.query.plan.Operator;
 import io.surety.query.plan.WindowAggregate;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** What is the same for every row of a slide: its window_end, in epoch seconds, and the values of its globals. */
-public record Scalars(long windowEnd, List<@Nullable Long> globals) {
+/**
+ * What is the same for every row of a slide: its window_end, in epoch seconds, and the values of its globals.
+ *
+ * @param failures by number, the globals that fail wherever they are used
+ */
+public record Scalars(long windowEnd, List<@Nullable Long> globals, Map<Integer, Failure> failures) {
     private static final Evaluator ONE_ROW = new Evaluator(1, input -> {
         throw new IllegalArgumentException(input + " is not a scalar");
     });
 
+    public Scalars(long windowEnd, List<@Nullable Long> globals) {
+        this(windowEnd, globals, Map.of());
+    }
+
     /** Replaces every part that no row affects by its value. A part that fails is kept, to fail where it is used. */
     public Expression bind(Expression expression) {
-        return expression.rewrite(part -> switch (part) {
-            case Expression.Global(int index, ColumnType type) -> new Literal(globals.get(index), null, type);
+        Expression asked = failures.isEmpty() ? expression : expression.rewrite(this::withFailedGlobalsPresent);
+        return asked.rewrite(part -> switch (part) {
+            case Expression.Global(int index, ColumnType type) -> {
+                Failure failure = failures.get(index);
+                yield failure == null ? new Literal(globals.get(index), null, type) : failing(failure, type);
+            }
             case Expression.WindowEnd _ -> Literal.of(Math.multiplyExact(windowEnd, 1000), part.type());
             case Call call when !call.readsInput() -> fold(call);
             default -> part;
@@ -34,7 +47,7 @@ public record Scalars(long windowEnd, List<@Nullable Long> globals) {
 
     /**
      * The threshold of a QUANTILE_EXCEEDS aggregate: the highest value of its measure's type that does not exceed the
-     * bound. Null if the bound is null or fails. The plan's stages deal with that failure, and with a bound that every
+     * bound. Null if the bound is null or fails. The plan's stages deal with a bound that every
      * value exceeds, for which this is the lowest long.
      */
     public @Nullable Long threshold(WindowAggregate aggregate) {
@@ -67,6 +80,23 @@ public record Scalars(long windowEnd, List<@Nullable Long> globals) {
             }
         }
         return highest;
+    }
+
+    /** A plan asks whether an aggregate is null to learn if its window has readings, and one that failed had some. */
+    private Expression withFailedGlobalsPresent(Expression part) {
+        return part instanceof Call call
+                        && call.operator() == Operator.IS_NULL
+                        && call.operands().getFirst() instanceof Expression.Global global
+                        && failures.containsKey(global.index())
+                ? Literal.of(0, ColumnType.BOOLEAN)
+                : part;
+    }
+
+    private static Expression failing(Failure failure, ColumnType type) {
+        Literal lowest = Literal.of(Long.MIN_VALUE, ColumnType.BIGINT);
+        Literal divisor = Literal.of(failure == Failure.OVERFLOW ? -1 : 0, ColumnType.BIGINT);
+        Call quotient = Call.of(Operator.DIVIDE, ColumnType.BIGINT, lowest, divisor);
+        return Expression.when(Call.of(Operator.IS_NULL, ColumnType.BOOLEAN, quotient), Literal.ofNull(type));
     }
 
     private static boolean exceeds(Literal value, Literal limit, boolean inclusive) {

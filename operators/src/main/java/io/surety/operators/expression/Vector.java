@@ -89,6 +89,10 @@ public final class Vector {
         setState(row, NULL);
     }
 
+    public void setFailed(int row, Failure failure) {
+        setState(row, failure == Failure.OVERFLOW ? OVERFLOW : DIVISION_BY_ZERO);
+    }
+
     public boolean isText() {
         return texts != null;
     }

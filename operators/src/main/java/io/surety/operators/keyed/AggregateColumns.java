@@ -1,6 +1,7 @@
 package io.surety.operators.keyed;
 
 import io.surety.operators.Slice;
+import io.surety.operators.expression.Failure;
 import io.surety.operators.expression.Scalars;
 import io.surety.operators.keyed.aggregate.Accumulator;
 import io.surety.operators.keyed.aggregate.Aggregator;
@@ -11,6 +12,7 @@ import io.surety.operators.keyed.aggregate.GroupSet;
 import io.surety.operators.keyed.ordered.OrderedCounts;
 import io.surety.operators.keyed.threshold.BandLimits;
 import io.surety.operators.keyed.threshold.Thresholds;
+import io.surety.operators.stage.GroupFailures;
 import io.surety.query.plan.Expression;
 import io.surety.query.plan.Measure;
 import io.surety.query.plan.Quantile;
@@ -21,20 +23,36 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the accumulators for a window's aggregates, and reads the aggregates' values from them. */
 final class AggregateColumns {
-    /** One aggregate's value for each group. */
-    record Column(IntPredicate isNull, IntToLongFunction value) {}
+    /** One aggregate's value for each group. Where it has a failure, the value leaves out the readings that failed. */
+    record Column(IntPredicate isNull, IntToLongFunction value, IntFunction<@Nullable Failure> failure) {
+        Column(IntPredicate isNull, IntToLongFunction value) {
+            this(isNull, value, _ -> null);
+        }
+
+        Column failingWith(GroupFailures readings) {
+            return new Column(isNull, value, group -> {
+                Failure ofReading = readings.of(group);
+                return ofReading == null ? failure.apply(group) : ofReading;
+            });
+        }
+    }
 
     /** A QUANTILE_EXCEEDS aggregate, with the threshold that it is at. */
     private static final class Comparison {
         final WindowAggregate aggregate;
         final Thresholds thresholds;
         boolean hasThreshold;
+
+        @Nullable
+        Failure ofBound;
 
         Comparison(WindowAggregate aggregate, Thresholds thresholds) {
             this.aggregate = aggregate;
@@ -54,6 +72,7 @@ final class AggregateColumns {
     private final Map<Measure, OrderedCounts> orderedCounts = new HashMap<>();
     private final Accumulator presence;
     private @Nullable Accumulator ofEveryReading;
+    private Measure everyReading = Measure.EVERY_READING;
     private boolean nullnessChanged;
 
     AggregateColumns(WindowAggregation plan, QueryPlan query, BlockWindow window, GroupSet touched, BandLimits limits) {
@@ -63,7 +82,7 @@ final class AggregateColumns {
         this.touched = touched;
         this.limits = limits;
         for (WindowAggregate aggregate : plan.aggregates()) {
-            columns.add(columnOf(aggregate));
+            columns.add(columnOf(aggregate).failingWith(window.failuresOf(aggregate.measure())));
         }
         presence = ofEveryReading != null ? ofEveryReading : register(Measure.EVERY_READING, new Counts());
     }
@@ -74,6 +93,12 @@ final class AggregateColumns {
 
     boolean hasRow(int group) {
         return !presence.isEmpty(group);
+    }
+
+    /** Why it is unknown which groups have rows, if it is. The measure of every reading fails only with the WHERE. */
+    @Nullable
+    Failure failureOfWhere() {
+        return window.failuresOf(everyReading).ofAny();
     }
 
     boolean overflows(int group) {
@@ -92,7 +117,11 @@ final class AggregateColumns {
             if (threshold != null && !comparison.thresholds.moveTo(threshold, slice)) {
                 return false;
             }
-            nullnessChanged |= comparison.hasThreshold != (threshold != null);
+            Expression bound =
+                    Objects.requireNonNull(comparison.aggregate.bound()).value();
+            Failure ofBound = threshold == null ? scalars.evaluate(bound).failure(0) : null;
+            nullnessChanged |= comparison.hasThreshold != (threshold != null) || comparison.ofBound != ofBound;
+            comparison.ofBound = ofBound;
             comparison.hasThreshold = threshold != null;
         }
         return true;
@@ -102,6 +131,9 @@ final class AggregateColumns {
     void findChanged(GroupSet changed) {
         for (Accumulator accumulator : window.accumulators()) {
             accumulator.findChanged(touched, changed);
+        }
+        if (window.takeFailuresChanged()) {
+            changed.addAll(touched);
         }
         if (nullnessChanged) {
             changed.addEverything();
@@ -141,7 +173,10 @@ final class AggregateColumns {
     private Column resultOf(WindowAggregate aggregate) {
         Aggregator aggregator = aggregatorOf(aggregate);
         finished.add(aggregator);
-        return new Column(group -> aggregator.isNull(group) || aggregator.overflows(group), aggregator::finish);
+        return new Column(
+                group -> aggregator.isNull(group) || aggregator.overflows(group),
+                aggregator::finish,
+                group -> aggregator.overflows(group) ? Failure.OVERFLOW : null);
     }
 
     private Column partOf(WindowAggregate part) {
@@ -164,7 +199,8 @@ final class AggregateColumns {
         comparisons.add(comparison);
         return new Column(
                 group -> !comparison.hasThreshold || thresholds.isEmpty(group),
-                group -> thresholds.isAbove(group) ? 1 : 0);
+                group -> thresholds.isAbove(group) ? 1 : 0,
+                _ -> comparison.ofBound);
     }
 
     private <A extends Accumulator> A register(Measure measure, A accumulator) {
@@ -172,6 +208,7 @@ final class AggregateColumns {
         // A stream's own columns are never null.
         if (measure.filter() == null && (measure.value() == null || measure.value() instanceof Expression.Input)) {
             ofEveryReading = accumulator;
+            everyReading = measure;
         }
         return accumulator;
     }

@@ -10,6 +10,7 @@ import io.surety.operators.keyed.aggregate.GroupedValues;
 import io.surety.operators.keyed.aggregate.Restorable;
 import io.surety.operators.keyed.aggregate.WindowReadings;
 import io.surety.operators.keyed.group.Grouping;
+import io.surety.operators.stage.GroupFailures;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
@@ -21,12 +22,14 @@ import io.surety.storage.block.BlockSource;
 import io.surety.storage.block.HashKeyTable;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumMap;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +53,9 @@ final class BlockWindow {
     private final int sortColumn;
     private final Map<Measure, List<Accumulator>> accumulatorsByMeasure = new LinkedHashMap<>();
     private final List<Accumulator> accumulators = new ArrayList<>();
-    private final Map<Failure, Long> newestFailures = new EnumMap<>(Failure.class);
+    private final Map<Measure, GroupFailures> failuresByMeasure = new LinkedHashMap<>();
+    private final List<GroupFailures> failuresByValueGroup;
+    private boolean failuresChanged;
     // The accumulators hold the blocks in (expiredThrough, enteredThrough]. If there are any, the last is at the end.
     private long expiredThrough;
     private long enteredThrough;
@@ -74,6 +79,8 @@ final class BlockWindow {
         this.grouping = grouping;
         this.touched = touched;
         sortColumn = blocks.schema().valueColumns().stream().findFirst().orElse(-1);
+        failuresByValueGroup =
+                plan.valueGroups().stream().map(_ -> new GroupFailures()).toList();
         expiredThrough = origin;
         enteredThrough = origin;
     }
@@ -81,6 +88,23 @@ final class BlockWindow {
     void register(Measure measure, Accumulator accumulator) {
         accumulatorsByMeasure.computeIfAbsent(measure, _ -> new ArrayList<>()).add(accumulator);
         accumulators.add(accumulator);
+        var _ = failuresOf(measure);
+    }
+
+    /** The readings in the window whose measure failed, or whose {@code where} did. */
+    GroupFailures failuresOf(Measure measure) {
+        return failuresByMeasure.computeIfAbsent(measure, _ -> new GroupFailures());
+    }
+
+    List<GroupFailures> failuresOfValueGroups() {
+        return failuresByValueGroup;
+    }
+
+    /** Whether a reading that failed has entered or expired since the last call. */
+    boolean takeFailuresChanged() {
+        boolean changed = failuresChanged;
+        failuresChanged = false;
+        return changed;
     }
 
     List<Accumulator> accumulators() {
@@ -94,6 +118,7 @@ final class BlockWindow {
 
     long heapBytes() {
         return grouping.heapBytes()
+                + allFailures().mapToLong(GroupFailures::heapBytes).sum()
                 + (long) groupCapacity * GroupSet.BYTES_PER_GROUP
                 + accumulators.stream()
                         .mapToLong(each -> each.heapBytes(groupCapacity))
@@ -107,12 +132,11 @@ final class BlockWindow {
     /** Why some reading in the window could not be evaluated, if one could not. */
     @Nullable
     Failure failure() {
-        for (Map.Entry<Failure, Long> newest : newestFailures.entrySet()) {
-            if (newest.getValue() > expiredThrough) {
-                return newest.getKey();
-            }
-        }
-        return null;
+        return allFailures()
+                .map(GroupFailures::ofAny)
+                .filter(Objects::nonNull)
+                .min(Comparator.naturalOrder())
+                .orElse(null);
     }
 
     /** The first closed slide with readings that is still to enter the window that ends at {@code end}, or a later one. */
@@ -225,7 +249,9 @@ final class BlockWindow {
         touched.addAll(groups, block.size());
         int index = 0;
         for (Map.Entry<Measure, List<Accumulator>> entry : accumulatorsByMeasure.entrySet()) {
-            GroupedValues readings = select(entry.getKey(), block, groups, measured.get(index++));
+            Vector values = measured.get(index++);
+            countFailures(values, groups, delta, failuresOf(entry.getKey()));
+            GroupedValues readings = select(entry.getKey(), block, groups, values);
             for (Accumulator accumulator : entry.getValue()) {
                 if (delta > 0) {
                     long suddenBytes = accumulator.suddenBytes(readings);
@@ -238,9 +264,8 @@ final class BlockWindow {
                 }
             }
         }
-        if (delta > 0) {
-            measured.forEach(values -> noteFailures(slide, values));
-            valueGroups.forEach(values -> noteFailures(slide, values));
+        for (int part = 0; part < valueGroups.size(); part++) {
+            countFailures(valueGroups.get(part), groups, delta, failuresByValueGroup.get(part));
         }
         slice.spend(WORK_PER_READ + (long) block.size() * accumulators.size());
     }
@@ -282,13 +307,18 @@ final class BlockWindow {
         return values;
     }
 
-    private void noteFailures(long slide, Vector values) {
+    private void countFailures(Vector values, int[] groups, int delta, GroupFailures counts) {
         for (int i = 0; !values.allValues() && i < values.size(); i++) {
             Failure failure = values.failure(i);
             if (failure != null) {
-                newestFailures.put(failure, slide);
+                counts.add(groups[i], failure, delta);
+                failuresChanged = true;
             }
         }
+    }
+
+    private Stream<GroupFailures> allFailures() {
+        return Stream.concat(failuresByMeasure.values().stream(), failuresByValueGroup.stream());
     }
 
     private boolean isUnfiltered(Measure measure) {

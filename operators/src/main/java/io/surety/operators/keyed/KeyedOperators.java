@@ -49,6 +49,7 @@ public final class KeyedOperators {
     private @Nullable Target target;
     private int windowsPublished;
     private boolean failing;
+    private boolean failsAtOnce;
     private Span changesAtBase = Span.empty(Long.MIN_VALUE, Long.MIN_VALUE);
 
     /**
@@ -79,10 +80,11 @@ public final class KeyedOperators {
         this.position = position;
         this.sliceReadings = sliceReadings;
         ofEmptyWindows = Globals.ofEmptyWindows(plan);
+        failsAtOnce = plan.failsAtOnceAt(plan.resultThrough(position));
         windows = keyed.windows().stream()
-                .map(window -> new WindowRows(window, plan, blocks, origin, limits, this::requireRoom))
+                .map(window -> new WindowRows(window, plan, blocks, origin, limits, this::requireRoom, failsAtOnce))
                 .toList();
-        rows = new PartitionRows(plan);
+        rows = new PartitionRows(plan, failsAtOnce);
         if (position >= this.firstResult) {
             target = new Target(plan.resultThrough(position), globals);
         }
@@ -243,8 +245,13 @@ public final class KeyedOperators {
 
     /** Works towards a result, and adds its item once that is done. */
     private void finish(Target result, Slice slice, List<Span.Item> items) {
-        String failure = result.globals.failure();
-        Scalars scalars = new Scalars(result.windowEnd, (failure == null ? result.globals : ofEmptyWindows).values());
+        if (failsAtOnce && !plan.failsAtOnceAt(result.windowEnd)) {
+            failsAtOnce = false;
+            windows.forEach(WindowRows::keepFailuresInRows);
+            rows.keepFailuresInRows();
+        }
+        String failure = result.globals.wholeFailure();
+        Scalars scalars = (failure == null ? result.globals : ofEmptyWindows).at(result.windowEnd);
         if (!rows.rebind(scalars, slice)) {
             return;
         }

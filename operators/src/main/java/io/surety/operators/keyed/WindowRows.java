@@ -9,6 +9,7 @@ import io.surety.operators.keyed.aggregate.GroupSet;
 import io.surety.operators.keyed.group.Grouping;
 import io.surety.operators.keyed.threshold.BandLimits;
 import io.surety.operators.stage.Changes;
+import io.surety.operators.stage.GroupFailures;
 import io.surety.operators.stage.Row;
 import io.surety.operators.stage.RowSlots;
 import io.surety.query.plan.QueryPlan;
@@ -37,7 +38,11 @@ final class WindowRows {
     private final IntSet overflowing = new IntOpenHashSet();
     private final boolean[] nulls;
     private final long[] values;
+    /** Of the value groups, and then of the aggregates. */
+    private final @Nullable Failure[] failures;
+
     private final RowSlots rows = new RowSlots();
+    private boolean failsAtOnce;
     private int rowCount;
     private int nextChanged = NOT_PUBLISHING;
 
@@ -47,13 +52,16 @@ final class WindowRows {
             BlockSource blocks,
             long origin,
             BandLimits limits,
-            LongConsumer beforeGrowth) {
+            LongConsumer beforeGrowth,
+            boolean failsAtOnce) {
+        this.failsAtOnce = failsAtOnce;
         keyCount = plan.keyPositions().size() + plan.valueGroups().size();
         grouping = Grouping.of(plan, blocks);
         window = new BlockWindow(plan, blocks, origin, grouping, touched, beforeGrowth);
         aggregates = new AggregateColumns(plan, query, window, touched, limits);
         nulls = new boolean[plan.aggregates().size()];
         values = new long[nulls.length];
+        failures = new Failure[plan.valueGroups().size() + nulls.length];
     }
 
     /** Whether there are no readings, and no rows either. */
@@ -76,9 +84,24 @@ final class WindowRows {
         return window.nextToEnter(windowEnd);
     }
 
+    /** Why all its rows are in doubt, if they are. */
     @Nullable
     Failure failure() {
+        if (!failsAtOnce) {
+            return aggregates.failureOfWhere();
+        }
         return overflowing.isEmpty() ? window.failure() : Failure.OVERFLOW;
+    }
+
+    /** From the next result on, a failure stays in its group's row. That result's changes add every row afresh. */
+    void keepFailuresInRows() {
+        failsAtOnce = false;
+        for (int group = 0; group < window.groupCapacity(); group++) {
+            rows.clear(group);
+        }
+        rowCount = 0;
+        overflowing.clear();
+        changed.addEverything();
     }
 
     /** Takes in what has closed of the next result's window, and says whether that is done. */
@@ -134,7 +157,7 @@ final class WindowRows {
     private void refresh(int group, Changes changes, Slice slice) {
         Row before = rows.get(group);
         Row after = aggregates.hasRow(group) ? rowOf(group, before) : null;
-        if (aggregates.overflows(group)) {
+        if (failsAtOnce && aggregates.overflows(group)) {
             overflowing.add(group);
         } else if (!overflowing.isEmpty()) {
             overflowing.remove(group);
@@ -153,7 +176,9 @@ final class WindowRows {
     /** A group's row, which is the one from before if it has not changed. */
     private Row rowOf(int group, @Nullable Row before) {
         List<Column> columns = aggregates.columns();
-        boolean same = before != null;
+        boolean fails = !failsAtOnce && findFailures(group);
+        boolean sound = before != null && !fails && !before.hasFailure();
+        boolean same = sound;
         for (int i = 0; i < columns.size(); i++) {
             nulls[i] = columns.get(i).isNull().test(group);
             values[i] = nulls[i] ? 0 : columns.get(i).value().applyAsLong(group);
@@ -165,7 +190,7 @@ final class WindowRows {
             return before;
         }
         int width = keyCount + columns.size();
-        Row row = before == null ? grouping.newRow(group, width) : before.prefix(keyCount, width);
+        Row row = before != null && sound ? before.prefix(keyCount, width) : grouping.newRow(group, width);
         for (int i = 0; i < columns.size(); i++) {
             if (nulls[i]) {
                 row.setNull(keyCount + i);
@@ -173,6 +198,25 @@ final class WindowRows {
                 row.set(keyCount + i, values[i]);
             }
         }
+        for (int i = 0; fails && i < failures.length; i++) {
+            Failure failure = failures[i];
+            if (failure != null) {
+                row.setFailed(width - failures.length + i, failure);
+            }
+        }
         return row;
+    }
+
+    /** Fills {@link #failures} for a group, and says whether it has any. */
+    private boolean findFailures(int group) {
+        List<GroupFailures> ofValues = window.failuresOfValueGroups();
+        boolean any = false;
+        for (int i = 0; i < failures.length; i++) {
+            failures[i] = i < ofValues.size()
+                    ? ofValues.get(i).of(group)
+                    : aggregates.columns().get(i - ofValues.size()).failure().apply(group);
+            any |= failures[i] != null;
+        }
+        return any;
     }
 }

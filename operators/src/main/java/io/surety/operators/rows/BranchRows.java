@@ -29,10 +29,10 @@ final class BranchRows {
     private int takenSize;
     private @Nullable Failure failure;
 
-    BranchRows(Gather.Branch branch, int keyCount, Growth growth) {
+    BranchRows(Gather.Branch branch, int keyCount, Pipeline.FailedColumns failed, Growth growth) {
         this.growth = growth;
         this.branch = branch;
-        this.pipeline = new Pipeline(branch.stages());
+        this.pipeline = new Pipeline(branch.stages(), failed);
         this.table = new RowTable(keyCount);
     }
 

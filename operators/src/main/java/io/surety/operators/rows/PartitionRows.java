@@ -5,7 +5,9 @@ import io.surety.operators.expression.Failure;
 import io.surety.operators.expression.Scalars;
 import io.surety.operators.stage.Changes;
 import io.surety.operators.stage.Pipeline;
+import io.surety.operators.stage.Pipeline.FailedColumns;
 import io.surety.query.plan.Expression;
+import io.surety.query.plan.Gather;
 import io.surety.query.plan.KeyedPlan;
 import io.surety.query.plan.QueryPlan;
 import io.surety.query.plan.Stage;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,22 +24,58 @@ import org.jspecify.annotations.Nullable;
  * {@link RowView} reads. An item's bytes depend only on the rows now and at the previous {@link #take}.
  */
 public final class PartitionRows {
+    private final QueryPlan query;
     private final KeyedPlan plan;
-    private final List<Pipeline> pipelines;
     private final List<RowTable> tables;
-    private final Pipeline projection;
+    private final boolean projectsEveryRow;
+    private List<Pipeline> pipelines;
+    private Pipeline projection;
     private List<String> takenFailures;
     private boolean changed;
 
-    /** Starts with no rows. */
-    public PartitionRows(QueryPlan query) {
+    /**
+     * Starts with no rows.
+     *
+     * @param failsAtOnce see {@link QueryPlan#failsAtOnceThrough}
+     */
+    public PartitionRows(QueryPlan query, boolean failsAtOnce) {
+        this.query = query;
         plan = Objects.requireNonNull(query.keyed());
         takenFailures = Collections.nCopies(plan.feeds().size(), "");
-        projection = new Pipeline(ProjectionCheck.stagesOf(query));
-        pipelines =
-                plan.feeds().stream().map(feed -> new Pipeline(feed.stages())).toList();
+        projectsEveryRow = !ProjectionCheck.stagesOf(query).isEmpty();
+        projection = newProjection();
+        pipelines = newPipelines(failsAtOnce);
         tables =
                 plan.feeds().stream().map(feed -> new RowTable(feed.keyCount())).toList();
+    }
+
+    /** From the next item on, a failure stays in its row. The windows must first give all their rows afresh. */
+    public void keepFailuresInRows() {
+        projection = newProjection();
+        pipelines = newPipelines(false);
+        tables.forEach(RowTable::clear);
+    }
+
+    private Pipeline newProjection() {
+        return new Pipeline(query.rowsStandAlone() ? query.gather().rows().stages() : List.of());
+    }
+
+    private List<Pipeline> newPipelines(boolean failsAtOnce) {
+        return IntStream.range(0, plan.feeds().size())
+                .mapToObj(feed -> new Pipeline(
+                        plan.feeds().get(feed).stages(),
+                        failsAtOnce
+                                ? FailedColumns.FAIL_AT_ONCE
+                                : isMerged(feed) ? FailedColumns.GO_ON_TO_A_MERGE : FailedColumns.GO_ON))
+                .toList();
+    }
+
+    private boolean isMerged(int feed) {
+        Gather gather = query.gather();
+        return Stream.concat(gather.summaries().stream().map(Gather.Summary::branch), Stream.of(gather.rows()))
+                .filter(branch -> branch.feed() == feed)
+                .allMatch(
+                        branch -> !branch.stages().isEmpty() && branch.stages().getFirst() instanceof Stage.Regroup);
     }
 
     /** Whether rows can change at a slide where no window's rows and no globals do. If so, skip no slide with rows. */
@@ -118,10 +157,12 @@ public final class PartitionRows {
                 + tables.stream().mapToLong(RowTable::heapBytes).sum();
     }
 
-    /** A plan whose projection is tried here has one feed. */
+    /** A plan whose projection is tried here has one feed. A row with a failed column may fail any projection. */
     private void publish(RowTable table, Changes changes, Scalars scalars) {
         table.apply(changes);
-        var _ = projection.apply(changes, scalars);
+        if (query.rowsStandAlone()) {
+            var _ = projection.apply(projectsEveryRow ? changes : changes.where((row, _) -> row.hasFailure()), scalars);
+        }
     }
 
     /** Empty if the feed is sound. */

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 public final class ProjectionCheck {
     private ProjectionCheck() {}
 
-    /** The reader's stages that a partition must try; often none. */
+    /** The reader's stages that a partition must try on every row; often none. */
     public static List<Stage> stagesOf(QueryPlan plan) {
         if (!plan.rowsStandAlone()) {
             return List.of();
@@ -39,7 +39,7 @@ public final class ProjectionCheck {
             positive = positiveColumns(stage, positive);
         }
         for (Stage stage : branch.stages()) {
-            if (mayFail((Stage.Select) stage, positive)) {
+            if (mayFail((Stage.Select) stage, positive, plan)) {
                 return branch.stages();
             }
             positive = positiveColumns(stage, positive);
@@ -47,9 +47,14 @@ public final class ProjectionCheck {
         return List.of();
     }
 
-    private static boolean mayFail(Stage.Select select, BitSet positive) {
+    private static boolean mayFail(Stage.Select select, BitSet positive, QueryPlan plan) {
         return Stream.concat(Stream.ofNullable(select.filter()), select.columns().stream())
-                .anyMatch(value -> value.contains(part -> part instanceof Call call && mayFail(call, positive)));
+                .anyMatch(value -> value.contains(part -> switch (part) {
+                    case Call call -> mayFail(call, positive);
+                    case Expression.Global global ->
+                        plan.globals().get(global.index()).canFail();
+                    default -> false;
+                }));
     }
 
     private static boolean mayFail(Call call, BitSet positive) {

@@ -1,5 +1,6 @@
 package io.surety.operators.rows;
 
+import io.surety.operators.expression.Failure;
 import io.surety.operators.stage.Row;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.bytes.ByteReader;
@@ -30,8 +31,14 @@ public record RowChanges(boolean base, int rowCount, List<String> failures, List
 
     private static final int VERSION = 1;
 
-    /** Only for feeds that fail differently, so that every other item has the bytes that it had in earlier releases. */
+    /** Only for feeds that fail differently, and for failed columns, so that every other item has the bytes that it had in earlier releases. */
     private static final int FAILURES_BY_FEED_VERSION = 2;
+
+    // The states of a row's column.
+    private static final int HAS_VALUE = 0;
+    private static final int IS_NULL = 1;
+    private static final int OVERFLOWED = 2;
+    private static final int DIVIDED_BY_ZERO = 3;
 
     /** The new or changed rows of a feed, and the keys of those that are gone, both in key order. */
     public record Delta(List<Row> upserted, List<Row> removedKeys) {}
@@ -56,11 +63,14 @@ public record RowChanges(boolean base, int rowCount, List<String> failures, List
     }
 
     public byte[] encode(KeyedPlan plan) {
-        boolean byFeed = failures.size() > 1;
+        boolean byFeed = failures.size() > 1
+                || feeds.stream()
+                        .flatMap(delta -> Stream.concat(delta.upserted.stream(), delta.removedKeys.stream()))
+                        .anyMatch(Row::hasFailure);
         ByteWriter out = new ByteWriter().putByte(byFeed ? FAILURES_BY_FEED_VERSION : VERSION);
         out.putBoolean(base).putVarint(rowCount).putString(Objects.requireNonNullElse(failure(), ""));
-        if (byFeed) {
-            failures.forEach(out::putString);
+        for (int feed = 0; byFeed && feed < feeds.size(); feed++) {
+            out.putString(Objects.requireNonNullElse(failureOf(feed), ""));
         }
         for (int index = 0; index < feeds.size(); index++) {
             KeyedPlan.Feed feed = plan.feeds().get(index);
@@ -120,19 +130,19 @@ public record RowChanges(boolean base, int rowCount, List<String> failures, List
         return new RowChanges(base, rowCount, List.of(in.getString()), List.of());
     }
 
-    /** Each column is its null flags, then the values that are not null. */
+    /** Each column is its rows' states, then the values of those that have one. */
     private static void writeRows(ByteWriter out, List<Row> rows, List<ColumnType> types) {
         out.putVarint(rows.size());
-        long[] nulls = new long[rows.size()];
+        long[] states = new long[rows.size()];
         long[] numbers = new long[rows.size()];
         for (int column = 0; column < types.size() && !rows.isEmpty(); column++) {
             int count = 0;
-            for (int index = 0; index < nulls.length; index++) {
-                nulls[index] = rows.get(index).isNull(column) ? 1 : 0;
+            for (int index = 0; index < states.length; index++) {
+                states[index] = stateOf(rows.get(index), column);
                 numbers[count] = rows.get(index).number(column);
-                count += 1 - (int) nulls[index];
+                count += states[index] == HAS_VALUE ? 1 : 0;
             }
-            PackedLongs.write(out, nulls, 0, nulls.length);
+            PackedLongs.write(out, states, 0, states.length);
             if (types.get(column).kind() != ColumnType.Kind.VARCHAR) {
                 PackedLongs.write(out, numbers, 0, count);
                 continue;
@@ -151,19 +161,22 @@ public record RowChanges(boolean base, int rowCount, List<String> failures, List
         growth.borrow(count * (Row.mostBytes(types.size()) + HeapSize.REFERENCE + 2 * Long.BYTES));
         Row[] rows = new Row[count];
         Arrays.setAll(rows, _ -> new Row(types.size()));
-        long[] nulls = new long[rows.length];
+        long[] states = new long[rows.length];
         long[] numbers = new long[rows.length];
         for (int column = 0; column < types.size() && rows.length > 0; column++) {
             boolean text = types.get(column).kind() == ColumnType.Kind.VARCHAR;
-            PackedLongs.read(in, nulls, 0, rows.length);
+            PackedLongs.read(in, states, 0, rows.length);
             if (!text) {
-                PackedLongs.read(
-                        in, numbers, 0, rows.length - (int) Arrays.stream(nulls).sum());
+                PackedLongs.read(in, numbers, 0, (int) Arrays.stream(states)
+                        .filter(state -> state == HAS_VALUE)
+                        .count());
             }
             int next = 0;
             for (int index = 0; index < rows.length; index++) {
-                if (nulls[index] != 0) {
+                if (states[index] == IS_NULL) {
                     rows[index].setNull(column);
+                } else if (states[index] != HAS_VALUE) {
+                    rows[index].setFailed(column, failureOfState(states[index]));
                 } else if (text) {
                     String value = in.getString();
                     growth.borrow(FeedCopy.bytesOf(value));
@@ -174,5 +187,20 @@ public record RowChanges(boolean base, int rowCount, List<String> failures, List
             }
         }
         return Arrays.asList(rows);
+    }
+
+    private static int stateOf(Row row, int column) {
+        return switch (row.failure(column)) {
+            case null -> row.isNull(column) ? IS_NULL : HAS_VALUE;
+            case OVERFLOW -> OVERFLOWED;
+            case DIVISION_BY_ZERO -> DIVIDED_BY_ZERO;
+        };
+    }
+
+    private static Failure failureOfState(long state) {
+        if (state != OVERFLOWED && state != DIVIDED_BY_ZERO) {
+            throw new MalformedBytesException("a row's column has the unknown state " + state);
+        }
+        return state == OVERFLOWED ? Failure.OVERFLOW : Failure.DIVISION_BY_ZERO;
     }
 }

@@ -69,6 +69,12 @@ final class RowTable {
         }
     }
 
+    /** Has every row leave. */
+    void clear() {
+        present.stream().boxed().toList().forEach(number -> leave(rows.get(number)));
+        size = 0;
+    }
+
     private void enter(Row row) {
         int number = rows.find(row);
         if (number == RowMap.ABSENT) {

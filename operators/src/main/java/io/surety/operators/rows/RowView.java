@@ -5,6 +5,7 @@ import io.surety.operators.expression.Failure;
 import io.surety.operators.expression.Scalars;
 import io.surety.operators.expression.Vector;
 import io.surety.operators.stage.Changes;
+import io.surety.operators.stage.Pipeline.FailedColumns;
 import io.surety.operators.stage.Row;
 import io.surety.protocol.Column;
 import io.surety.protocol.ErrorCode;
@@ -38,7 +39,10 @@ public final class RowView {
     private final JsonRows json;
     private final Map<Row, Selection> selections = new LinkedHashMap<>();
     private final String columnsJson;
+    private Scalars ofGlobals;
+    /** With the summaries' columns. */
     private Scalars scalars;
+
     private String heading = "";
 
     /** Starts with no rows, and keeps only those whose keys hash into a share. */
@@ -50,12 +54,14 @@ public final class RowView {
             plan.keyed().feeds().forEach(feed -> feeds.add(new FeedCopy(feed, RowKeys.within(feed, share), growth)));
         }
 
-        gather.summaries().forEach(summary -> summaries.add(new BranchRows(summary.branch(), 0, growth)));
-        rows = new BranchRows(gather.rows(), gather.keys().size(), growth);
+        gather.summaries()
+                .forEach(summary -> summaries.add(new BranchRows(summary.branch(), 0, FailedColumns.GO_ON, growth)));
+        rows = new BranchRows(gather.rows(), gather.keys().size(), FailedColumns.END_HERE, growth);
         json = new JsonRows(plan, growth);
         columnsJson = Json.MAPPER.writeValueAsString(
                 plan.columns().stream().map(Column::name).toList());
-        scalars = new Scalars(0, Globals.ofEmptyWindows(plan).values());
+        ofGlobals = Globals.ofEmptyWindows(plan).at(0);
+        scalars = ofGlobals;
     }
 
     /**
@@ -98,7 +104,7 @@ public final class RowView {
 
     /** Passes what has been applied through the stages now, which leaves less for {@link #settle}. */
     public void digest() {
-        advance(scalars.windowEnd(), scalars.globals().subList(0, plan.globals().size()));
+        advance();
     }
 
     /**
@@ -108,10 +114,15 @@ public final class RowView {
      * @return why the query fails at this slide, or null. Either way the view can go on to later ones.
      */
     public @Nullable String settle(long windowEnd, Globals globals, @Nullable String reported) {
-        if (globals.failure() != null) {
-            return globals.failure();
+        if (globals.wholeFailure() != null) {
+            return globals.wholeFailure();
         }
-        advance(windowEnd, globals.values());
+        ofGlobals = globals.at(windowEnd);
+        advance();
+        return globals.explain(firstFailure(reported));
+    }
+
+    private @Nullable String firstFailure(@Nullable String reported) {
         // A partition's failure counts only where its rows do. The gather's own report has allowed for that.
         if (reported != null && (rows.isOpen() || plan.gathersAcrossPartitions())) {
             return reported;
@@ -127,7 +138,7 @@ public final class RowView {
     public static @Nullable String failureOf(
             QueryPlan plan, long windowEnd, Globals globals, @Nullable String reported) {
         if (plan.gathersAcrossPartitions()) {
-            return globals.failure() == null ? reported : globals.failure();
+            return globals.wholeFailure() == null ? globals.explain(reported) : globals.wholeFailure();
         }
         return new RowView(plan, HashRange.ALL).settle(windowEnd, globals, reported);
     }
@@ -178,21 +189,26 @@ public final class RowView {
         JsonValues.write(out, heading);
     }
 
-    private void advance(long windowEnd, List<@Nullable Long> globals) {
+    private void advance() {
         List<Changes> changes = feeds.stream().map(FeedCopy::takeChanges).toList();
         try (var _ = growth.step()) {
             growth.borrow(changes.stream().mapToLong(Changes::heapBytes).sum());
-            advance(changes, windowEnd, globals);
+            advance(changes);
         }
     }
 
-    private void advance(List<Changes> changes, long windowEnd, List<@Nullable Long> globals) {
-        List<@Nullable Long> values = new ArrayList<>(globals);
-        scalars = new Scalars(windowEnd, values);
+    private void advance(List<Changes> changes) {
+        List<@Nullable Long> values = new ArrayList<>(ofGlobals.globals());
+        Map<Integer, Failure> failures = new TreeMap<>(ofGlobals.failures());
+        scalars = new Scalars(ofGlobals.windowEnd(), values, failures);
         for (int index = 0; index < summaries.size(); index++) {
             summaries.get(index).advance(changes, scalars);
             List<Row> summary = summaries.get(index).rows();
             for (int column = 0; column < plan.gather().summaries().get(index).width(); column++) {
+                Failure failure = summary.isEmpty() ? null : summary.getFirst().failure(column);
+                if (failure != null) {
+                    failures.put(values.size(), failure);
+                }
                 boolean absent = summary.isEmpty() || summary.getFirst().isNull(column);
                 values.add(absent ? null : Long.valueOf(summary.getFirst().number(column)));
             }

@@ -11,6 +11,11 @@ public final class Changes {
     private final List<Row> rows = new ArrayList<>();
     private final BitSet leaving = new BitSet();
 
+    /** A test of one change. */
+    public interface Test {
+        boolean passes(Row row, int sign);
+    }
+
     /** Records a key's change from one row to another, where null is no row. Equal rows record nothing. */
     public void replace(@Nullable Row before, @Nullable Row after) {
         if (before != null && before.equals(after)) {
@@ -54,6 +59,20 @@ public final class Changes {
             part.add(row(index), sign(index));
         }
         return part;
+    }
+
+    /** The changes that pass a test, which is given each row once, with its sign. */
+    public Changes where(Test test) {
+        Changes kept = null;
+        for (int index = 0; index < size(); index++) {
+            boolean passes = test.passes(row(index), sign(index));
+            if (!passes && kept == null) {
+                kept = part(0, index);
+            } else if (passes && kept != null) {
+                kept.add(row(index), sign(index));
+            }
+        }
+        return kept == null ? this : kept;
     }
 
     /** Without the rows' texts. */

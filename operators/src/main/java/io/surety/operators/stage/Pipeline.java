@@ -5,28 +5,68 @@ import io.surety.operators.expression.Failure;
 import io.surety.operators.expression.Scalars;
 import io.surety.query.plan.Stage;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a chain of stages incrementally. Its output and failure depend only on its input's rows and the scalars. */
+/**
+ * Runs a chain of stages incrementally. Its output and failure depend only on its input's rows and the scalars. A column
+ * that has failed goes on with its row, and fails the pipeline only where the row is filtered, grouped or sorted by it.
+ */
 public final class Pipeline {
     private static final int REBOUND_ROWS = 1024;
     private static final int WORK_PER_ROW = 50;
+    private static final long ALL_COLUMNS = -1;
 
     private final Failures failures = new Failures();
     private final List<Step> steps = new ArrayList<>();
+    /** For each step's input, and then for the output: the bits of the columns that must not have failed. */
+    private final long[] needed;
+
+    /** What becomes of a column that has failed. */
+    public enum FailedColumns {
+        /** The output is a result, so none may be in it. */
+        END_HERE,
+        GO_ON,
+        /** Also in the keys of a last regrouping, which may be values on their way to a merge. */
+        GO_ON_TO_A_MERGE,
+        /** Any of them fails the pipeline, used or not. */
+        FAIL_AT_ONCE
+    }
+
+    public Pipeline(List<Stage> stages) {
+        this(stages, FailedColumns.END_HERE);
+    }
 
     /** Starts with no input rows. */
-    public Pipeline(List<Stage> stages) {
+    public Pipeline(List<Stage> stages, FailedColumns failed) {
+        needed = new long[stages.size() + 1];
         for (Stage stage : stages) {
+            boolean last = steps.size() == stages.size() - 1;
+            boolean partial = last && stage instanceof Stage.Regroup && failed == FailedColumns.GO_ON_TO_A_MERGE;
+            needed[steps.size()] = partial ? 0 : neededBy(stage);
             steps.add(
                     switch (stage) {
                         case Stage.Select select -> new SelectStep(select, failures);
-                        case Stage.Regroup regroup -> new RegroupStep(regroup, failures);
+                        case Stage.Regroup regroup -> new RegroupStep(regroup);
                         case Stage.Top top -> new TopStep(top);
                     });
         }
+        needed[steps.size()] = failed == FailedColumns.END_HERE ? ALL_COLUMNS : 0;
+        if (failed == FailedColumns.FAIL_AT_ONCE) {
+            Arrays.fill(needed, ALL_COLUMNS);
+        }
+    }
+
+    private static long neededBy(Stage stage) {
+        IntStream columns = switch (stage) {
+            case Stage.Select _ -> IntStream.empty();
+            case Stage.Regroup regroup -> IntStream.range(0, regroup.keyCount());
+            case Stage.Top top -> top.order().stream().mapToInt(Stage.Order::column);
+        };
+        return columns.mapToLong(column -> 1L << column).reduce(0, (some, one) -> some | one);
     }
 
     /** Returns how the output changes. The cost follows the changes, unless a scalar that matters has changed. */
@@ -58,10 +98,24 @@ public final class Pipeline {
 
     private Changes applyFrom(int first, Changes input, Scalars scalars) {
         Changes changes = input;
-        for (Step step : steps.subList(first, steps.size())) {
-            changes = step.apply(changes, scalars);
+        for (int index = first; index < steps.size(); index++) {
+            changes = steps.get(index).apply(withoutFailed(changes, needed[index]), scalars);
         }
-        return changes;
+        return withoutFailed(changes, needed[steps.size()]);
+    }
+
+    /** Counts and drops the rows that have failed in some columns. */
+    private Changes withoutFailed(Changes changes, long columns) {
+        if (columns == 0) {
+            return changes;
+        }
+        return changes.where((row, sign) -> {
+            Failure failure = row.failureAmong(columns);
+            if (failure != null) {
+                failures.add(failure, sign);
+            }
+            return failure == null;
+        });
     }
 
     public long heapBytes() {

@@ -21,23 +21,24 @@ final class RegroupStep implements Step {
     /** By column. The parts of one state share theirs. */
     private final Aggregator[] aggregators;
 
-    private final Failures failures;
+    private final GroupFailures[] failures;
     private final RowMap groups;
     private long[] rowCounts = {};
     private boolean[] isTouched = {};
 
-    RegroupStep(Stage.Regroup regroup, Failures failures) {
+    RegroupStep(Stage.Regroup regroup) {
         this.keyCount = regroup.keyCount();
         this.aggregates = regroup.aggregates();
         this.aggregators = new Aggregator[aggregates.size()];
+        this.failures = new GroupFailures[aggregates.size()];
         for (int index = 0; index < aggregators.length; index++) {
             Stage.Aggregate aggregate = aggregates.get(index);
+            failures[index] = aggregate.part() > 1 ? failures[index - 1] : new GroupFailures();
             aggregators[index] = aggregate.part() > 1
                     ? aggregators[index - 1]
                     : Aggregators.of(
                             aggregate.kind(), aggregate.quantile(), aggregate.argumentType(), aggregate.type());
         }
-        this.failures = failures;
         this.groups = new RowMap(keyCount);
     }
 
@@ -54,7 +55,7 @@ final class RegroupStep implements Step {
             if (!isTouched[group]) {
                 isTouched[group] = true;
                 touched.add(group);
-                outputsBefore.add(outputOf(group, -1));
+                outputsBefore.add(outputOf(group));
             }
             add(group, row, input.sign(index));
         }
@@ -62,7 +63,7 @@ final class RegroupStep implements Step {
         for (int index = 0; index < touched.size(); index++) {
             int group = touched.getInt(index);
             isTouched[group] = false;
-            output.replace(outputsBefore.get(index), outputOf(group, 1));
+            output.replace(outputsBefore.get(index), outputOf(group));
             if (rowCounts[group] == 0) {
                 groups.remove(group);
             }
@@ -75,6 +76,7 @@ final class RegroupStep implements Step {
         return groups.heapBytes()
                 + HeapSize.of(rowCounts)
                 + isTouched.length
+                + Arrays.stream(failures).mapToLong(GroupFailures::heapBytes).sum()
                 + Arrays.stream(aggregators)
                         .mapToLong(each -> each.heapBytes(rowCounts.length))
                         .sum();
@@ -92,7 +94,10 @@ final class RegroupStep implements Step {
         rowCounts[group] += sign;
         for (int index = 0; index < aggregators.length; index++) {
             Stage.Aggregate aggregate = aggregates.get(index);
-            if (aggregate.part() <= 1 && !row.isNull(aggregate.column())) {
+            Failure failure = row.failure(aggregate.column());
+            if (aggregate.part() <= 1 && failure != null) {
+                failures[index].add(group, failure, sign);
+            } else if (aggregate.part() <= 1 && !row.isNull(aggregate.column())) {
                 add(aggregators[index], aggregate, group, row, sign);
             }
         }
@@ -115,8 +120,8 @@ final class RegroupStep implements Step {
         }
     }
 
-    /** A group's row, or null if it is empty or overflows. An overflow is counted, times {@code sign}. */
-    private @Nullable Row outputOf(int group, int sign) {
+    /** A group's row, or null if it is empty. */
+    private @Nullable Row outputOf(int group) {
         if (rowCounts[group] < 0) {
             throw new IllegalStateException("more rows left group " + groups.get(group) + " than entered it");
         }
@@ -127,13 +132,15 @@ final class RegroupStep implements Step {
         for (int index = 0; index < aggregators.length; index++) {
             Aggregator aggregator = aggregators[index];
             int part = aggregates.get(index).part();
-            if (part > 0) {
+            Failure failure = failures[index].of(group);
+            if (failure != null) {
+                row.setFailed(keyCount + index, failure);
+            } else if (part > 0) {
                 row.set(keyCount + index, aggregator.part(group, part - 1));
             } else if (aggregator.isNull(group)) {
                 row.setNull(keyCount + index);
             } else if (aggregator.overflows(group)) {
-                failures.add(Failure.OVERFLOW, sign);
-                return null;
+                row.setFailed(keyCount + index, Failure.OVERFLOW);
             } else {
                 row.set(keyCount + index, aggregator.finish(group));
             }

@@ -1,5 +1,6 @@
 package io.surety.operators.stage;
 
+import io.surety.operators.expression.Failure;
 import io.surety.operators.expression.Vector;
 import io.surety.query.plan.Stage;
 import io.surety.storage.HeapSize;
@@ -10,10 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A row of at most {@link Stage#MAX_COLUMNS} columns. Its maker sets each column once, and it never changes after it is
- * handed on. Rows sort by their columns in turn, nulls last.
+ * handed on. Rows sort by their columns in turn, nulls last. A column that could not be computed is a null whose number
+ * tells the failure, so that it harms nothing unless it is used.
  */
 public final class Row implements Comparable<Row> {
     private static final int OBJECT_BYTES = 32;
+    private static final Failure[] FAILURES = Failure.values();
 
     private final long[] numbers;
     private @Nullable String @Nullable [] texts;
@@ -37,10 +40,11 @@ public final class Row implements Comparable<Row> {
         return set(column, text.hashCode());
     }
 
-    /** Takes one row of a vector. A failure becomes a null. */
+    /** Takes one row of a vector. */
     public Row set(int column, Vector values, int index) {
         if (!values.hasValue(index)) {
-            return setNull(column);
+            Failure failure = values.failure(index);
+            return failure == null ? setNull(column) : setFailed(column, failure);
         }
         return values.isText() ? set(column, values.texts()[index]) : set(column, values.numbers()[index]);
     }
@@ -48,6 +52,29 @@ public final class Row implements Comparable<Row> {
     public Row setNull(int column) {
         nulls |= 1L << column;
         return this;
+    }
+
+    public Row setFailed(int column, Failure failure) {
+        return setNull(column).set(column, 1L + failure.ordinal());
+    }
+
+    public @Nullable Failure failure(int column) {
+        return isNull(column) && numbers[column] != 0 ? FAILURES[(int) numbers[column] - 1] : null;
+    }
+
+    /** The failure of the first column that has one, among those whose bits are set. */
+    public @Nullable Failure failureAmong(long columns) {
+        for (long left = nulls & columns; left != 0; left &= left - 1) {
+            Failure failure = failure(Long.numberOfTrailingZeros(left));
+            if (failure != null) {
+                return failure;
+            }
+        }
+        return null;
+    }
+
+    public boolean hasFailure() {
+        return failureAmong(-1) != null;
     }
 
     public int width() {
@@ -74,7 +101,7 @@ public final class Row implements Comparable<Row> {
             if (text != null) {
                 prefix.set(column, text);
             } else if (isNull(column)) {
-                prefix.setNull(column);
+                prefix.setNull(column).set(column, numbers[column]);
             } else {
                 prefix.set(column, numbers[column]);
             }
@@ -141,7 +168,10 @@ public final class Row implements Comparable<Row> {
     public String toString() {
         StringJoiner joined = new StringJoiner(", ", "[", "]");
         for (int column = 0; column < numbers.length; column++) {
-            joined.add(isNull(column) ? "null" : Objects.toString(textOrNull(column), Long.toString(numbers[column])));
+            joined.add(
+                    isNull(column)
+                            ? String.valueOf(failure(column))
+                            : Objects.toString(textOrNull(column), Long.toString(numbers[column])));
         }
         return joined.toString();
     }

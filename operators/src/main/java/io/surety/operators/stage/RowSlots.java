@@ -42,7 +42,7 @@ public final class RowSlots {
             if (text != null) {
                 row.set(column, text);
             } else if ((page[start + NULLS] >>> column & 1) != 0) {
-                row.setNull(column);
+                row.setNull(column).set(column, page[start + COLUMNS + column]);
             } else {
                 row.set(column, page[start + COLUMNS + column]);
             }

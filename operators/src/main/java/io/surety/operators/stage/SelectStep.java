@@ -107,7 +107,7 @@ final class SelectStep implements Step {
                         + HeapSize.ofHashTable(copiesOfInput.size(), HeapSize.REFERENCE + Integer.BYTES);
     }
 
-    /** Each input row's output, or null if it is filtered out or fails. Failures are counted, times {@code sign}. */
+    /** Each input row's output, or null if its filter is not true. The filter's failures are counted, times {@code sign}. */
     private @Nullable Row[] evaluate(List<Expression> by, Changes input, int sign) {
         @Nullable Row[] rows = new Row[input.size()];
         if (rows.length == 0) {
@@ -118,14 +118,10 @@ final class SelectStep implements Step {
                 new Evaluator(rows.length, wanted -> read.computeIfAbsent(wanted, column -> column(input, column)));
         Vector[] values = by.stream().map(evaluator::evaluate).toArray(Vector[]::new);
         for (int index = 0; index < rows.length; index++) {
-            boolean passes = values[0].isTrue(index);
             Failure failure = values[0].failure(index);
-            for (int column = 1; passes && failure == null && column < values.length; column++) {
-                failure = values[column].failure(index);
-            }
             if (failure != null) {
                 failures.add(failure, sign * input.sign(index));
-            } else if (passes) {
+            } else if (values[0].isTrue(index)) {
                 rows[index] = row(values, index);
             }
         }
@@ -144,7 +140,10 @@ final class SelectStep implements Step {
         Vector vector = Vector.allocate(column.type(), input.size());
         for (int index = 0; index < input.size(); index++) {
             Row row = input.row(index);
-            if (row.isNull(column.index())) {
+            Failure failure = row.failure(column.index());
+            if (failure != null) {
+                vector.setFailed(index, failure);
+            } else if (row.isNull(column.index())) {
                 vector.setNull(index);
             } else if (vector.isText()) {
                 vector.texts()[index] = row.text(column.index());

@@ -1,6 +1,7 @@
 package io.surety.operators.queries;
 
 import io.surety.operators.Globals;
+import io.surety.operators.GlobalsBuilder;
 import io.surety.operators.counts.RangeWindow;
 import io.surety.operators.counts.SlideCounts;
 import io.surety.operators.counts.WindowTotal;
@@ -149,31 +150,23 @@ final class LocalRun {
     }
 
     private Globals globalsAt(List<RangeWindow> windows, long end) {
-        List<Long> values = new ArrayList<>();
-        String failure = null;
-        for (GlobalAggregate global : plan.globals()) {
-            RangeWindow window = windows.get(values.size());
+        GlobalsBuilder values = new GlobalsBuilder();
+        for (int index = 0; index < windows.size(); index++) {
+            GlobalAggregate global = plan.globals().get(index);
+            RangeWindow window = windows.get(index);
             boolean arrived = false;
             while (!arrived) {
                 arrived = window.seek(end);
             }
             WindowTotal total = window.total();
-            failure = total.failures() > 0 ? "a reading failed" : failure;
             values.add(
-                    switch (global.kind()) {
-                        case COUNT -> Long.valueOf(total.count());
-                        case SUM, AVG ->
-                            total.count() == 0
-                                    ? null
-                                    : Long.valueOf(Globals.ofTotal(global, total.count(), total.sum()));
-                        case QUANTILE ->
-                            total.count() == 0
-                                    ? null
-                                    : Long.valueOf(window.valueAtRank(
-                                            Quantile.of(global.quantile()).rank(total.count())));
-                    });
+                    global,
+                    total.count(),
+                    total.sum(),
+                    total.failures(),
+                    () -> window.valueAtRank(Quantile.of(global.quantile()).rank(total.count())));
         }
-        return new Globals(values, 0, 0, failure);
+        return values.build(0, 0);
     }
 
     private List<Span.Item> runKeyed(BlockStore blocks) {

@@ -2,6 +2,7 @@ package io.surety.operators.queries;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
 import java.math.BigDecimal;
 import java.sql.SQLException;
@@ -22,6 +23,7 @@ import tools.jackson.databind.ObjectReader;
 /** Random queries over random streams must agree with DuckDB. Set -Dqueries.seeds for a longer search. */
 class RandomQueriesTest {
     private static final int QUERIES_PER_SEED = 20;
+    private static final String FAILED = "failed";
     // A base slide lies in between.
     private static final long ORIGIN = 1_800_000_000 - 20;
     private static final long LAST = ORIGIN + 56;
@@ -56,6 +58,47 @@ class RandomQueriesTest {
             }
         }
         assertThat(withRows).as("queries that had rows").isGreaterThan(QUERIES_PER_SEED / 3);
+    }
+
+    /** Levels of 0 cannot be computed here. A result that does not fail must not depend on what they would have been. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void noAnswerRestsOnAValueThatFailed(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        List<Reading> readings = readings(random).stream()
+                .filter(reading -> reading.level() != 0 || random.nextInt(8) == 0)
+                .toList();
+        for (int round = 0; round < QUERIES_PER_SEED; round++) {
+            String sql = new RandomQuery(random).surety();
+            List<String> failing = rowsWith(sql, "(level * level / level)", readings, 3);
+            assertThat(rowsWith(sql, "(level * level / level)", readings, 1))
+                    .as(sql)
+                    .isEqualTo(failing);
+            for (int other : new int[] {-3, 5}) {
+                List<String> sound = rowsWith(sql, "COALESCE(NULLIF(level, 0), " + other + ")", readings, 3);
+                IntStream.range(0, sound.size())
+                        .forEach(index -> assertThat(failing.get(index)).as(sql).isIn(FAILED, sound.get(index)));
+            }
+        }
+    }
+
+    private static List<String> rowsWith(String sql, String level, List<Reading> readings, int partitions) {
+        LocalRun run = new LocalRun(Reading.plan(sql.replace("level", level)), readings, partitions, ORIGIN, LAST);
+        LocalRun.Subscriber subscriber = run.new Subscriber(ORIGIN, List.of());
+        List<String> results = new ArrayList<>();
+        for (long end : run.windowEnds()) {
+            try {
+                subscriber.settle(end);
+                results.add(rows(EXACT.readTree(subscriber.write(false)).get("rows")).stream()
+                        .map(Object::toString)
+                        .sorted()
+                        .toList()
+                        .toString());
+            } catch (SuretyException failed) {
+                results.add(FAILED);
+            }
+        }
+        return results;
     }
 
     private static void checkWholeResults(RandomQuery query, LocalRun run, Map<Long, List<List<Object>>> expected) {

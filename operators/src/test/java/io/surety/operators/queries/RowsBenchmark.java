@@ -38,7 +38,7 @@ public final class RowsBenchmark {
 
     private RowsBenchmark(QueryPlan plan) {
         for (int partition = 0; partition < PARTITIONS; partition++) {
-            partitions.add(new PartitionRows(plan));
+            partitions.add(new PartitionRows(plan, false));
         }
         view = new RowView(plan, HashRange.ALL);
         everyRow = view.select(List.of(), null);

@@ -16,6 +16,10 @@ public record GlobalAggregate(
         return kind == Kind.QUANTILE && quantile.signum() > 0 && quantile.compareTo(BigDecimal.ONE) < 0;
     }
 
+    public boolean canFail() {
+        return measure.canFail() || (kind == Kind.SUM && !type.equals(ColumnType.DOUBLE));
+    }
+
     /** What the counts of values can answer. */
     public enum Kind {
         COUNT,

@@ -1,5 +1,6 @@
 package io.surety.query.plan;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.surety.protocol.Column;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param offsetSeconds how far past a multiple of the slide each window ends; less than the slide
  * @param keyed null if the rows follow from the globals alone
  * @param columns the result's columns
+ * @param failsAtOnceThrough the last slide whose rows an earlier release may have made. There, any value that fails at a
+ *     partition fails its feed, used or not. Rows are published as changes, so every replica must make those slides alike.
  */
 public record QueryPlan(
         @JsonSetter(nulls = Nulls.AS_EMPTY) int version,
@@ -24,8 +27,20 @@ public record QueryPlan(
         List<GlobalAggregate> globals,
         @Nullable KeyedPlan keyed,
         Gather gather,
-        List<Column> columns) {
+        List<Column> columns,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long failsAtOnceThrough) {
     public static final int VERSION = 2;
+
+    public QueryPlan(
+            int version,
+            long slideSeconds,
+            long offsetSeconds,
+            List<GlobalAggregate> globals,
+            @Nullable KeyedPlan keyed,
+            Gather gather,
+            List<Column> columns) {
+        this(version, slideSeconds, offsetSeconds, globals, keyed, gather, columns, null);
+    }
 
     /** A plan whose windows end at multiples of the slide. */
     public QueryPlan(
@@ -47,7 +62,16 @@ public record QueryPlan(
     }
 
     QueryPlan with(@Nullable KeyedPlan newKeyed, Gather newGather) {
-        return new QueryPlan(VERSION, slideSeconds, offsetSeconds, globals, newKeyed, newGather, columns);
+        return new QueryPlan(
+                VERSION, slideSeconds, offsetSeconds, globals, newKeyed, newGather, columns, failsAtOnceThrough);
+    }
+
+    public QueryPlan failingAtOnceThrough(@Nullable Long slide) {
+        return new QueryPlan(version, slideSeconds, offsetSeconds, globals, keyed, gather, columns, slide);
+    }
+
+    public boolean failsAtOnceAt(long slide) {
+        return failsAtOnceThrough != null && slide <= failsAtOnceThrough;
     }
 
     /** The last window_end at or before a slide. */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An aggregate of the measure over a group's readings. Where the measure takes none of them, counts are 0 and the others
- * are null. The query fails while the window holds a reading whose measure failed, or a SUM does not fit 64 bits.
+ * are null. A group's value fails while it has a reading whose measure failed, or its SUM does not fit 64 bits.
  *
  * @param measure applies to the readings that pass the aggregation's {@code where}, which its filter does not repeat
  * @param quantile for QUANTILE and QUANTILE_EXCEEDS, as in {@link Quantile}; otherwise 0

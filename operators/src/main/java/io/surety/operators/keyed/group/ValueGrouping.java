@@ -25,7 +25,12 @@ final class ValueGrouping implements Grouping {
         for (int i = 0; i < block.size(); i++) {
             Row key = columns.newRow(ids[i], columns.count() + values.size());
             for (int part = 0; part < values.size(); part++) {
-                key.set(columns.count() + part, values.get(part), i);
+                // A value that failed is grouped with the nulls. The window counts it, and marks that group's row.
+                if (values.get(part).hasValue(i)) {
+                    key.set(columns.count() + part, values.get(part), i);
+                } else {
+                    key.setNull(columns.count() + part);
+                }
             }
             groups[i] = numbers.numberOf(key);
             numbers.hold(groups[i], delta);
