@@ -8,6 +8,10 @@ The constants are now one sorted set in the plan (`InList`), about as long as th
 
 I thought of sharing one copy of each filter within a plan. It would have saved a factor of six and not of fifty, and changed every plan's form. A bound on the map's size is needed either way, since other expressions can still be large.
 
-Plans are now version 2. Version 1 runs as it is, and a stored task keeps its tree until it is added again. Raising the number nearly ran every version 1 plan through the upgrade for version 0, which would have dropped its window offset: the checks compared with the newest version, and now ask `needsUpgrade`.
+Plans are now version 2. Raising the number nearly ran every version 1 plan through the upgrade for version 0, which would have dropped its window offset: the checks compared with the newest version, and now ask `needsUpgrade`.
+
+**Stored plans** kept their trees at first, and so stayed slow. The upgrade now joins each `OR` of comparisons with constants into one set (`ListUpgrade`). That changes no value, so it needs no slide to start from.
+Tasks find their counts by measure, so the counts' measures change in the same commit, and keep their history. If two measures of a stream would become equal, as with one list in two orders, that stream's plans
+are left as they are: the two sets of counts may hold different history. `StalePlanTest.aStoredListOfComparisonsBecomesOneSet` failed before.
 
 **Tests.** `QueryResultsTest.aListOfIdsTakesLittleMoreOfAPlanThanOfItsQuery` failed before. Eleven new cases of `computesAsSqlDoes` pass on both forms. **Cost.** None.

@@ -76,6 +76,22 @@ class StalePlanTest {
         assertThat(homes.status("t").state()).isEqualTo("failing");
     }
 
+    @Test
+    void aStoredListOfComparisonsBecomesOneSet() {
+        String sql =
+                "SELECT COUNT(*) AS n, MAX(home) AS top FROM HOP WHERE %s GROUP BY window_end".replace("HOP", WINDOW);
+        String columns = "home plug load";
+        QueryPlan plan = compile(columns, "home, plug", sql.formatted("home = 7 OR home = 2.0 OR home = 5 OR home = 7"))
+                .plan();
+        TaskDefinition today = compile(columns, "home, plug", sql.formatted("home IN (7, 2.0, 5, 7)"));
+        long slide = runStored(today.withPlan(plan));
+
+        assertThat(homes.simulation.await(homes.cluster.gateway(0).manifest()).tasks())
+                .contains(today);
+        assertThat(homes.results("t", slide, slide).getFirst().at("/rows/0/1").asLong())
+                .isEqualTo(7);
+    }
+
     private static TaskDefinition compile(String columns, String key, String sql) {
         String types = "ts: TIMESTAMP, " + columns.replace(" ", ": BIGINT, ") + ": BIGINT";
         String text = EARLIER.formatted(types, key, Homes.task("t", sql, ""));

@@ -40,6 +40,11 @@ public record CountsEntry(
         return new CountsEntry(id, measure, start, newRanges, movedAfter, earlier, addedAfter);
     }
 
+    /** For a measure that gives the same values. */
+    public CountsEntry withMeasure(Measure same) {
+        return new CountsEntry(id, same, start, ranges, movedAfter, earlier, addedAfter);
+    }
+
     public List<ValueRange> boundaries() {
         return ranges.stream().map(Range::values).toList();
     }

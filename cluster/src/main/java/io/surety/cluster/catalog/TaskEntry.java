@@ -22,6 +22,10 @@ public record TaskEntry(
     /** A contract that holds up to a slide. */
     public record EarlierContract(long through, Contract contract) {}
 
+    public TaskEntry withPlan(QueryPlan plan) {
+        return new TaskEntry(id, definition.withPlan(plan), streamId, first, earlierContracts);
+    }
+
     public String name() {
         return definition.name();
     }

@@ -2,6 +2,7 @@ package io.surety.cluster.root;
 
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.Draft;
+import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.catalog.TaskStop;
 import io.surety.cluster.control.ControlReplica;
@@ -11,13 +12,17 @@ import io.surety.cluster.net.Defects;
 import io.surety.platform.Platform;
 import io.surety.protocol.StreamSchema;
 import io.surety.query.manifest.Replanner;
+import io.surety.query.plan.ListUpgrade;
+import io.surety.query.plan.Measure;
 import io.surety.query.plan.PlanFit;
 import io.surety.query.plan.PlanUpgrade;
 import io.surety.query.plan.QueryPlan;
 import io.surety.query.plan.TieUpgrade;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -53,10 +58,7 @@ final class StoredPlans {
                         fresh -> Async.insist(
                                 control.loop(),
                                 () -> !stopped,
-                                () -> control.edit(draft -> fresh.forEach((id, plan) -> draft.map()
-                                        .task(id)
-                                        .filter(task -> task.plan().needsUpgrade())
-                                        .ifPresent(task -> upgrade(draft, task, plan)))),
+                                () -> control.edit(draft -> upgrade(draft, fresh)),
                                 _ -> {
                                     upgrading = false;
                                     stateChanged();
@@ -88,6 +90,40 @@ final class StoredPlans {
         }
     }
 
+    private void upgrade(Draft draft, Map<Long, Replanner.Replanned> fresh) {
+        Set<Long> streams = new TreeSet<>();
+        fresh.forEach((id, plan) -> draft.map()
+                .task(id)
+                .filter(task -> task.plan().needsUpgrade())
+                .ifPresent(task -> {
+                    upgrade(draft, task, plan);
+                    streams.add(task.streamId());
+                }));
+        streams.forEach(id -> joinLists(draft, draft.map().stream(id).orElseThrow()));
+    }
+
+    /**
+     * Tasks find their counts by measure, so a stream's all change at once. If two measures would become one, none does:
+     * their counts hold different history, and a checkpoint is laid out by measure.
+     */
+    private static void joinLists(Draft draft, StreamEntry stream) {
+        List<TaskEntry> tasks = draft.map().tasksOf(stream.id());
+        List<Measure> measures = tasks.stream()
+                .flatMap(task -> task.plan().measures().stream())
+                .distinct()
+                .toList();
+        if (measures.stream().map(ListUpgrade::of).distinct().count() < measures.size()
+                || StoredPlans.areOutdated(tasks)) {
+            return;
+        }
+        tasks.forEach(task -> draft.put(task.withPlan(ListUpgrade.of(task.plan()))));
+        draft.put(stream.withLayout(
+                stream.partitions(),
+                stream.counts().stream()
+                        .map(counts -> counts.withMeasure(ListUpgrade.of(counts.measure())))
+                        .toList()));
+    }
+
     private void upgrade(Draft draft, TaskEntry task, Replanner.Replanned fresh) {
         StreamSchema schema = draft.map().stream(task.streamId()).orElseThrow().schema();
         Long decided =
@@ -108,12 +144,6 @@ final class StoredPlans {
                         "an earlier release rounded its AVG twice, or broke its ties in another order");
             }
         }
-        draft.put(new TaskEntry(
-                task.id(),
-                task.definition()
-                        .withPlan(plan.inThisVersion().failingAtOnceThrough(plan.keyed() == null ? null : decided)),
-                task.streamId(),
-                task.first(),
-                task.earlierContracts()));
+        draft.put(task.withPlan(plan.inThisVersion().failingAtOnceThrough(plan.keyed() == null ? null : decided)));
     }
 }

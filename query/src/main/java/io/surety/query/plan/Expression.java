@@ -3,6 +3,7 @@ package io.surety.query.plan;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.surety.protocol.ColumnType;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -49,6 +50,24 @@ public sealed interface Expression {
         public static Literal ofNull(ColumnType type) {
             return new Literal(null, null, type);
         }
+
+        /** As a member of {@link Constants} of another type. Null unless that type holds it exactly, and for SQL's NULL. */
+        public @Nullable Literal asConstantOf(ColumnType other) {
+            if (other.equals(ColumnType.DOUBLE) || (number == null && text == null)) {
+                return null;
+            } else if (number == null || !isExact(other) || !isExact(type)) {
+                return type.equals(other) ? this : null;
+            }
+            try {
+                return of(
+                        BigDecimal.valueOf(number, type.scale())
+                                .movePointRight(other.scale())
+                                .longValueExact(),
+                        other);
+            } catch (ArithmeticException _) {
+                return null;
+            }
+        }
     }
 
     /** The second operand of IN: numbers or texts of the first one's type, in rising order, with no null. */
@@ -94,6 +113,10 @@ public sealed interface Expression {
                     operator, operands.stream().map(part -> part.rewrite(rule)).toList(), type));
         }
         return rule.apply(this);
+    }
+
+    static boolean isExact(ColumnType type) {
+        return type.kind() == ColumnType.Kind.BIGINT || type.kind() == ColumnType.Kind.DECIMAL;
     }
 
     /** The type of a computed number that is held as this type is. */

@@ -74,17 +74,14 @@ public final class PlanFit {
 
     private static List<Expression> overReadings(QueryPlan plan, StreamSchema schema) {
         List<@Nullable Expression> all = new ArrayList<>();
-        List<Measure> measures = new ArrayList<>();
-        plan.globals().forEach(global -> measures.add(global.measure()));
         windowsOf(plan).forEach(window -> {
             all.add(window.where());
             window.keyPositions()
                     .forEach(position ->
                             all.add(column(schema, schema.keyColumns().get(position))));
             all.addAll(window.valueGroups());
-            window.aggregates().forEach(aggregate -> measures.add(aggregate.measure()));
         });
-        for (Measure measure : measures) {
+        for (Measure measure : plan.measures()) {
             all.add(measure.value());
             all.add(measure.filter());
         }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import io.surety.protocol.Column;
 import io.surety.query.Json;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,12 +59,12 @@ public record QueryPlan(
     }
 
     public QueryPlan inThisVersion() {
-        return with(keyed, gather);
+        return with(globals, keyed, gather);
     }
 
-    QueryPlan with(@Nullable KeyedPlan newKeyed, Gather newGather) {
+    QueryPlan with(List<GlobalAggregate> newGlobals, @Nullable KeyedPlan newKeyed, Gather newGather) {
         return new QueryPlan(
-                VERSION, slideSeconds, offsetSeconds, globals, newKeyed, newGather, columns, failsAtOnceThrough);
+                VERSION, slideSeconds, offsetSeconds, newGlobals, newKeyed, newGather, columns, failsAtOnceThrough);
     }
 
     public QueryPlan failingAtOnceThrough(@Nullable Long slide) {
@@ -72,6 +73,15 @@ public record QueryPlan(
 
     public boolean failsAtOnceAt(long slide) {
         return failsAtOnceThrough != null && slide <= failsAtOnceThrough;
+    }
+
+    /** All that its aggregates take from readings. */
+    public List<Measure> measures() {
+        Stream<WindowAggregation> windows = keyed == null ? Stream.empty() : keyed.windows().stream();
+        return Stream.concat(
+                        globals.stream().map(GlobalAggregate::measure),
+                        windows.flatMap(window -> window.aggregates().stream()).map(WindowAggregate::measure))
+                .toList();
     }
 
     /** The last window_end at or before a slide. */

@@ -40,6 +40,7 @@ public final class TieUpgrade {
                 .map(summary -> new Gather.Summary(upgrade.branch(summary.branch(), feeds), summary.width()))
                 .toList();
         return stored.with(
+                stored.globals(),
                 new KeyedPlan(keyed.windows(), feeds),
                 new Gather(summaries, upgrade.branch(gather.rows(), feeds), gather.keys(), gather.shown()));
     }

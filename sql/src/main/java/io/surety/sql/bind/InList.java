@@ -5,12 +5,10 @@ import io.surety.query.plan.Expression;
 import io.surety.query.plan.Expression.Call;
 import io.surety.query.plan.Expression.Literal;
 import io.surety.query.plan.Operator;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Binds {@code value IN (items)}. The constants become one set, since a plan repeats a WHERE for each aggregate, and every
@@ -24,7 +22,7 @@ final class InList {
         SortedSet<String> texts = new TreeSet<>();
         List<Expression> conditions = new ArrayList<>();
         for (Expression item : items) {
-            Literal constant = asConstantOf(value.type(), item);
+            Literal constant = item instanceof Literal literal ? literal.asConstantOf(value.type()) : null;
             if (constant != null && constant.number() != null) {
                 numbers.add(constant.number());
             } else if (constant != null && constant.text() != null) {
@@ -38,22 +36,6 @@ final class InList {
             conditions.add(Call.of(Operator.IN, ColumnType.BOOLEAN, value, set));
         }
         return any(conditions);
-    }
-
-    /** The item as the type holds it, if it is a constant that the type holds exactly. */
-    private static @Nullable Literal asConstantOf(ColumnType type, Expression item) {
-        if (!(item instanceof Literal literal) || type.equals(ColumnType.DOUBLE)) {
-            return null;
-        } else if (literal.number() == null || !Terms.isExact(type) || !Terms.isExact(literal.type())) {
-            return literal.type().equals(type) ? literal : null;
-        }
-        try {
-            BigDecimal number =
-                    BigDecimal.valueOf(literal.number(), literal.type().scale());
-            return Literal.of(number.movePointRight(type.scale()).longValueExact(), type);
-        } catch (ArithmeticException _) {
-            return null;
-        }
     }
 
     /** A balanced tree, so that a long list is not a deep one. */

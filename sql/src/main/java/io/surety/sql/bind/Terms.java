@@ -135,7 +135,7 @@ public final class Terms {
     }
 
     static boolean isExact(ColumnType type) {
-        return type.kind() == Kind.BIGINT || type.kind() == Kind.DECIMAL;
+        return Expression.isExact(type);
     }
 
     static void checkSize(@Nullable Expression expression) {
