@@ -29,7 +29,7 @@ rows past T, since it needs that slide's globals. Plans with no `AVG` only get t
 A stage that reads `window_end` keeps its input rows, so an upgraded task that divides at the partitions holds more heap than a new one.
 
 It does not mend a stored task's order of ties, which SQL leaves open, its overflows, which fail aloud, or the last bit of a mean of
-`DOUBLE`s. Each of those needs another shape of feed or knowledge that the plan has lost.
+`DOUBLE`s. Each of those needs another shape of feed or knowledge that the plan has lost, or so it seemed: see [ties](stored-ties.md) and [sums](stored-sums.md).
 
 ## Checked
 

@@ -12,13 +12,13 @@ changes shape. The copies are null up to the last decided result, so none of tho
 **Checked.** Of 1,132 random queries that `7152a46` planned, 59 were changed, none of them before the seam. After it, 31 of those with a `LIMIT` differed from today's plan without the
 upgrade and 10 with it: 8 overflows and 2 last bits of a mean of `DOUBLE`s. That comparison left out the queries whose old global sum overflowed.
 
-**Not mended.** Those overflows and last bits. They need wider columns in the rows feed, or other counts, which have no history. I designed a successor, a second task under the same name
+**Not mended here.** Those overflows and last bits. They seemed to need wider columns in the rows feed, or other counts, which have no history. I designed a successor, a second task under the same name
 that takes over at a slide while the first one's results expire, and did not build it. If the old task runs on, the upgrade doubles its heap for `retain`, up to a year, and may stop both.
 If it does not, placement, repair, retention, splits and snapshots must all keep feeds that nothing writes, and a subscriber's changes must cross the seam.
-The overflows fail aloud, and adding the task again mends both.
+The sums were [mended another way](stored-sums.md). Adding the task again mends the rest.
 
 **Cost.** An upgraded `LIMIT` reads `window_end`, so it keeps its input rows once more.
 
-**Tests.** `FirstReleasePlansTest` runs plans that `7152a46` wrote. Its two cases of ties assert that the stored plan gives another answer. `aMeanDoesNotOverflowWithItsSum` is expected to fail.
+**Tests.** `FirstReleasePlansTest` runs plans that `7152a46` wrote. Its two cases of ties assert that the stored plan gives another answer.
 
 **Commit.** `eb2016a`.

@@ -1,5 +1,6 @@
 package io.surety.operators;
 
+import io.surety.operators.expression.Failed;
 import io.surety.operators.expression.Failure;
 import io.surety.operators.expression.Scalars;
 import io.surety.protocol.ColumnType;
@@ -7,11 +8,11 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.query.plan.GlobalAggregate;
 import io.surety.query.plan.QueryPlan;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,12 +29,17 @@ public record Globals(
         long slideReadings,
         double rankError,
         @Nullable String failure,
-        Set<Integer> failed) {
+        Map<Integer, Failed> failed) {
     /** In place of {@code slideReadings}, where the partitions count them for the result's header. */
     public static final long UNCOUNTED = -1;
 
+    // What is stored in place of a value that is absent.
+    private static final int IS_NULL = 0;
+    private static final int HAS_FAILED = 1;
+    private static final int IS_WIDE_SUM = 2;
+
     public Globals(List<@Nullable Long> values, long slideReadings, double rankError, @Nullable String failure) {
-        this(values, slideReadings, rankError, failure, Set.of());
+        this(values, slideReadings, rankError, failure, Map.of());
     }
 
     /** What a slide has when its windows are empty: counts of 0, and nulls. Such slides are left out of spans. */
@@ -50,13 +56,11 @@ public record Globals(
         return failed.isEmpty() ? failure : null;
     }
 
-    /** Counts do not tell the kinds of failure apart, so each goes as an overflow until {@link #explain}. */
     public Scalars at(long windowEnd) {
-        return new Scalars(
-                windowEnd, values, failed.stream().collect(Collectors.toMap(index -> index, _ -> Failure.OVERFLOW)));
+        return new Scalars(windowEnd, values, failed);
     }
 
-    /** Names the aggregate behind a result's failure, where that may be one of these. */
+    /** Counts do not tell failures apart, so all go as overflows. This names the aggregate behind such a result's failure. */
     public @Nullable String explain(@Nullable String ofResult) {
         return failure != null && Failure.OVERFLOW.detail().equals(ofResult) ? failure : ofResult;
     }
@@ -65,7 +69,13 @@ public record Globals(
         ByteWriter out = new ByteWriter().putVarint(values.size());
         for (int index = 0; index < values.size(); index++) {
             Long value = values.get(index);
-            out.putBoolean(value != null).putSigned(value != null ? value : failed.contains(index) ? 1 : 0);
+            Failed cause = failed.get(index);
+            BigInteger sum = cause == null ? null : cause.sum();
+            long whyAbsent = cause == null ? IS_NULL : sum == null ? HAS_FAILED : IS_WIDE_SUM;
+            out.putBoolean(value != null).putSigned(value != null ? value : whyAbsent);
+            if (sum != null) {
+                out.putBytes(sum.toByteArray());
+            }
         }
         out.putVarint(slideReadings).putVarint(Double.doubleToLongBits(rankError));
         return out.putString(failure == null ? "" : failure).toBytes();
@@ -74,12 +84,12 @@ public record Globals(
     public static Globals decode(byte[] encoded) {
         ByteReader in = new ByteReader(encoded);
         List<@Nullable Long> values = new ArrayList<>();
-        Set<Integer> failed = new TreeSet<>();
+        Map<Integer, Failed> failed = new TreeMap<>();
         for (int left = in.getCount(in.remaining()); left > 0; left--) {
             boolean present = in.getBoolean();
             long value = in.getSigned();
-            if (!present && value != 0) {
-                failed.add(values.size());
+            if (!present && value != IS_NULL) {
+                failed.put(values.size(), Failed.sumOf(value == IS_WIDE_SUM ? Failed.readSum(in) : null));
             }
             values.add(present ? Long.valueOf(value) : null);
         }

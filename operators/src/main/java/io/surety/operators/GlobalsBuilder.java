@@ -1,25 +1,26 @@
 package io.surety.operators;
 
+import io.surety.operators.expression.Failed;
 import io.surety.operators.expression.Numbers;
 import io.surety.query.plan.GlobalAggregate;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a slide's {@link Globals} from what each aggregate's window holds, in the plan's order. */
 public final class GlobalsBuilder {
     private final List<@Nullable Long> values = new ArrayList<>();
-    private final Set<Integer> failed = new TreeSet<>();
+    private final Map<Integer, Failed> failed = new TreeMap<>();
     private @Nullable String failure;
     private boolean failsWhole;
 
-    /** @param failures the further readings whose measure cannot be computed */
+    /** {@code failures} counts the further readings whose measure cannot be computed. */
     public void add(GlobalAggregate aggregate, long count, BigInteger sum, long failures, LongSupplier quantile) {
         if (failures > 0) {
             addFailed(aggregate, count, failures);
@@ -37,7 +38,7 @@ public final class GlobalsBuilder {
         } else if (sum.bitLength() < Long.SIZE) {
             add(sum.longValue());
         } else {
-            fail(aggregate.name() + " overflows 64 bits");
+            fail(aggregate.name() + " overflows 64 bits", sum);
         }
     }
 
@@ -50,16 +51,18 @@ public final class GlobalsBuilder {
         failsWhole |= count == 0
                 && aggregate.measure().filter() != null
                 && aggregate.measure().filter().canFail();
-        fail(aggregate.name() + " cannot be computed for " + failures + " readings: overflow or division by zero");
+        fail(
+                aggregate.name() + " cannot be computed for " + failures + " readings: overflow or division by zero",
+                null);
     }
 
     public Globals build(long slideReadings, double rankError) {
-        return new Globals(values, slideReadings, rankError, failure, failsWhole ? Set.of() : failed);
+        return new Globals(values, slideReadings, rankError, failure, failsWhole ? Map.of() : failed);
     }
 
-    private void fail(String cause) {
+    private void fail(String cause, @Nullable BigInteger sum) {
         failure = cause;
-        failed.add(values.size());
+        failed.put(values.size(), Failed.sumOf(sum));
         values.add(null);
     }
 }

@@ -5,6 +5,7 @@ import io.surety.query.plan.Expression;
 import io.surety.query.plan.Expression.Call;
 import io.surety.query.plan.Operator;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
 
 /** The numeric operators. A row whose result does not fit its type fails. */
@@ -27,6 +28,18 @@ final class Arithmetic {
     static Vector apply(Call call, Vector left, Vector right) {
         Vector result = Vector.allocate(call.type(), left.size()).inherit(left).inherit(right);
         new Arithmetic(call, result).fill(left.numbers(), right.numbers());
+        boolean converts = call.operator() == Operator.CAST;
+        if (!left.allValues() && Numbers.isDouble(call.type()) && (converts || call.operator() == Operator.DIVIDE)) {
+            int scale = call.operands().getFirst().type().scale();
+            for (int row = 0; row < left.size(); row++) {
+                BigInteger sum = left.wideSum(row);
+                long divisor = converts ? 1 : right.hasValue(row) ? right.numbers()[row] : 0;
+                if (sum != null && divisor != 0) {
+                    result.numbers()[row] = Numbers.bits(Numbers.quotient(new BigDecimal(sum, scale), divisor));
+                    result.setState(row, Vector.VALUE);
+                }
+            }
+        }
         return result;
     }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param failures by number, the globals that fail wherever they are used
  */
-public record Scalars(long windowEnd, List<@Nullable Long> globals, Map<Integer, Failure> failures) {
+public record Scalars(long windowEnd, List<@Nullable Long> globals, Map<Integer, Failed> failures) {
     private static final Evaluator ONE_ROW = new Evaluator(1, input -> {
         throw new IllegalArgumentException(input + " is not a scalar");
     });
@@ -31,7 +31,7 @@ public record Scalars(long windowEnd, List<@Nullable Long> globals, Map<Integer,
         Expression asked = failures.isEmpty() ? expression : expression.rewrite(this::withFailedGlobalsPresent);
         return asked.rewrite(part -> switch (part) {
             case Expression.Global(int index, ColumnType type) -> {
-                Failure failure = failures.get(index);
+                Failed failure = failures.get(index);
                 yield failure == null ? new Literal(globals.get(index), null, type) : failing(failure, type);
             }
             case Expression.WindowEnd _ -> Literal.of(Math.multiplyExact(windowEnd, 1000), part.type());
@@ -92,9 +92,12 @@ public record Scalars(long windowEnd, List<@Nullable Long> globals, Map<Integer,
                 : part;
     }
 
-    private static Expression failing(Failure failure, ColumnType type) {
+    private static Expression failing(Failed failed, ColumnType type) {
+        if (failed.sum() != null) {
+            return new Literal(null, failed.sum().toString(), type);
+        }
         Literal lowest = Literal.of(Long.MIN_VALUE, ColumnType.BIGINT);
-        Literal divisor = Literal.of(failure == Failure.OVERFLOW ? -1 : 0, ColumnType.BIGINT);
+        Literal divisor = Literal.of(failed.failure() == Failure.OVERFLOW ? -1 : 0, ColumnType.BIGINT);
         Call quotient = Call.of(Operator.DIVIDE, ColumnType.BIGINT, lowest, divisor);
         return Expression.when(Call.of(Operator.IS_NULL, ColumnType.BOOLEAN, quotient), Literal.ofNull(type));
     }

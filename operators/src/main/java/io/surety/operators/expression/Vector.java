@@ -2,8 +2,10 @@ package io.surety.operators.expression;
 
 import io.surety.protocol.ColumnType;
 import io.surety.query.plan.Expression.Literal;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,7 @@ public final class Vector {
     private final long[] numbers;
     private final String @Nullable [] texts;
     private byte @Nullable [] states;
+    private @Nullable BigInteger @Nullable [] wideSums;
 
     private Vector(int size, long[] numbers, String @Nullable [] texts) {
         this.size = size;
@@ -42,6 +45,10 @@ public final class Vector {
         Vector result = allocate(literal.type(), size);
         if (literal.number() != null) {
             Arrays.fill(result.numbers, literal.number());
+        } else if (literal.text() != null && !result.isText()) {
+            // Scalars writes a wide sum so.
+            BigInteger sum = new BigInteger(literal.text());
+            IntStream.range(0, size).forEach(row -> result.setFailed(row, Failure.OVERFLOW, sum));
         } else if (literal.text() != null) {
             Arrays.fill(result.texts(), literal.text());
         } else {
@@ -89,8 +96,17 @@ public final class Vector {
         setState(row, NULL);
     }
 
-    public void setFailed(int row, Failure failure) {
+    public void setFailed(int row, Failure failure, @Nullable BigInteger wideSum) {
         setState(row, failure == Failure.OVERFLOW ? OVERFLOW : DIVISION_BY_ZERO);
+        if (wideSum != null) {
+            wideSums = wideSums == null ? new BigInteger[size] : wideSums;
+            wideSums[row] = wideSum;
+        }
+    }
+
+    /** See {@link Failed#sum}. */
+    public @Nullable BigInteger wideSum(int row) {
+        return wideSums == null ? null : wideSums[row];
     }
 
     public boolean isText() {
@@ -113,6 +129,9 @@ public final class Vector {
             texts[row] = from.texts()[row];
         }
         setState(row, from.state(row));
+        if (from.wideSum(row) != null) {
+            setFailed(row, Failure.OVERFLOW, from.wideSum(row));
+        }
     }
 
     /** Makes this column null, or failed, wherever an operand is. */

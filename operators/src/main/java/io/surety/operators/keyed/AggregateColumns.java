@@ -1,6 +1,7 @@
 package io.surety.operators.keyed;
 
 import io.surety.operators.Slice;
+import io.surety.operators.expression.Failed;
 import io.surety.operators.expression.Failure;
 import io.surety.operators.expression.Scalars;
 import io.surety.operators.keyed.aggregate.Accumulator;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** Chooses the accumulators for a window's aggregates, and reads the aggregates' values from them. */
 final class AggregateColumns {
     /** One aggregate's value for each group. Where it has a failure, the value leaves out the readings that failed. */
-    record Column(IntPredicate isNull, IntToLongFunction value, IntFunction<@Nullable Failure> failure) {
+    record Column(IntPredicate isNull, IntToLongFunction value, IntFunction<@Nullable Failed> failure) {
         Column(IntPredicate isNull, IntToLongFunction value) {
             this(isNull, value, _ -> null);
         }
@@ -40,7 +41,7 @@ final class AggregateColumns {
         Column failingWith(GroupFailures readings) {
             return new Column(isNull, value, group -> {
                 Failure ofReading = readings.of(group);
-                return ofReading == null ? failure.apply(group) : ofReading;
+                return ofReading == null ? failure.apply(group) : new Failed(ofReading, null);
             });
         }
     }
@@ -176,7 +177,7 @@ final class AggregateColumns {
         return new Column(
                 group -> aggregator.isNull(group) || aggregator.overflows(group),
                 aggregator::finish,
-                group -> aggregator.overflows(group) ? Failure.OVERFLOW : null);
+                group -> aggregator.overflows(group) ? Failed.sumOf(aggregator.wideSum(group)) : null);
     }
 
     private Column partOf(WindowAggregate part) {
@@ -200,7 +201,7 @@ final class AggregateColumns {
         return new Column(
                 group -> !comparison.hasThreshold || thresholds.isEmpty(group),
                 group -> thresholds.isAbove(group) ? 1 : 0,
-                _ -> comparison.ofBound);
+                _ -> comparison.ofBound == null ? null : new Failed(comparison.ofBound, null));
     }
 
     private <A extends Accumulator> A register(Measure measure, A accumulator) {

@@ -1,6 +1,7 @@
 package io.surety.operators.keyed;
 
 import io.surety.operators.Slice;
+import io.surety.operators.expression.Failed;
 import io.surety.operators.expression.Failure;
 import io.surety.operators.expression.Scalars;
 import io.surety.operators.keyed.AggregateColumns.Column;
@@ -39,7 +40,7 @@ final class WindowRows {
     private final boolean[] nulls;
     private final long[] values;
     /** Of the value groups, and then of the aggregates. */
-    private final @Nullable Failure[] failures;
+    private final @Nullable Failed[] failures;
 
     private final RowSlots rows = new RowSlots();
     private boolean failsAtOnce;
@@ -61,7 +62,7 @@ final class WindowRows {
         aggregates = new AggregateColumns(plan, query, window, touched, limits);
         nulls = new boolean[plan.aggregates().size()];
         values = new long[nulls.length];
-        failures = new Failure[plan.valueGroups().size() + nulls.length];
+        failures = new Failed[plan.valueGroups().size() + nulls.length];
     }
 
     /** Whether there are no readings, and no rows either. */
@@ -199,9 +200,9 @@ final class WindowRows {
             }
         }
         for (int i = 0; fails && i < failures.length; i++) {
-            Failure failure = failures[i];
+            Failed failure = failures[i];
             if (failure != null) {
-                row.setFailed(width - failures.length + i, failure);
+                row.setFailed(width - failures.length + i, failure.failure(), failure.sum());
             }
         }
         return row;
@@ -212,9 +213,13 @@ final class WindowRows {
         List<GroupFailures> ofValues = window.failuresOfValueGroups();
         boolean any = false;
         for (int i = 0; i < failures.length; i++) {
-            failures[i] = i < ofValues.size()
-                    ? ofValues.get(i).of(group)
-                    : aggregates.columns().get(i - ofValues.size()).failure().apply(group);
+            if (i < ofValues.size()) {
+                Failure ofValue = ofValues.get(i).of(group);
+                failures[i] = ofValue == null ? null : new Failed(ofValue, null);
+            } else {
+                failures[i] =
+                        aggregates.columns().get(i - ofValues.size()).failure().apply(group);
+            }
             any |= failures[i] != null;
         }
         return any;

@@ -1,5 +1,6 @@
 package io.surety.operators.rows;
 
+import io.surety.operators.expression.Failed;
 import io.surety.operators.expression.Failure;
 import io.surety.operators.stage.Row;
 import io.surety.protocol.ColumnType;
@@ -39,6 +40,7 @@ public record RowChanges(boolean base, int rowCount, List<String> failures, List
     private static final int IS_NULL = 1;
     private static final int OVERFLOWED = 2;
     private static final int DIVIDED_BY_ZERO = 3;
+    private static final int IS_WIDE_SUM = 4;
 
     /** The new or changed rows of a feed, and the keys of those that are gone, both in key order. */
     public record Delta(List<Row> upserted, List<Row> removedKeys) {}
@@ -145,6 +147,12 @@ public record RowChanges(boolean base, int rowCount, List<String> failures, List
             PackedLongs.write(out, states, 0, states.length);
             if (types.get(column).kind() != ColumnType.Kind.VARCHAR) {
                 PackedLongs.write(out, numbers, 0, count);
+                for (int index = 0; count < states.length && index < states.length; index++) {
+                    if (states[index] == IS_WIDE_SUM) {
+                        out.putBytes(Objects.requireNonNull(rows.get(index).wideSum(column))
+                                .toByteArray());
+                    }
+                }
                 continue;
             }
             for (Row row : rows) {
@@ -175,8 +183,10 @@ public record RowChanges(boolean base, int rowCount, List<String> failures, List
             for (int index = 0; index < rows.length; index++) {
                 if (states[index] == IS_NULL) {
                     rows[index].setNull(column);
+                } else if (states[index] == IS_WIDE_SUM && !text) {
+                    rows[index].setFailed(column, Failure.OVERFLOW, Failed.readSum(in));
                 } else if (states[index] != HAS_VALUE) {
-                    rows[index].setFailed(column, failureOfState(states[index]));
+                    rows[index].setFailed(column, failureOfState(states[index]), null);
                 } else if (text) {
                     String value = in.getString();
                     growth.borrow(FeedCopy.bytesOf(value));
@@ -192,7 +202,7 @@ public record RowChanges(boolean base, int rowCount, List<String> failures, List
     private static int stateOf(Row row, int column) {
         return switch (row.failure(column)) {
             case null -> row.isNull(column) ? IS_NULL : HAS_VALUE;
-            case OVERFLOW -> OVERFLOWED;
+            case OVERFLOW -> row.wideSum(column) == null ? OVERFLOWED : IS_WIDE_SUM;
             case DIVISION_BY_ZERO -> DIVIDED_BY_ZERO;
         };
     }

@@ -1,6 +1,7 @@
 package io.surety.operators.rows;
 
 import io.surety.operators.Globals;
+import io.surety.operators.expression.Failed;
 import io.surety.operators.expression.Failure;
 import io.surety.operators.expression.Scalars;
 import io.surety.operators.expression.Vector;
@@ -199,7 +200,7 @@ public final class RowView {
 
     private void advance(List<Changes> changes) {
         List<@Nullable Long> values = new ArrayList<>(ofGlobals.globals());
-        Map<Integer, Failure> failures = new TreeMap<>(ofGlobals.failures());
+        Map<Integer, Failed> failures = new TreeMap<>(ofGlobals.failures());
         scalars = new Scalars(ofGlobals.windowEnd(), values, failures);
         for (int index = 0; index < summaries.size(); index++) {
             summaries.get(index).advance(changes, scalars);
@@ -207,7 +208,9 @@ public final class RowView {
             for (int column = 0; column < plan.gather().summaries().get(index).width(); column++) {
                 Failure failure = summary.isEmpty() ? null : summary.getFirst().failure(column);
                 if (failure != null) {
-                    failures.put(values.size(), failure);
+                    failures.put(
+                            values.size(),
+                            new Failed(failure, summary.getFirst().wideSum(column)));
                 }
                 boolean absent = summary.isEmpty() || summary.getFirst().isNull(column);
                 values.add(absent ? null : Long.valueOf(summary.getFirst().number(column)));

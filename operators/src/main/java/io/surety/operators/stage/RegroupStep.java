@@ -9,6 +9,7 @@ import io.surety.storage.HeapSize;
 import it.unimi.dsi.fastutil.booleans.BooleanArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -96,7 +97,10 @@ final class RegroupStep implements Step {
             Stage.Aggregate aggregate = aggregates.get(index);
             Failure failure = row.failure(aggregate.column());
             if (aggregate.part() <= 1 && failure != null) {
-                failures[index].add(group, failure, sign);
+                BigInteger wideSum = aggregate.weightColumn() < 0 ? row.wideSum(aggregate.column()) : null;
+                if (wideSum == null || !aggregators[index].addWide(group, wideSum, sign)) {
+                    failures[index].add(group, failure, sign);
+                }
             } else if (aggregate.part() <= 1 && !row.isNull(aggregate.column())) {
                 add(aggregators[index], aggregate, group, row, sign);
             }
@@ -134,13 +138,13 @@ final class RegroupStep implements Step {
             int part = aggregates.get(index).part();
             Failure failure = failures[index].of(group);
             if (failure != null) {
-                row.setFailed(keyCount + index, failure);
+                row.setFailed(keyCount + index, failure, null);
             } else if (part > 0) {
                 row.set(keyCount + index, aggregator.part(group, part - 1));
             } else if (aggregator.isNull(group)) {
                 row.setNull(keyCount + index);
             } else if (aggregator.overflows(group)) {
-                row.setFailed(keyCount + index, Failure.OVERFLOW);
+                row.setFailed(keyCount + index, Failure.OVERFLOW, aggregator.wideSum(group));
             } else {
                 row.set(keyCount + index, aggregator.finish(group));
             }

@@ -1,9 +1,11 @@
 package io.surety.operators.stage;
 
+import io.surety.operators.expression.Failed;
 import io.surety.operators.expression.Failure;
 import io.surety.operators.expression.Vector;
 import io.surety.query.plan.Stage;
 import io.surety.storage.HeapSize;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.StringJoiner;
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A row of at most {@link Stage#MAX_COLUMNS} columns. Its maker sets each column once, and it never changes after it is
  * handed on. Rows sort by their columns in turn, nulls last. A column that could not be computed is a null whose number
- * tells the failure, so that it harms nothing unless it is used.
+ * tells the failure, so that it harms nothing unless it is used. Its text, if it has one, is {@link Failed#sum}.
  */
 public final class Row implements Comparable<Row> {
     private static final int OBJECT_BYTES = 32;
@@ -44,7 +46,7 @@ public final class Row implements Comparable<Row> {
     public Row set(int column, Vector values, int index) {
         if (!values.hasValue(index)) {
             Failure failure = values.failure(index);
-            return failure == null ? setNull(column) : setFailed(column, failure);
+            return failure == null ? setNull(column) : setFailed(column, failure, values.wideSum(index));
         }
         return values.isText() ? set(column, values.texts()[index]) : set(column, values.numbers()[index]);
     }
@@ -54,8 +56,16 @@ public final class Row implements Comparable<Row> {
         return this;
     }
 
-    public Row setFailed(int column, Failure failure) {
+    public Row setFailed(int column, Failure failure, @Nullable BigInteger wideSum) {
+        if (wideSum != null) {
+            set(column, wideSum.toString());
+        }
         return setNull(column).set(column, 1L + failure.ordinal());
+    }
+
+    public @Nullable BigInteger wideSum(int column) {
+        String text = isNull(column) ? textOrNull(column) : null;
+        return text == null ? null : new BigInteger(text);
     }
 
     public @Nullable Failure failure(int column) {
@@ -97,16 +107,18 @@ public final class Row implements Comparable<Row> {
     public Row prefix(int count, int width) {
         Row prefix = new Row(width);
         for (int column = 0; column < count; column++) {
-            String text = textOrNull(column);
-            if (text != null) {
-                prefix.set(column, text);
-            } else if (isNull(column)) {
-                prefix.setNull(column).set(column, numbers[column]);
-            } else {
-                prefix.set(column, numbers[column]);
-            }
+            prefix.restore(column, numbers[column], textOrNull(column), isNull(column));
         }
         return prefix;
+    }
+
+    /** Sets a column to all that another holds. */
+    void restore(int column, long number, @Nullable String text, boolean isNull) {
+        if (text != null) {
+            set(column, text);
+        }
+        numbers[column] = number;
+        nulls |= isNull ? 1L << column : 0;
     }
 
     public Row key(int keyCount) {
@@ -131,9 +143,11 @@ public final class Row implements Comparable<Row> {
             int order = Boolean.compare(isNull(column), other.isNull(column));
             if (order == 0) {
                 String text = textOrNull(column);
-                order = text == null
-                        ? Long.compare(numbers[column], other.numbers[column])
-                        : text.compareTo(other.text(column));
+                String otherText = other.textOrNull(column);
+                order = text == null || otherText == null
+                        ? Boolean.compare(text == null, otherText == null)
+                        : text.compareTo(otherText);
+                order = order == 0 ? Long.compare(numbers[column], other.numbers[column]) : order;
             }
             if (order != 0) {
                 return order;

@@ -39,13 +39,7 @@ public final class RowSlots {
         Row row = new Row(newWidth);
         for (int column = 0; column < count; column++) {
             String text = textPage == null ? null : textPage[start + COLUMNS + column];
-            if (text != null) {
-                row.set(column, text);
-            } else if ((page[start + NULLS] >>> column & 1) != 0) {
-                row.setNull(column).set(column, page[start + COLUMNS + column]);
-            } else {
-                row.set(column, page[start + COLUMNS + column]);
-            }
+            row.restore(column, page[start + COLUMNS + column], text, (page[start + NULLS] >>> column & 1) != 0);
         }
         return row;
     }

@@ -142,7 +142,7 @@ final class SelectStep implements Step {
             Row row = input.row(index);
             Failure failure = row.failure(column.index());
             if (failure != null) {
-                vector.setFailed(index, failure);
+                vector.setFailed(index, failure, row.wideSum(column.index()));
             } else if (row.isNull(column.index())) {
                 vector.setNull(index);
             } else if (vector.isText()) {

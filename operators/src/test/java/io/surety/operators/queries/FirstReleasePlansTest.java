@@ -9,6 +9,7 @@ import io.surety.query.plan.PlanUpgrade;
 import io.surety.query.plan.QueryPlan;
 import io.surety.query.plan.TieUpgrade;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,13 +38,38 @@ class FirstReleasePlansTest {
     }
 
     @Test
-    @ExpectedToFail("A stored AVG keeps its sum in one column of 64 bits, and its feed cannot change shape")
     void aMeanDoesNotOverflowWithItsSum() {
         TaskDefinition task = stored("mean");
         List<Reading> large = List.of(new Reading(100_000, "a", 1, 1, 0, 2), new Reading(100_000, "a", 1, 2, 0, 2));
 
         assertThat(rows(PlanUpgrade.withExactMeans(task.plan(), 101L), large, 102))
                 .isEqualTo(rows(Reading.plan(task.sql()), large, 102));
+    }
+
+    /** Levels are multiplied by 4e18, so each site's sum overflows. Those of sites a and b cancel out. */
+    @ParameterizedTest
+    @ValueSource(strings = {"sum-across-partitions", "global-mean", "mean-of-rows", "top-mean", "sum-as-double"})
+    void onlyTheAnswerHasToFit(String name) {
+        TaskDefinition task = stored(name);
+        List<Reading> large = new ArrayList<>();
+        for (int device = 0; device < 3; device++) {
+            large.add(new Reading(100_000, "a", 1, device, 0, 2));
+            large.add(new Reading(100_000, "b", 1, device, 0, -2));
+            large.add(new Reading(100_000, "c", 2, device, 0, 1));
+        }
+
+        assertThat(rows(PlanUpgrade.withExactMeans(task.plan(), 100L).failingAtOnceThrough(100L), large, 102))
+                .isEqualTo(rows(Reading.plan(task.sql()), large, 102))
+                .contains("\"rows\":[[");
+    }
+
+    @Test
+    @ExpectedToFail("the plan negates each reading, and a measure cannot change while its readings are in a window")
+    void aDescendingPercentileTakesTheLowestNumber() {
+        TaskDefinition task = stored("descending");
+        List<Reading> lowest = List.of(new Reading(100_000, "a", 1, 1, 0, Long.MIN_VALUE));
+
+        assertThat(rows(task.plan(), lowest, 102)).isEqualTo(rows(Reading.plan(task.sql()), lowest, 102));
     }
 
     private static TaskDefinition stored(String name) {

@@ -1,6 +1,8 @@
 package io.surety.operators.keyed.aggregate;
 
 import io.surety.query.plan.WindowAggregate;
+import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One aggregate function's state for every group, over readings and over rows alike. Removing a value leaves no trace of
@@ -33,6 +35,16 @@ public interface Aggregator extends Accumulator {
     }
 
     default boolean overflows(int group) {
+        return false;
+    }
+
+    /** The exact sum of a group that overflows, if the function is such a sum. */
+    default @Nullable BigInteger wideSum(int group) {
+        return null;
+    }
+
+    /** Adds or removes a value that does not fit 64 bits, or says that this function takes none. */
+    default boolean addWide(int group, BigInteger value, int sign) {
         return false;
     }
 

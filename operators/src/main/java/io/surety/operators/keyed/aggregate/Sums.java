@@ -86,6 +86,20 @@ final class Sums implements Aggregator, Restorable {
     }
 
     @Override
+    public BigInteger wideSum(int group) {
+        return BigInteger.valueOf(wraps[group]).shiftLeft(Long.SIZE).add(BigInteger.valueOf(wrapped[group]));
+    }
+
+    @Override
+    public boolean addWide(int group, BigInteger value, int sign) {
+        long low = value.longValue();
+        long high =
+                value.subtract(BigInteger.valueOf(low)).shiftRight(Long.SIZE).longValue();
+        merge(group, new long[] {1, low, high}, sign);
+        return true;
+    }
+
+    @Override
     public long finish(int group) {
         if (!Numbers.isDouble(result)) {
             return wrapped[group];
@@ -94,8 +108,7 @@ final class Sums implements Aggregator, Restorable {
         if (wraps[group] == 0) {
             return Numbers.bits(Numbers.quotient(wrapped[group], scale, divisor));
         }
-        BigInteger sum = BigInteger.valueOf(wraps[group]).shiftLeft(Long.SIZE).add(BigInteger.valueOf(wrapped[group]));
-        return Numbers.bits(Numbers.quotient(new BigDecimal(sum, scale), divisor));
+        return Numbers.bits(Numbers.quotient(new BigDecimal(wideSum(group), scale), divisor));
     }
 
     @Override
