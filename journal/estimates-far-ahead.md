@@ -1,9 +1,23 @@
-# Estimates stopped ten minutes past the last close
+# Estimates stopped far past the last close
 
-An independent test of contracts declared `lateness: 11m` and a median within 2 s. `apply` took it, and every result came a minute late, for good. Voltline's fallback likewise ended ten minutes into a hold that may last fifteen.
+**Found by** an independent test of contracts, which declared `lateness: 11m` and a median within 2 s. `apply` took it, and every result came a minute late, for good. Voltline's fallback likewise ended ten minutes into a hold that may last fifteen.
 
-A range's owner refused any estimate more than 600 slides past its ring, to bound its work. But the work follows the open slides that lie in the window, and not the distance: a minute's window needs 60 of them however far ahead it is. The bound now counts those, and is 1,200, which covers Voltline's hold with room to spare.
+**Cause.** An estimate read every open slide of its window afresh, and every slide that would have expired. To bound that work, a range's owner refused any estimate more than 600 slides past its ring.
 
-**Still open:** a window and a lateness, or hold, that are both over 20 minutes. An estimate reads every open and every expiring slide afresh, so with no bound a day's hold would keep a worker for minutes each second. The mend is an overlay that moves on from the last one, which was not attempted. Refusing such a contract at `apply` would not help a hold, and would stop stored manifests from being applied again.
+**A first fix moved the limit.** It counted only the open slides that lie in the window, and allowed 1,200. A window and a lateness, or hold, that were both over 20 minutes still had no estimates.
 
-**Tests.** `LongLatenessTest`: two cases failed before, and the open one is expected to fail. **Cost.** In a hold of 10 to 20 minutes, owners go on spending CPU on estimates where they used to refuse.
+**Fix.** Past 600 open slides, an owner builds a `Lookahead`: a tree of what expires by a slide near the present, and a tree of the open counts up to it. It follows the window and the present in slices, by what has changed.
+An estimate reads only the 32 to 64 slides that are later still. Each asks the partitions about the newest 1,200 slides and, by turns, 1,200 older ones. What it has not heard of counts as missing, so the bound holds throughout.
+
+| not built | why |
+| --- | --- |
+| Refusing such a contract at `apply` | It would not help a hold, and the contract can be kept. |
+| Merged counts of runs of 8, 64 and 512 slides | One merge can stall a worker, and a backlog would redo the largest at every estimate. |
+| Moving the trees to each estimate's own slide | Two tasks with different ceilings ask in the same millisecond, and would move them under each other. |
+
+**The same mistake elsewhere.** A combiner forgot every slide older than the newest request, and would have fetched the older ones again at each turn. It now keeps them for longer the older they are.
+
+**Cost.** The two trees, and the counts of all open slides, take heap. They are charged below every task, so a node that is short gives them up first. It then has no estimate past 1,200 open slides, and tries again 30 s later.
+A reading that reaches a slide over 20 minutes old shows in the bound only at that slide's turn, which comes every 72 estimates for a day of open slides.
+
+**Tests.** `LongLatenessTest`, up to five hours of open seconds, and `RangeWindowModelTest`. Seeds of the simulation do not run long enough to reach a lookahead, so some were run once with its limits cut to one or two slides.

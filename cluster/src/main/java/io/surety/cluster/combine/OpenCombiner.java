@@ -23,6 +23,9 @@ final class OpenCombiner {
     /** Owners that are this far behind the one that asks are still served from what is kept. */
     private static final int KEPT_SLIDES = 2;
 
+    /** Owners ask about older slides by turns, so those that are further behind the newest are wanted again later. */
+    private static final long KEPT_MS_A_SLIDE_BEHIND = 4;
+
     private static final int MERGED_BYTES_PER_REPLY = 4 << 20;
 
     private final NodeServices services;
@@ -30,6 +33,11 @@ final class OpenCombiner {
     private final OpenInputs inputs;
     private final NavigableMap<Long, Piece> merged = new TreeMap<>();
     private final List<Refresh> refreshes = new ArrayList<>();
+
+    /** Until when the slides past each are wanted. */
+    private final NavigableMap<Long, Long> wantedUntilMs = new TreeMap<>();
+
+    private long newest = Long.MIN_VALUE;
 
     private record Refresh(long after, long through, long atMs, CompletableFuture<List<Boolean>> answered) {}
 
@@ -71,8 +79,12 @@ final class OpenCombiner {
                 return refresh.answered;
             }
         }
-        long unneeded = refreshes.stream().mapToLong(Refresh::after).reduce(after, Math::min) - KEPT_SLIDES;
-        inputs.forget(slide -> slide <= unneeded);
+        newest = Math.max(newest, through);
+        wantedUntilMs.values().removeIf(untilMs -> untilMs < nowMs);
+        wantedUntilMs.merge(after, nowMs + KEPT_MS_A_SLIDE_BEHIND * (newest - after), Math::max);
+        long unneeded =
+                refreshes.stream().mapToLong(Refresh::after).reduce(wantedUntilMs.firstKey(), Math::min) - KEPT_SLIDES;
+        inputs.forgetThrough(unneeded);
         merged.headMap(unneeded, true).clear();
         refreshes.add(
                 new Refresh(after, through, nowMs, Async.all(loop, inputs.refresh(after, through, ValueRange.ALL))));

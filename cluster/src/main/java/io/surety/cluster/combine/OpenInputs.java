@@ -89,6 +89,10 @@ public final class OpenInputs {
         slides.keySet().removeIf(which);
     }
 
+    public void forgetThrough(long last) {
+        slides.headMap(last, true).clear();
+    }
+
     /** A slide by these branches. Pieces of any others go, since a child has copies of its parent's readings. */
     private Slide divided(long slide, List<Branch> branches) {
         Slide old = slides.get(slide);

@@ -13,19 +13,22 @@ import io.surety.storage.Span;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /**
  * What a value range has been told of the slides that are not yet in its ring. Any subset of the saved readings will do,
  * since the root counts the rest as missing. None of it ever enters the ring or a tree.
  */
 final class OpenCounts {
-    /** Of one window. An estimate goes over them all, and over as many that expire. */
+    /** The most that one request asks about, and that an estimate reads afresh. More are left to {@link Lookaheads}. */
     static final int MAX_SLIDES = 1_200;
 
     private final Loop loop;
     private final int range;
     private final OpenInputs inputs;
+    private final List<LongSupplier> readers = new ArrayList<>();
     private CountsEntry counts;
+    private long layouts;
 
     OpenCounts(NodeServices services, Loop loop, StreamEntry stream, CountsEntry counts, int range) {
         this.loop = loop;
@@ -38,8 +41,23 @@ final class OpenCounts {
     void follow(CountsEntry current) {
         if (current.movedAfter() != counts.movedAfter()) {
             inputs.forget(slide -> !sameLayout(counts, current, slide));
+            layouts++;
         }
         counts = current;
+    }
+
+    /** How often the boundaries have changed. */
+    long layouts() {
+        return layouts;
+    }
+
+    /** Keeps the open slides past the one that a reader names, however old they are. */
+    void keepFor(LongSupplier reader) {
+        readers.add(reader);
+    }
+
+    void release(LongSupplier reader) {
+        readers.remove(reader);
     }
 
     /** Where the layout starts by which a slide is sliced here. */
@@ -51,7 +69,7 @@ final class OpenCounts {
 
     /** Finds out what has changed in (after, through], as far as it can in a short while. */
     CompletableFuture<List<Boolean>> refresh(long after, long through) {
-        dropThrough(through - MAX_SLIDES);
+        dropThrough(readers.stream().mapToLong(LongSupplier::getAsLong).reduce(through - MAX_SLIDES, Math::min));
         List<CompletableFuture<Boolean>> answers = new ArrayList<>();
         for (long from = after; from < through; ) {
             CountsEntry.Layout layout = counts.layoutAt(from + 1).orElseThrow();
@@ -71,14 +89,18 @@ final class OpenCounts {
     List<Span.Item> between(long after, long through) {
         List<Span.Item> items = new ArrayList<>();
         for (long slide = after + 1; slide <= through; slide++) {
-            for (byte[] part : inputs.countsOf(slide)) {
+            for (byte[] part : countsOf(slide)) {
                 items.add(new Span.Item(slide, part));
             }
         }
         return items;
     }
 
+    List<byte[]> countsOf(long slide) {
+        return inputs.countsOf(slide);
+    }
+
     void dropThrough(long last) {
-        inputs.forget(slide -> slide <= last);
+        inputs.forgetThrough(last);
     }
 }

@@ -1,6 +1,7 @@
 package io.surety.cluster.range;
 
 import io.surety.cluster.dataflow.RangeCalls;
+import io.surety.operators.counts.Lookahead;
 import io.surety.operators.counts.RangeWindow;
 import io.surety.operators.counts.SlideCounts;
 import io.surety.operators.counts.WindowOverlay;
@@ -9,6 +10,7 @@ import io.surety.storage.Span;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Disposable views of one window at slides that have not closed, kept between the root's questions about each. */
 final class Overlays {
@@ -26,17 +28,25 @@ final class Overlays {
         this.random = random;
     }
 
-    /** The window must be at rest. */
-    RangeCalls.Overlay build(long slide, long seconds, long ringEnd, OpenCounts open) {
+    /** The window must be at rest. Null if a lookahead has yet to catch up. */
+    RangeCalls.@Nullable Overlay build(long slide, long seconds, long ringEnd, OpenCounts open, Lookaheads lookaheads) {
         long base = window.total().slide();
         long complete = Math.min(ringEnd, slide);
         if (base > complete || complete - base > MAX_RING_SLIDES_AHEAD) {
             throw SuretyException.unavailable("this owner's window is at slide " + base);
         }
-        List<Span.Item> items = open.between(Math.max(complete, slide - seconds), slide);
-        long openCount = items.stream()
-                .mapToLong(item -> SlideCounts.readings(item.value()))
-                .sum();
+        Lookahead ahead = lookaheads.readyFor(slide);
+        if (ahead != null && ahead.slide() >= complete) {
+            List<Span.Item> items = open.between(Math.max(ahead.slide(), slide - seconds), slide);
+            long openCount = ahead.readingsAfter(slide - seconds) + readingsIn(items);
+            return keep(ahead.overlay(slide, items), base, openCount, open.layoutAt(slide));
+        }
+        long openAfter = Math.max(complete, slide - seconds);
+        if (ahead == null && (slide - openAfter > OpenCounts.MAX_SLIDES || lookaheads.soonReadyFor(slide))) {
+            return null;
+        }
+        List<Span.Item> items = open.between(openAfter, slide);
+        long openCount = readingsIn(items);
         if (complete > base) {
             Span closed = ring.log().read(base, complete, Integer.MAX_VALUE);
             if (closed.through() < complete) {
@@ -44,14 +54,23 @@ final class Overlays {
             }
             items.addAll(closed.items());
         }
-        WindowOverlay overlay = window.overlay(slide, items);
+        return keep(window.overlay(slide, items), complete, openCount, open.layoutAt(slide));
+    }
+
+    private static long readingsIn(List<Span.Item> items) {
+        return items.stream()
+                .mapToLong(item -> SlideCounts.readings(item.value()))
+                .sum();
+    }
+
+    private RangeCalls.Overlay keep(WindowOverlay overlay, long complete, long openCount, long layout) {
         long token = random.nextLong();
         byToken.put(token, overlay);
         if (byToken.size() > KEPT) {
             byToken.pollFirstEntry();
         }
         return new RangeCalls.Overlay(
-                token, overlay.total().count(), overlay.total().failures(), complete, openCount, open.layoutAt(slide));
+                token, overlay.total().count(), overlay.total().failures(), complete, openCount, layout);
     }
 
     List<List<RangeCalls.Ranked>> ranked(long token, List<RangeCalls.Question> questions) {
@@ -64,7 +83,7 @@ final class Overlays {
                 .toList();
     }
 
-    /** Called whenever the window moves. */
+    /** Called whenever the window or a lookahead moves. */
     void discard() {
         byToken.clear();
     }

@@ -12,7 +12,6 @@ import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.Mark;
 import io.surety.cluster.load.Weight;
-import io.surety.cluster.net.Async;
 import io.surety.platform.Loop;
 import io.surety.protocol.SuretyException;
 import io.surety.storage.Span;
@@ -119,14 +118,7 @@ public final class RangeHost implements Hosted, Feed.Owner {
     }
 
     public CompletableFuture<RangeCalls.Overlay> overlay(RangeCalls.Window window, long slide) {
-        long openAfter = Math.max(collector.position(), slide - window.seconds());
-        if (!window(window).ask(WindowOperator::isLoaded) || slide - openAfter > OpenCounts.MAX_SLIDES) {
-            throw SuretyException.unavailable(ring.id() + " is too far behind");
-        }
-        return Async.then(
-                loop,
-                open.refresh(openAfter, slide),
-                _ -> window(window).ask(operator -> operator.overlay(slide, open)));
+        return window(window).ask(operator -> operator.overlay(slide, open));
     }
 
     public CompletableFuture<List<List<RangeCalls.Ranked>>> ranks(RangeCalls.RanksRequest request) {

@@ -3,6 +3,7 @@ package io.surety.cluster.range;
 import io.surety.cluster.dataflow.RangeCalls;
 import io.surety.cluster.dataflow.Slices;
 import io.surety.cluster.feed.Feed;
+import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Waiters;
 import io.surety.operators.counts.RangeWindow;
 import io.surety.platform.Loop;
@@ -26,12 +27,14 @@ final class WindowOperator {
     private static final int MAX_WAITING_QUERIES = 8;
 
     private final Platform platform;
+    private final Loop loop;
     private final Ring ring;
     private final long seconds;
     private final LongPredicate mayHoldBytes;
     private final WindowCheckpoints checkpoints;
     private final RangeWindow window;
     private final Overlays overlays;
+    private final Lookaheads lookaheads;
     private final Slices slices;
     private final Waiters waiters;
     private final Deque<Query> queries = new ArrayDeque<>();
@@ -57,12 +60,14 @@ final class WindowOperator {
             boolean ranks,
             LongPredicate mayHoldBytes) {
         this.platform = platform;
+        this.loop = loop;
         this.ring = ring;
         this.seconds = seconds;
         this.mayHoldBytes = mayHoldBytes;
         this.checkpoints = new WindowCheckpoints(platform, loop, checkpointPath);
         this.window = checkpoints.open(floor, origin -> new RangeWindow(ring.log(), origin, seconds, ranks));
         this.overlays = new Overlays(ring, window, platform.random());
+        this.lookaheads = new Lookaheads(platform, loop, window, seconds, overlays::discard);
         this.slices = new Slices(loop, this::work);
         this.waiters = new Waiters(loop);
     }
@@ -91,25 +96,32 @@ final class WindowOperator {
         });
     }
 
-    /** Waits for the window to come to rest. */
+    /** Asks what has changed in the open slides, and waits for the window to come to rest. */
     CompletableFuture<RangeCalls.Overlay> overlay(long slide, OpenCounts open) {
+        if (!loaded) {
+            throw SuretyException.unavailable(ring.id() + " is too far behind");
+        }
         requireWhole(slide);
+        long openAfter = Math.max(ring.end().getAsLong(), slide - seconds);
+        return Async.then(loop, lookaheads.refresh(open, openAfter, slide), _ -> awaitOverlay(slide, open));
+    }
+
+    private CompletableFuture<RangeCalls.Overlay> awaitOverlay(long slide, OpenCounts open) {
+        if (lookaheads.any()) {
+            wake();
+        }
         return waiters.await(Feed.WAIT_MS, "the window of " + ring.id(), () -> {
             if (stopped) {
                 throw SuretyException.unavailable("the window is no longer on this node");
             }
             return arrived && queries.isEmpty()
-                    ? overlays.build(slide, seconds, ring.end().getAsLong(), open)
+                    ? overlays.build(slide, seconds, ring.end().getAsLong(), open, lookaheads)
                     : null;
         });
     }
 
     Overlays overlays() {
         return overlays;
-    }
-
-    boolean isLoaded() {
-        return loaded;
     }
 
     CompletableFuture<List<List<RangeCalls.Ranked>>> values(List<RangeCalls.Question> wanted) {
@@ -137,6 +149,7 @@ final class WindowOperator {
     void stop() {
         stopped = true;
         checkpoints.delete();
+        lookaheads.dropAll();
         overlays.discard();
         failQueries("the window is no longer on this node");
         waiters.wake();
@@ -168,11 +181,12 @@ final class WindowOperator {
             return false;
         }
         loaded = true;
+        boolean more = lookaheads.advance();
         waiters.wake();
         if (fitsHeap()) {
             checkpoints.maybeSave(window, lastArrival);
         }
-        return false;
+        return more;
     }
 
     private boolean fitsHeap() {

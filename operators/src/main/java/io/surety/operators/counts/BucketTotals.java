@@ -25,6 +25,12 @@ final class BucketTotals {
         }
     }
 
+    void addAll(BucketTotals other, int sign) {
+        for (int bucket = 0; bucket < buckets.length; bucket++) {
+            add(bucket, sign * other.buckets[bucket]);
+        }
+    }
+
     /** The readings in all lower buckets. */
     long below(int bucket) {
         int group = bucket >> GROUP_BITS;

@@ -60,9 +60,16 @@ public final class RangeWindow {
      * Starts afresh where that is cheaper, or where the ring no longer holds the slides on the way.
      */
     public boolean seek(long slide) {
+        boolean there = moveEdges(ring.after(slide), ring.through(slide));
+        if (there) {
+            total = total.at(slide);
+        }
+        return there;
+    }
+
+    /** Like {@link #seek}, for any run of slides. */
+    boolean moveEdges(long targetLow, long targetHigh) {
         requireUndamaged();
-        long targetLow = ring.after(slide);
-        long targetHigh = ring.through(slide);
         if (shouldStartAfresh(targetLow, targetHigh)) {
             if (tree != null && total.count() > 0) {
                 tree = new CountTree();
@@ -85,11 +92,16 @@ public final class RangeWindow {
         while (workLeft > 0 && high < targetHigh) {
             high = stepUp(high, targetHigh, 1);
         }
-        if (low != targetLow || high != targetHigh) {
-            return false;
-        }
-        total = total.at(slide);
-        return true;
+        return holdsJust(targetLow, targetHigh);
+    }
+
+    boolean holdsJust(long after, long through) {
+        return low == after && high == through;
+    }
+
+    /** What lies between its edges, wherever those are. */
+    WindowTotal counted() {
+        return total;
     }
 
     /** Moving reads the slides to subtract; starting afresh reads the slides to keep. Both read those to add. */
@@ -199,7 +211,12 @@ public final class RangeWindow {
      *     range, in any order. A slide may have any number of items, such as one for each partition.
      */
     public WindowOverlay overlay(long slide, List<Span.Item> open) {
-        return new WindowOverlay(this, ring, slide, open);
+        return new WindowOverlay(this, ring, null, slide, open);
+    }
+
+    /** It starts with nothing counted. */
+    public Lookahead lookahead(long slide) {
+        return new Lookahead(this, ring, slide);
     }
 
     /** The state where {@link #seek} arrived. */
@@ -251,6 +268,10 @@ public final class RangeWindow {
 
     CountTree arrivedTree() {
         requireArrived();
+        return tree();
+    }
+
+    CountTree tree() {
         if (tree == null) {
             throw new IllegalStateException("this window keeps no ranks");
         }

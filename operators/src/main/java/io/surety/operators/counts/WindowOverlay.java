@@ -16,8 +16,11 @@ public final class WindowOverlay {
     private final RangeWindow window;
     private final WindowedRing ring;
     private final long baseSlide;
+    private final @Nullable Lookahead ahead;
+    private final long aheadChanges;
     private final List<byte[]> entering = new ArrayList<>();
     private final LongArrayList leaving = new LongArrayList();
+    private final List<byte[]> leavingOpen;
     private final @Nullable BucketTotals totals;
     private WindowTotal total;
 
@@ -26,18 +29,31 @@ public final class WindowOverlay {
     private final Pairs removed = new Pairs();
     private int decodedBucket = -1;
 
-    WindowOverlay(RangeWindow window, WindowedRing ring, long slide, List<Span.Item> open) {
+    /** With a lookahead, it starts from the window at that one's slide. */
+    WindowOverlay(RangeWindow window, WindowedRing ring, @Nullable Lookahead ahead, long slide, List<Span.Item> open) {
         this.window = window;
         this.ring = ring;
         baseSlide = window.total().slide();
-        if (slide < baseSlide) {
-            throw new IllegalArgumentException("slide " + slide + " is before the window's, " + baseSlide);
+        this.ahead = ahead;
+        aheadChanges = ahead == null ? 0 : ahead.changes();
+        long from = ahead == null ? baseSlide : ahead.slide();
+        if (slide < from || from < baseSlide) {
+            throw new IllegalArgumentException(
+                    "slides " + baseSlide + ", " + from + " and " + slide + " are not in order");
         }
         total = window.total().at(slide);
         totals = window.keepsRanks() ? window.arrivedTree().copyOfTotals() : null;
+        if (ahead != null) {
+            total = ahead.applyTo(total);
+            if (totals != null) {
+                ahead.applyTo(totals);
+            }
+        }
+        leavingOpen = ahead == null ? List.of() : ahead.partsThrough(ring.after(slide));
+        leavingOpen.forEach(counts -> applyToTotals(new CountsReader(counts), -1));
         long expiredThrough = Math.min(ring.after(slide), ring.through(baseSlide));
-        ring.require(ring.after(baseSlide), expiredThrough);
-        long item = ring.log().nextItem(ring.after(baseSlide));
+        ring.require(ring.after(from), expiredThrough);
+        long item = ring.log().nextItem(ring.after(from));
         for (; item <= expiredThrough; item = ring.log().nextItem(item)) {
             leaving.add(item);
         }
@@ -45,9 +61,9 @@ public final class WindowOverlay {
             applyToTotals(ring.counts(leaving.getLong(i)), -1);
         }
         for (Span.Item counts : open) {
-            if (counts.slide() <= baseSlide || counts.slide() > slide) {
+            if (counts.slide() <= from || counts.slide() > slide) {
                 throw new IllegalArgumentException(
-                        "open slide " + counts.slide() + " is outside (" + baseSlide + ", " + slide + "]");
+                        "open slide " + counts.slide() + " is outside (" + from + ", " + slide + "]");
             }
             if (counts.slide() > ring.after(slide)) {
                 entering.add(counts.value());
@@ -101,14 +117,15 @@ public final class WindowOverlay {
     }
 
     private long countInBucketAtMost(int bucket, long offset) {
-        if (window.total().slide() != baseSlide) {
+        if (window.total().slide() != baseSlide || (ahead != null && ahead.changes() != aheadChanges)) {
             throw new IllegalStateException("the window has moved from slide " + baseSlide + " under its overlay");
         }
         if (bucket != decodedBucket) {
             decode(bucket);
         }
         long closed = window.arrivedTree().countInBucketAtMost(bucket, offset);
-        return closed - runningTotal(removed, offset) + runningTotal(added, offset);
+        long far = ahead == null ? 0 : ahead.countInBucketAtMost(bucket, offset);
+        return closed + far - runningTotal(removed, offset) + runningTotal(added, offset);
     }
 
     private void decode(int bucket) {
@@ -121,6 +138,7 @@ public final class WindowOverlay {
         for (int i = 0; i < leaving.size(); i++) {
             addSection(ring.counts(leaving.getLong(i)), bucket, combiner);
         }
+        leavingOpen.forEach(counts -> addSection(new CountsReader(counts), bucket, combiner));
         drainRunningTotals(combiner, removed);
         decodedBucket = bucket;
     }

@@ -20,13 +20,16 @@ public record WindowTotal(long slide, long count, BigInteger sum, long failures)
 
     /** With a slide's counts added, or subtracted if {@code sign} is -1. */
     WindowTotal plus(CountsHeader header, int sign) {
-        long newCount = Math.addExact(count, sign * header.count());
-        long newFailures = Math.addExact(failures, sign * header.failures());
+        return plus(new WindowTotal(slide, header.count(), header.sum().toBigInteger(), header.failures()), sign);
+    }
+
+    WindowTotal plus(WindowTotal other, int sign) {
+        long newCount = Math.addExact(count, sign * other.count);
+        long newFailures = Math.addExact(failures, sign * other.failures);
         if (newCount < 0 || newFailures < 0) {
             throw CountNode.negativeCount();
         }
-        BigInteger change = header.sum().toBigInteger();
-        return new WindowTotal(slide, newCount, sign > 0 ? sum.add(change) : sum.subtract(change), newFailures);
+        return new WindowTotal(slide, newCount, sign > 0 ? sum.add(other.sum) : sum.subtract(other.sum), newFailures);
     }
 
     public void write(ByteWriter out) {

@@ -7,7 +7,10 @@ import io.surety.storage.Span;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,7 +47,11 @@ class RangeWindowModelTest {
         private final long seconds;
         private final boolean ranks;
         private RangeWindow window;
+        private Lookahead ahead;
+        private final NavigableMap<Long, long[]> openValues = new TreeMap<>();
+        private final Map<Long, List<byte[]>> openCounts = new TreeMap<>();
         private long slide = FIRST;
+        private long lastSlide = FIRST;
         private int holesMet;
 
         Walk(int seed, ValueMix mix) {
@@ -56,6 +63,7 @@ class RangeWindowModelTest {
             seconds = new long[] {1, 3, 12, 40}[seed % 4];
             ranks = seed % 5 != 4;
             window = new RangeWindow(ring.log, origin, seconds, ranks);
+            ahead = window.lookahead(FIRST);
         }
 
         void step() {
@@ -75,8 +83,10 @@ class RangeWindowModelTest {
                 byte[] checkpoint = window.checkpoint();
                 window = new RangeWindow(ring.log, origin, seconds, ranks);
                 assertThat(window.restore(checkpoint)).isEqualTo(slide);
+                ahead = window.lookahead(slide);
             }
             checkTotalsAhead();
+            checkLookahead();
             if (ranks) {
                 checkOverlay();
                 checkRanks(ring.sorted(after(slide), slide), window::valueAtRank, window::countAtMost);
@@ -155,6 +165,48 @@ class RangeWindowModelTest {
                     sorted,
                     rank -> repairing(() -> overlay.valueAtRank(rank)),
                     value -> repairing(() -> overlay.countAtMost(value)));
+        }
+
+        private void checkLookahead() {
+            if (ahead.slide() < slide || random.nextBoolean()) {
+                ahead.moveTo(slide + random.nextInt(30));
+            }
+            for (int change = 0; change < 8; change++) {
+                long openSlide = slide + 1 + random.nextInt(35);
+                long[] values = mix.sorted(random, 1 + random.nextInt(100), openSlide);
+                openValues.put(openSlide, values);
+                openCounts.put(openSlide, List.of(SlideCounts.ofSorted(values, values.length, 0)));
+                ahead.review(openSlide - 1, openSlide);
+            }
+            // Slides that the window has gone back over are open again.
+            ahead.review(slide, lastSlide);
+            lastSlide = slide;
+            while (!ahead.isReady()) {
+                repairing(() -> {
+                    ahead.advance(openSlide -> openCounts.getOrDefault(openSlide, List.of()));
+                    return true;
+                });
+            }
+            long end = ahead.slide() + random.nextInt(5);
+            List<Span.Item> between = new ArrayList<>();
+            for (long each : openValues.subMap(ahead.slide(), false, end, true).keySet()) {
+                between.add(new Span.Item(each, openCounts.get(each).getFirst()));
+            }
+            List<long[]> expected = new ArrayList<>(openValues
+                    .subMap(Math.min(end, Math.max(slide, after(end))), false, end, true)
+                    .values());
+            expected.add(ring.sorted(after(end), slide));
+            long[] sorted =
+                    expected.stream().flatMapToLong(Arrays::stream).sorted().toArray();
+            WindowOverlay overlay = repairing(() -> ahead.overlay(end, between));
+            assertThat(overlay.total().count()).isEqualTo(sorted.length);
+            assertThat(overlay.total().sum()).isEqualTo(SlideCountsTest.sum(sorted));
+            if (ranks) {
+                checkRanks(
+                        sorted,
+                        rank -> repairing(() -> overlay.valueAtRank(rank)),
+                        value -> repairing(() -> overlay.countAtMost(value)));
+            }
         }
 
         private void checkRanks(long[] sorted, LongUnaryOperator valueAtRank, LongUnaryOperator countAtMost) {
