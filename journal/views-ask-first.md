@@ -24,6 +24,8 @@ My first version wrapped the subscription and held its first reply. `CatalogChan
 Holding back every reply's head in the HTTP layer would have been shorter, but each subscriber to a future result would then have waited a second to connect.
 Waiting for longer would break the promise of an empty line each second. So a slower load and `empty=skip` still get the refusal as a last line.
 
+[Lines that outlive their view](uncharged-lines.md) were missed.
+
 **Left.** Encoded items are charged when they have arrived, and a hash table when it has doubled.
 
 Fixed in 2d61dc77, 96564ea7 and ffd66d76.

@@ -30,6 +30,8 @@ final class ResultReader implements Runnable {
     private static final int CONNECT_MS = 1000;
     private static final long MOST_PAUSE_MS = 250;
     private static final long MOST_DOUBLINGS = 6;
+    // A node sends empty lines while it loads a result too, and may then find that it has no room for it.
+    private static final Duration LONGEST_LOAD = Duration.ofSeconds(30);
     // The client depends on no JSON library. The pattern cannot match inside a string, where quotes are escaped.
     private static final Pattern WINDOW_END = Pattern.compile("\"window_end\":\\s*(-?\\d+)");
     private static final Pattern PROGRESS =
@@ -89,7 +91,8 @@ final class ResultReader implements Runnable {
     }
 
     private void failed(SuretyException failure) throws InterruptedException {
-        if (!failure.code().retryable() || sequence.unservedNs() > giveUpAfter.toNanos()) {
+        long unservedNs = failure.code() == ErrorCode.OVERLOADED ? sequence.unadmittedNs() : sequence.unservedNs();
+        if (!failure.code().retryable() || unservedNs > giveUpAfter.toNanos()) {
             sequence.end(failure);
             return;
         }
@@ -144,6 +147,7 @@ final class ResultReader implements Runnable {
         boolean first = true;
         boolean opened = false;
         long deadlineNs = deadline();
+        long loadedNs = System.nanoTime() + LONGEST_LOAD.toNanos();
         while (!sequence.ended()) {
             String json = lines.readLine();
             if (json == null) {
@@ -173,6 +177,9 @@ final class ResultReader implements Runnable {
                 return;
             }
             sequence.noteServed();
+            if (System.nanoTime() - loadedNs > 0) {
+                sequence.noteAdmitted();
+            }
         }
     }
 
@@ -191,6 +198,7 @@ final class ResultReader implements Runnable {
     private long advanced() {
         fruitlessWaits = 0;
         pauseMs = 0;
+        sequence.noteAdmitted();
         return deadline();
     }
 

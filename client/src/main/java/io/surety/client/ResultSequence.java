@@ -28,6 +28,7 @@ final class ResultSequence {
     private @Nullable Long last;
     private long count;
     private long servedNs = System.nanoTime();
+    private long admittedNs = servedNs;
     /** Connections that hold a line for which the program has yet to make room. */
     private int offering;
 
@@ -112,6 +113,7 @@ final class ResultSequence {
         } finally {
             offering--;
             noteServed();
+            noteAdmitted();
         }
         if (!ended && isNew(line)) {
             unread.add(line);
@@ -139,6 +141,15 @@ final class ResultSequence {
 
     synchronized long unservedNs() {
         return offering > 0 ? 0 : System.nanoTime() - servedNs;
+    }
+
+    /** Some node has shown that it has room for the subscription. */
+    synchronized void noteAdmitted() {
+        admittedNs = System.nanoTime();
+    }
+
+    synchronized long unadmittedNs() {
+        return offering > 0 ? 0 : System.nanoTime() - admittedNs;
     }
 
     synchronized boolean ended() {

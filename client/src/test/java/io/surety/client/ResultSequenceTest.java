@@ -1,9 +1,14 @@
 package io.surety.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
@@ -57,6 +62,32 @@ class ResultSequenceTest {
         Thread.ofPlatform().start(new ResultReader(query, sequence, Duration.ofSeconds(5), Duration.ofHours(1), 0, 1));
 
         assertThatThrownBy(sequence::take).hasMessageContaining("OutOfMemoryError");
+    }
+
+    /** A node sends empty lines while it loads a result, and may then find that it has no room for it. */
+    @Test
+    @Timeout(60)
+    void signsOfLifeBeforeARefusalAreNoService() throws IOException {
+        HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        node.createContext("/", exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write("\n{\"error\":\"overloaded\",\"detail\":\"no room\"}\n".getBytes(UTF_8));
+            exchange.close();
+        });
+        node.start();
+        ResultSequence sequence = new ResultSequence(
+                QUERY,
+                null,
+                null,
+                List.of(URI.create("http://127.0.0.1:" + node.getAddress().getPort())));
+        try {
+            Thread.ofPlatform()
+                    .start(new ResultReader(QUERY, sequence, Duration.ofSeconds(30), Duration.ofSeconds(2), 0, 1));
+            assertThatThrownBy(sequence::take).hasMessageContaining("no room");
+        } finally {
+            sequence.close();
+            node.stop(0);
+        }
     }
 
     @Test

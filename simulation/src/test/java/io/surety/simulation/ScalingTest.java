@@ -180,6 +180,71 @@ class ScalingTest {
         assertThat(live.checkedLabels("strict")).containsOnly("exact");
     }
 
+    @Test
+    void aNodeThatDiesAsItsPartitionLeavesADrainingOneIsRebuilt() {
+        LiveCluster live = new LiveCluster(6, 6);
+        live.start(STRICT);
+        List<List<String>> before = live.placements();
+        drain(live, 5);
+        int part = awaitAHandOver(live, before);
+        String victim = live.placements().get(part).stream()
+                .filter(node -> before.get(part).contains(node) && !node.equals("n1"))
+                .findFirst()
+                .orElseThrow();
+        live.cluster.machine(indexOf(live, victim)).kill();
+
+        live.runUntil(
+                "all is rebuilt and drained",
+                300,
+                () -> live.stateOf(5).equals("drained")
+                        && live.placements().stream().noneMatch(replicas -> replicas.contains(victim)));
+        assertThat(live.checkedLabels("strict")).allMatch(label -> label.startsWith("exact"));
+    }
+
+    @Test
+    void aRebuildWhoseNewNodeDiesGoesToAnother() {
+        LiveCluster live = new LiveCluster(6, 7);
+        live.start(STRICT);
+        live.cluster.machine(6).kill();
+        for (int step = 0; live.actions("began to move").isEmpty(); step++) {
+            assertThat(step).isLessThan(4_000);
+            live.simulation.runFor(50);
+            live.status();
+        }
+        String action = live.actions("began to move").stream()
+                .filter(move -> !move.endsWith("n1"))
+                .findFirst()
+                .orElseThrow();
+        String target = action.substring(action.lastIndexOf(' ') + 1);
+        live.cluster.machine(indexOf(live, target)).kill();
+
+        live.runUntil(
+                "no part that has two copies left counts on the first node",
+                300,
+                () -> live.placements().stream()
+                        .noneMatch(replicas -> replicas.contains("n7") && !replicas.contains(target)));
+    }
+
+    /** Returns the first part whose replicas change, while its old copy is still there. */
+    private static int awaitAHandOver(LiveCluster live, List<List<String>> before) {
+        for (int step = 0; live.placements().equals(before); step++) {
+            assertThat(step).isLessThan(1_000);
+            live.simulation.runFor(100);
+        }
+        List<List<String>> after = live.placements();
+        return IntStream.range(0, before.size())
+                .filter(part -> !after.get(part).equals(before.get(part)))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static int indexOf(LiveCluster live, String id) {
+        return IntStream.range(0, live.cluster.size())
+                .filter(node -> live.cluster.id(node).equals(id))
+                .findFirst()
+                .orElseThrow();
+    }
+
     /** A lost disk on top of the faults: only copies that were really whole can make that good. */
     @ParameterizedTest
     @ValueSource(longs = {11, 12, 13, 14, 15, 16})

@@ -5,7 +5,7 @@ import java.util.concurrent.Executor;
 /** Runs an action on a loop soon, once for all the calls that come before then. Used on that loop. */
 public final class Nudge implements Runnable {
     private final Executor loop;
-    private final Runnable action;
+    private Runnable action;
     private boolean queued;
 
     public Nudge(Executor loop, Runnable action) {
@@ -22,6 +22,11 @@ public final class Nudge implements Runnable {
                 action.run();
             });
         }
+    }
+
+    /** It does nothing from now on, so whatever still holds it no longer keeps the action's state on the heap. */
+    public void stop() {
+        action = () -> {};
     }
 
     public boolean queued() {

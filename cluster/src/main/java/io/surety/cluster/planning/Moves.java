@@ -54,10 +54,13 @@ final class Moves {
         Optional<String> lost = placement.destination().stream()
                 .filter(loads.absent()::contains)
                 .findFirst();
-        if (!move.retiring() && (loads.absent().contains(move.to()) || layout.draining(move.to()))) {
+        // A third copy matters more than a drain, which can take that copy on afterwards.
+        boolean rebuilds = loads.absent().contains(move.from());
+        if (!move.retiring() && (loads.absent().contains(move.to()) || (layout.draining(move.to()) && !rebuilds))) {
             layout.place(
                     part,
-                    placement.retire(move.to(), move.from()),
+                    // A copy retires only once all replicas are whole, which a lost one never will be.
+                    rebuilds ? placement.moveTo(placement.replicas()) : placement.retire(move.to(), move.from()),
                     "gave up moving " + part.title() + " to " + move.to(),
                     layout.draining(move.to()) ? "it is draining" : layout.whyAbsent(move.to()));
         } else if (lost.isPresent() && loads.answered(move.extra())) {

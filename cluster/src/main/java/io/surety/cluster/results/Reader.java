@@ -72,6 +72,10 @@ final class Reader {
         return waiting && !queue.hasBatch();
     }
 
+    boolean wantsSameRowsAs(Reader other) {
+        return query.key().equals(other.query.key()) && query.rows() == other.query.rows();
+    }
+
     /** Whether it can change views only between two that have published the same result. */
     boolean buildsOnLastSent() {
         return wantsChanges() && lastSent != NOTHING;

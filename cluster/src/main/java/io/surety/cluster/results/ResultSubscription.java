@@ -224,6 +224,8 @@ final class ResultSubscription implements Subscription {
 
     private void send(CompletableFuture<byte[]> reply, byte[] lines) {
         pending = null;
+        // Or it would keep the lines after their charge was given back.
+        latestReply = null;
         reply.complete(lines);
     }
 

@@ -94,6 +94,8 @@ final class SharedView {
         wake();
         if (readers.isEmpty()) {
             stopIdling();
+            // Its reads and wake-ups may wait for long behind other views' turns, and its rows are no longer charged.
+            advance.stop();
             claim.release();
             views.remove(this);
         }
@@ -109,13 +111,15 @@ final class SharedView {
                     Defects.contain(services.links().platform(), "the results of " + task.name(), defect);
             readers().forEach(reader -> reader.fail(failure));
         }
+        // Its lines outlive it, and the next view must not take their room.
+        views.unsent().charge();
     }
 
     private void makeWanted() {
         handOut();
         int turn = 0;
         while (!claim.isEvicted() && readers.stream().anyMatch(Reader::wantsMore) && makeNext()) {
-            if (++turn == MAX_RESULTS_PER_TURN) {
+            if (++turn == MAX_RESULTS_PER_TURN || views.unsent().isChargeDue()) {
                 wake();
                 break;
             }
@@ -180,12 +184,22 @@ final class SharedView {
     /** A newcomer may want the published result, and then some that this view has passed over. */
     private void handOut() {
         for (Reader reader : readers()) {
-            if (published != null && reader.wanted() == published.windowEnd()) {
-                reader.accept(published);
+            if (reader.view() == this && published != null && reader.wanted() == published.windowEnd()) {
+                handTo(reader, published);
             }
             if (reader.view() == this && !canMake(reader.wanted())) {
                 reader.leave();
             }
+        }
+    }
+
+    /** A view that ran out of room in a line cannot go on. Those who want other rows may fit, and load another. */
+    private void handTo(Reader reader, ResultLines result) {
+        try {
+            reader.accept(result);
+        } catch (ViewTooLargeException _) {
+            readers().stream().filter(reader::wantsSameRowsAs).forEach(same -> same.fail(views.shortage()));
+            readers().forEach(Reader::leave);
         }
     }
 

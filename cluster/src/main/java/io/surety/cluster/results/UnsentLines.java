@@ -31,6 +31,7 @@ final class UnsentLines {
 
     private final Set<Queue> queues = new LinkedHashSet<>();
     private long bytes;
+    private long chargedBytes;
 
     UnsentLines(Platform platform, Loop loop) {
         this.clock = platform.clock();
@@ -52,6 +53,12 @@ final class UnsentLines {
         if (bytes == 0) {
             claim.release();
         }
+        chargedBytes = bytes;
+    }
+
+    /** Whether so much has been added that it must be charged before any more is. */
+    boolean isChargeDue() {
+        return bytes - chargedBytes >= MAX_BYTES;
     }
 
     private void hold(byte[] line) {

@@ -4,20 +4,21 @@ import io.surety.operators.expression.Numbers;
 import io.surety.operators.expression.Scalars;
 import io.surety.protocol.ColumnType;
 import io.surety.query.plan.Stage;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 
 /** Keeps every row in order, since any of them may be next when one of the first leaves. */
 final class TopStep implements Step {
-    /** Of a tree or of a linked hash table. */
-    private static final int ENTRY_BYTES = 48;
+    private static final int TREE_ENTRY_BYTES = 48;
 
     private final Stage.Top top;
-    private final NavigableSet<Row> sorted = new TreeSet<>(this::compare);
-    private Set<Row> kept = new LinkedHashSet<>();
+    // Each one's rows come before the next one's, so a change moves only rows at their edges.
+    private final NavigableSet<Row> skipped = new TreeSet<>(this::compare);
+    private final NavigableSet<Row> kept = new TreeSet<>(this::compare);
+    private final NavigableSet<Row> rest = new TreeSet<>(this::compare);
     private long rowBytes;
 
     TopStep(Stage.Top top) {
@@ -30,26 +31,60 @@ final class TopStep implements Step {
             return input;
         }
         rowBytes = Math.max(rowBytes, input.rowBytes());
+        Map<Row, Integer> signs = new LinkedHashMap<>();
         for (int index = 0; index < input.size(); index++) {
             Row row = input.row(index);
-            if (!(input.sign(index) > 0 ? sorted.add(row) : sorted.remove(row))) {
-                throw new IllegalStateException("row " + row + " entered or left twice");
-            }
+            change(bandOf(row), row, input.sign(index), signs);
         }
-        Set<Row> next = sorted.stream()
-                .skip(top.offset())
-                .limit(top.limit())
-                .collect(Collectors.toCollection(LinkedHashSet::new));
+        fill(skipped, top.offset(), kept, signs);
+        fill(kept, top.limit(), rest, signs);
         Changes output = new Changes();
-        kept.stream().filter(row -> !next.contains(row)).forEach(row -> output.add(row, -1));
-        next.stream().filter(row -> !kept.contains(row)).forEach(row -> output.add(row, 1));
-        kept = next;
+        for (int sign : List.of(-1, 1)) {
+            signs.forEach((row, net) -> {
+                if (net == sign) {
+                    output.add(row, sign);
+                }
+            });
+        }
         return output;
     }
 
     @Override
     public long heapBytes() {
-        return sorted.size() * (ENTRY_BYTES + rowBytes) + (long) kept.size() * ENTRY_BYTES;
+        return (skipped.size() + kept.size() + rest.size()) * (TREE_ENTRY_BYTES + rowBytes);
+    }
+
+    private NavigableSet<Row> bandOf(Row row) {
+        if (!skipped.isEmpty() && compare(row, skipped.last()) <= 0) {
+            return skipped;
+        }
+        return !kept.isEmpty() && compare(row, kept.last()) <= 0 ? kept : rest;
+    }
+
+    /** Brings a band to its size, by giving its last rows to the next, or taking the first of those that follow. */
+    private void fill(NavigableSet<Row> band, int size, NavigableSet<Row> next, Map<Row, Integer> signs) {
+        while (band.size() > size) {
+            move(band.last(), band, next, signs);
+        }
+        while (band.size() < size && !(next.isEmpty() && rest.isEmpty())) {
+            NavigableSet<Row> from = next.isEmpty() ? rest : next;
+            move(from.first(), from, band, signs);
+        }
+    }
+
+    private void move(Row row, NavigableSet<Row> from, NavigableSet<Row> to, Map<Row, Integer> signs) {
+        change(from, row, -1, signs);
+        change(to, row, 1, signs);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Which band it is, whatever its rows.
+    private void change(NavigableSet<Row> band, Row row, int sign, Map<Row, Integer> signs) {
+        if (!(sign > 0 ? band.add(row) : band.remove(row))) {
+            throw new IllegalStateException("row " + row + " entered or left twice");
+        }
+        if (band == kept) {
+            signs.merge(row, sign, Integer::sum);
+        }
     }
 
     private int compare(Row left, Row right) {
