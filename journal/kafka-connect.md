@@ -79,4 +79,6 @@ The broker's files showed that transaction as committed, with no commit marker i
 It came back as the transaction coordinator, was fenced while the markers were waiting, and skipped them since "these partitions are likely deleted already".
 
 No connector can recover from that. The test now has a controller of its own, which fences the dead broker before it returns. For that its session is 3 s, not 9.
-A second reader saw that this shortened the broker's outage, so the broker now stays down for 12 s. The kills and the checks are the same.
+A second reader saw that this shortened the broker's outage, and a third that the controller was never killed, nor the broker restarted quickly. The controller now dies with the broker twice,
+as when they were one process, and the broker dies once more alone. Each part is down for the first 3 s again, and the broker starts as soon as the controller's log shows it fenced.
+Before that Kafka would not let it register, so the only thing left out is the moment in which Kafka loses its own markers.

@@ -1,5 +1,6 @@
 package io.surety.kafka;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.client.ClusterApi;
@@ -37,6 +38,7 @@ final class Deployment implements AutoCloseable {
     private final Map<String, Process> running = new HashMap<>();
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private long fencingsDue;
 
     Deployment(Path dir) {
         this.dir = dir;
@@ -67,13 +69,23 @@ final class Deployment implements AutoCloseable {
         return dir.resolve("secrets").resolve(name);
     }
 
-    void kill(String part) {
+    void kill(String part) throws IOException {
         Process process = running.remove(part);
         assertThat(process.isAlive()).as("%s was running", part).isTrue();
+        if (part.equals("broker")) {
+            fencingsDue = timesFenced() + 1;
+        }
         process.destroyForcibly().onExit().join();
     }
 
-    void restart(String part) throws IOException {
+    /**
+     * A killed broker is fenced first, as it must be before it can register again. Kafka 4.4 can drop commit markers if
+     * that happens while it starts, and the worker then waits for ever.
+     */
+    void restart(String part) throws Exception {
+        if (part.equals("broker")) {
+            await("the controller to fence the broker", () -> timesFenced() >= fencingsDue);
+        }
         ProcessBuilder builder = new ProcessBuilder(commands.get(part))
                 .directory(dir.toFile())
                 .redirectErrorStream(true)
@@ -81,6 +93,13 @@ final class Deployment implements AutoCloseable {
                         dir.resolve(part + ".log").toFile()));
         builder.environment().put("SURETY_JAVA_OPTS", "-Xmx1g");
         running.put(part, builder.start());
+    }
+
+    private long timesFenced() throws IOException {
+        return Files.readString(dir.resolve("controller.log"), ISO_8859_1)
+                .lines()
+                .filter(line -> line.contains("Fencing broker 1"))
+                .count();
     }
 
     /** Calls the worker. */
@@ -122,7 +141,7 @@ final class Deployment implements AutoCloseable {
         http.close();
     }
 
-    private void define(String part, List<String> command) throws IOException {
+    private void define(String part, List<String> command) throws Exception {
         commands.put(part, command);
         restart(part);
     }
@@ -153,8 +172,7 @@ final class Deployment implements AutoCloseable {
 
     /** Kafka's own waits are short, so that it notices a death in seconds. */
     private void writeKafkaSettings() throws IOException {
-        // The controller is apart, so it fences a killed broker before that is back. Kafka 4.4 can drop commit markers
-        // if a broker is fenced while it starts, and the worker then waits for ever.
+        // The controller is apart, so that it can fence a killed broker before that is back.
         Files.writeString(dir.resolve("controller.properties"), """
                 process.roles=controller
                 node.id=2

@@ -1,9 +1,11 @@
 package io.surety.kafka;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.client.ClusterApi;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,7 +59,16 @@ class KillsIT {
 
     /** Those of one line die in turn, and then start again. With no nodes, the worker dies holding readings. */
     private static final List<String> KILLS = List.of(
-            "worker", "node0", "broker", "node1", "worker", "node2", "node0 node1 worker", "broker worker", "worker");
+            "worker",
+            "node0",
+            "controller broker",
+            "node1",
+            "worker",
+            "node2",
+            "node0 node1 worker",
+            "controller broker worker",
+            "broker",
+            "worker");
 
     private final Traffic traffic = new Traffic();
     private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -99,8 +110,7 @@ class KillsIT {
                 for (String part : parts.split(" ", -1)) {
                     deployment.kill(part);
                     System.out.println("Killed " + part + " at result " + (totals.next - Traffic.START));
-                    // As long as a broker with Kafka's usual session would be away.
-                    Thread.sleep(part.equals("broker") ? 12_000 : 3000);
+                    Thread.sleep(3000);
                 }
                 for (String part : parts.split(" ", -1)) {
                     deployment.restart(part);
@@ -124,6 +134,9 @@ class KillsIT {
                 .allMatch(result -> result.path("rows").toString().equals("[[-1]]"));
         assertThat(deployment.rest("GET", "/connectors?expand=status", null).body())
                 .doesNotContain("FAILED");
+        assertThat(Files.readString(dir.resolve("worker.log"), ISO_8859_1).contains("On this version of Connect"))
+                .as("the sink could not reach its consumer")
+                .isFalse();
         System.out.println((totals.next - Traffic.START - 1) + " results; " + deadLetterCount + " dead letters for "
                 + deadLetters.size() + " records");
     }
