@@ -8,23 +8,23 @@
 
 **Cause.** `future` is the one refusal that lapses, and the letter and the offset are two writes.
 
-**Fix, in part.** The sink asks for a commit as soon as such a letter is written, so the gap is about a tenth of a second. It writes none for a
-partition that it has lost, since the next owner will judge the record again.
+**Fix.** Before it writes such a letter, the sink commits the record's own offset, with a note in the metadata that lists the refused records. Whoever reads the partition next sends none of those,
+and writes their letters again. The commit also fails for a task that has lost the partition, so that one writes no letter.
 
-**Still open:** a worker that dies within that gap, or cannot commit. These were worked through against Connect 4.4's source, and not built.
+Connect neither gives metadata back nor says when a commit is done, so the task takes Connect's consumer from its context by reflection. It must also return the note at each of Connect's own commits, which would wipe it.
+
+The first attempt only asked for a commit right after the letter, which left a gap of a tenth of a second. That is still what happens on a version of Connect without the field. These lost:
 
 | option | why not |
 | --- | --- |
 | Commit first | A crash then loses the letter, and with it the reading. |
 | Read the letters back after a restart | A task is not told Kafka's address or credentials. |
-| Note the refusal in the offset's metadata, before the letter | This could work. But Connect neither gives metadata back nor says when a commit is done, so it needs Connect's private consumer, by reflection. |
 | Judge by the record's Kafka timestamp, which a replay repeats | Producers set that. A wrong one, or a manual clock, would have good readings refused. |
 | Hold the reading until its time comes | One dated next year would hold its partition's offset for a year. |
 
-**Cost.** Each commit waits for the batches in flight, so a topic with a steady flow of such readings is read more slowly. Not measured.
+**Cost.** A commit, and a wait for the letters before it, for each 100 such records. Not measured. A letter that is written after a crash does not name its row.
 
-**Tests.** `aFutureLetterIsCommittedAtOnce` and `aRecordThatAnotherTaskWillJudgeAgainIsNoFutureLetter` in `BacklogTest` failed before.
-`aFutureLetterStaysTrueIfTheWorkerDiesBeforeItsCommit` is expected to fail.
+**Tests.** `BacklogTest.aFutureLetterStaysTrueIfTheWorkerDiesBeforeItsCommit` failed before. `KillsIT` checks that the consumer is reached on a real worker.
 
 ## One showed another record's date
 

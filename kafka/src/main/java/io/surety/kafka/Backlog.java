@@ -3,29 +3,24 @@ package io.surety.kafka;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.Map;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The deliveries that are not finished, oldest first, and how far those before them reached. Connect's own offsets are
- * not used: after a rebalance they can cover records that the task was never given.
- */
+/** The deliveries that are not finished, oldest first. */
 final class Backlog {
     private static final long MAX_BYTES = 32 << 20;
 
     private final DeadLetters deadLetters;
+    private final Offsets offsets;
     private final Runnable requestCommit;
     private final ArrayDeque<Delivery> deliveries = new ArrayDeque<>();
-    private final Map<TopicPartition, OffsetAndMetadata> finished = new HashMap<>();
     private long bytes;
     private boolean anyReadingJudged;
     private @Nullable RuntimeException failure;
 
-    Backlog(DeadLetters deadLetters, Runnable requestCommit) {
+    Backlog(DeadLetters deadLetters, Offsets offsets, Runnable requestCommit) {
+        this.offsets = offsets;
         this.deadLetters = deadLetters;
         this.requestCommit = requestCommit;
     }
@@ -56,7 +51,7 @@ final class Backlog {
                     && deliveries.element().finish(deadLetters, bytes > maxBytes ? deadlineNs : System.nanoTime())) {
                 Delivery done = deliveries.remove();
                 bytes -= done.bytes();
-                done.ends().forEach((partition, end) -> finished.put(partition, new OffsetAndMetadata(end)));
+                done.ends().forEach(offsets::finish);
                 anyReadingJudged |= done.hasReadings();
                 if (done.mustNotBeReplayed()) {
                     requestCommit.run();
@@ -78,16 +73,9 @@ final class Backlog {
         }
     }
 
-    /** Those of these partitions' offsets that may be committed. */
-    Map<TopicPartition, OffsetAndMetadata> committable(Collection<TopicPartition> partitions) {
-        Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(finished);
-        offsets.keySet().retainAll(partitions);
-        return offsets;
-    }
-
     /** Whoever gets these partitions next reads on from their committed offsets. */
     void revoke(Collection<TopicPartition> partitions) {
-        finished.keySet().removeAll(partitions);
+        offsets.revoke(partitions);
         deliveries.forEach(delivery -> delivery.revoke(partitions));
     }
 }

@@ -10,6 +10,7 @@ import io.surety.server.text.Chunk;
 import io.surety.server.text.Decoding;
 import io.surety.server.text.TextReader;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -17,6 +18,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -40,14 +42,17 @@ final class Delivery {
 
     private final List<SinkRecord> records;
     private final ReadingBatch readings;
+    private final Offsets offsets;
     private final Function<ReadingBatch, CompletableFuture<Verdicts>> sender;
     /** For each partition, the offset after its last record here. */
     private final Map<TopicPartition, Long> ends = new HashMap<>();
     /** By the record's index. */
     private final Map<Integer, List<String>> reasons = new TreeMap<>();
 
-    /** The records with a reading in the future, which is the one refusal that a replay may not repeat. */
-    private final BitSet early = new BitSet();
+    /** The records with a reading in the future, which is the one refusal that a replay may not repeat, and no letter yet. */
+    private final ArrayDeque<Integer> early = new ArrayDeque<>();
+
+    private boolean anyWasEarly;
 
     /** For each reading, the index of its record and its row there. */
     private int[] recordOf = new int[0];
@@ -61,16 +66,20 @@ final class Delivery {
             Collection<SinkRecord> given,
             StreamSchema schema,
             TextReader.Format format,
+            Offsets offsets,
             Function<ReadingBatch, CompletableFuture<Verdicts>> sender) {
         this.records = List.copyOf(given);
         this.readings = new ReadingBatch(schema, given.size());
+        this.offsets = offsets;
         this.sender = sender;
         for (int index = 0; index < records.size(); index++) {
             SinkRecord record = records.get(index);
             bytes += RECORD_BYTES;
             ends.put(partitionOf(record), record.originalKafkaOffset() + 1);
-            // A tombstone is no reading.
-            if (record.value() != null) {
+            if (offsets.wasRefusedAsFuture(record)) {
+                refuse(index, "future: a reading was ahead of the clock when this record was first judged");
+            } else if (record.value() != null) {
+                // A tombstone is no reading.
                 read(index, format);
             }
         }
@@ -93,9 +102,9 @@ final class Delivery {
         return readings.size() > 0;
     }
 
-    /** Whether a reading that it refused could be saved, if the record were read again. */
+    /** Whether a reading that it refused could be saved, if the record were judged again. */
     boolean mustNotBeReplayed() {
-        return !early.isEmpty();
+        return anyWasEarly;
     }
 
     long bytes() {
@@ -108,10 +117,20 @@ final class Delivery {
             if (reports == null) {
                 reports = report(awaitVerdicts(deadlineNs), deadLetters);
             }
-            for (Future<Void> report : reports) {
-                report.get(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+            while (true) {
+                for (Future<Void> report : reports) {
+                    report.get(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+                }
+                // Whoever has a revoked partition now will judge its records again, perhaps when their time has come.
+                early.removeIf(index -> !ends.containsKey(partitionOf(records.get(index))));
+                List<Integer> next = early.stream().limit(Offsets.MAX_NOTED).toList();
+                if (next.isEmpty()
+                        || !offsets.noteAsFuture(next.stream().map(records::get).toList())) {
+                    return next.isEmpty();
+                }
+                reports = write(next, deadLetters);
+                next.forEach(_ -> early.remove());
             }
-            return true;
         } catch (TimeoutException _) {
             return false;
         } catch (ExecutionException e) {
@@ -185,20 +204,28 @@ final class Delivery {
         }
     }
 
+    /** Starts the letters that need no note. */
     private List<Future<Void>> report(Verdicts judged, DeadLetters deadLetters) {
+        BitSet future = new BitSet();
         for (Verdicts.Run run : judged.runs()) {
             for (int reading = run.first(); run.verdict().refused() && reading <= run.last(); reading++) {
                 if (run.verdict() == Verdict.FUTURE) {
-                    early.set(recordOf[reading]);
+                    future.set(recordOf[reading]);
                 }
                 refuse(recordOf[reading], rowOf[reading], run.verdict(), run.detail());
             }
         }
-        // Whoever has a revoked partition now will judge its records again, perhaps when their time has come.
-        reasons.keySet().removeIf(index -> early.get(index) && !ends.containsKey(partitionOf(records.get(index))));
-        List<Future<Void>> started = new ArrayList<>();
-        reasons.forEach((index, each) -> started.add(deadLetters.write(records.get(index), String.join("\n", each))));
-        return started;
+        future.stream().forEach(early::add);
+        anyWasEarly = !future.isEmpty();
+        return write(
+                reasons.keySet().stream().filter(index -> !future.get(index)).toList(), deadLetters);
+    }
+
+    private List<Future<Void>> write(List<Integer> indexes, DeadLetters deadLetters) {
+        return indexes.stream()
+                .map(index -> deadLetters.write(
+                        records.get(index), String.join("\n", Objects.requireNonNull(reasons.get(index)))))
+                .toList();
     }
 
     private void refuse(int index, int row, Verdict verdict, String detail) {

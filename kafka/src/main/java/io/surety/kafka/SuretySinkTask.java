@@ -5,12 +5,14 @@ import io.surety.client.ClusterApi;
 import io.surety.client.StreamWriter;
 import io.surety.client.SuretyClient;
 import io.surety.protocol.SuretyException;
+import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -18,6 +20,7 @@ import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTask;
+import org.apache.kafka.connect.sink.SinkTaskContext;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -28,7 +31,7 @@ public final class SuretySinkTask extends SinkTask {
 
     private static final long REVISIT_MS = 100;
 
-    private record Started(Settings settings, ClusterApi cluster, Backlog backlog) {}
+    private record Started(Settings settings, ClusterApi cluster, Offsets offsets, Backlog backlog) {}
 
     private @Nullable Started started;
     private @Nullable SuretyClient client;
@@ -49,11 +52,14 @@ public final class SuretySinkTask extends SinkTask {
             throw new ConnectException(SuretySinkConnector.READ_COMMITTED_ONLY);
         }
         Settings settings = new Settings(Settings.ofSink(), given);
+        Offsets offsets = new Offsets(consumerOf(context));
         started = new Started(
                 settings,
                 settings.cluster(),
+                offsets,
                 new Backlog(
                         new DeadLetters(reporter, SuretySinkConnector.hasDeadLetterTopic(given)),
+                        offsets,
                         context::requestCommit));
         // So that the first put comes, and shows a wrong name or token, even if the topics are idle.
         context.timeout(REVISIT_MS);
@@ -69,6 +75,10 @@ public final class SuretySinkTask extends SinkTask {
         if (writer == null) {
             writer = connect(task);
         }
+        if (!task.offsets().load()) {
+            context.timeout(REVISIT_MS);
+            throw new RetriableException("waiting for Kafka to give the committed offsets");
+        }
         boolean room = records.isEmpty()
                 ? task.backlog().shrinkTo(Long.MAX_VALUE, PATIENCE)
                 : task.backlog().makeRoom(PATIENCE);
@@ -78,16 +88,17 @@ public final class SuretySinkTask extends SinkTask {
         }
         if (!records.isEmpty()) {
             task.backlog()
-                    .add(new Delivery(records, writer.schema(), task.settings().format(), writer::send));
+                    .add(new Delivery(
+                            records, writer.schema(), task.settings().format(), task.offsets(), writer::send));
         }
     }
 
     @Override
     public Map<TopicPartition, OffsetAndMetadata> preCommit(Map<TopicPartition, OffsetAndMetadata> read) {
-        Backlog backlog = Objects.requireNonNull(started).backlog();
+        Started task = Objects.requireNonNull(started);
         // Waiting lets a task that stops or loses partitions leave nothing to be read twice.
-        backlog.shrinkTo(0, PATIENCE);
-        return backlog.committable(read.keySet());
+        task.backlog().shrinkTo(0, PATIENCE);
+        return task.offsets().load() ? task.offsets().committable(read.keySet()) : Map.of();
     }
 
     @Override
@@ -99,6 +110,22 @@ public final class SuretySinkTask extends SinkTask {
     public void stop() {
         if (client != null) {
             client.close();
+        }
+    }
+
+    /** Connect's API neither gives back an offset's metadata nor says when a commit is done. */
+    private static @Nullable Consumer<?, ?> consumerOf(SinkTaskContext context) {
+        try {
+            Field field = context.getClass().getDeclaredField("consumer");
+            field.setAccessible(true);
+            return (Consumer<?, ?>) field.get(context);
+        } catch (ReflectiveOperationException | RuntimeException e) {
+            System.getLogger(SuretySinkTask.class.getName())
+                    .log(
+                            System.Logger.Level.WARNING,
+                            "On this version of Connect, a reading that is refused as future can still count after a crash: "
+                                    + e);
+            return null;
         }
     }
 

@@ -18,24 +18,30 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Date;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
+import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.WakeupException;
 import org.apache.kafka.connect.data.Decimal;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.data.Timestamp;
 import org.apache.kafka.connect.sink.SinkRecord;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class BacklogTest {
@@ -64,9 +70,39 @@ class BacklogTest {
 
     private int commitsRequested;
 
-    private Backlog backlog = new Backlog(new DeadLetters(this::report, true), () -> commitsRequested++);
+    private final Map<TopicPartition, OffsetAndMetadata> inKafka = new HashMap<>();
+    private RuntimeException commitFailure;
+    private final MockConsumer<byte[], byte[]> consumer = new MockConsumer<>("earliest") {
+        @Override
+        public synchronized void commitSync(Map<TopicPartition, OffsetAndMetadata> given, Duration patience) {
+            if (commitFailure != null) {
+                throw commitFailure;
+            }
+            inKafka.putAll(given);
+        }
+
+        @Override
+        public synchronized Map<TopicPartition, OffsetAndMetadata> committed(
+                Set<TopicPartition> partitions, Duration patience) {
+            return Map.copyOf(inKafka);
+        }
+    };
+
+    private Offsets offsets;
+    private Backlog backlog;
     private StreamSchema schema = SCHEMA;
     private long read;
+
+    /** Starts a task, which reads on from what has been committed. */
+    @BeforeEach
+    void restart() {
+        consumer.assign(List.of(PARTITION));
+        offsets = new Offsets(consumer);
+        assertThat(offsets.load()).isTrue();
+        backlog = new Backlog(new DeadLetters(this::report, true), offsets, () -> commitsRequested++);
+        read = inKafka.getOrDefault(PARTITION, new OffsetAndMetadata(0)).offset();
+        refused.clear();
+    }
 
     private Future<Void> report(SinkRecord record, Throwable reason) {
         if (dropped-- > 0) {
@@ -82,7 +118,7 @@ class BacklogTest {
             records.add(new SinkRecord("readings", 0, null, null, null, value, read++)
                     .newRecord("renamed by a transform", 5, null, null, null, value, null));
         }
-        backlog.add(new Delivery(records, schema, format, batch -> {
+        backlog.add(new Delivery(records, schema, format, offsets, batch -> {
             batches.add(batch);
             sends.add(new CompletableFuture<>());
             return sends.getLast();
@@ -95,7 +131,7 @@ class BacklogTest {
 
     private long committed() {
         backlog.shrinkTo(0, Duration.ZERO);
-        return backlog.committable(List.of(PARTITION))
+        return offsets.committable(List.of(PARTITION))
                 .getOrDefault(PARTITION, new OffsetAndMetadata(0))
                 .offset();
     }
@@ -192,7 +228,7 @@ class BacklogTest {
 
     @Test
     void aRefusalThatIsOnlyLoggedIsDoneAtOnce() {
-        backlog = new Backlog(new DeadLetters(this::report, false), () -> {});
+        backlog = new Backlog(new DeadLetters(this::report, false), offsets, () -> {});
         deadLettersWritten.complete(null);
         put("nonsense");
         sends.getLast().complete(Verdicts.allSaved(0));
@@ -265,16 +301,54 @@ class BacklogTest {
     }
 
     @Test
-    @ExpectedToFail("a sink cannot write a dead letter and its offset in one step, nor read back its letters")
     void aFutureLetterStaysTrueIfTheWorkerDiesBeforeItsCommit() {
-        put(GOOD);
-        refuseAsFuture(1);
-        backlog = new Backlog(new DeadLetters(this::report, true), () -> {});
-        read = 0;
-        put(GOOD);
+        put(GOOD, GOOD, GOOD, GOOD);
+        sends.getLast()
+                .complete(new Verdicts.Builder()
+                        .add(1, Verdict.FUTURE, "ahead")
+                        .add(3, Verdict.FUTURE, "ahead")
+                        .build(4));
+        assertThat(committed()).isOne();
+        assertThat(refused).containsOnlyKeys(1L, 3L);
+
+        restart();
+        // Connect may commit at any point, and the worker die again.
+        inKafka.putAll(offsets.committable(List.of(PARTITION)));
+        restart();
+        put(GOOD, GOOD, GOOD);
         assertThat(batches.getLast().size())
                 .as("readings that are judged again")
-                .isZero();
+                .isOne();
+    }
+
+    @Test
+    void aNoteOutlastsCommitsUntilItsRecordHasItsLetter() {
+        inKafka.put(PARTITION, new OffsetAndMetadata(5, "future 0 2"));
+        restart();
+        put(GOOD, GOOD);
+        sends.getLast().complete(Verdicts.allSaved(1));
+        assertThat(committed()).isEqualTo(5);
+        assertThat(refused.get(5L)).startsWith("future: ");
+        deadLettersWritten.complete(null);
+        committed();
+        assertThat(offsets.committable(List.of(PARTITION))).containsValue(new OffsetAndMetadata(7, "future 0"));
+    }
+
+    @Test
+    void noFutureLetterIsWrittenBeforeItsNote() {
+        int count = 2 * Offsets.MAX_NOTED;
+        put(Collections.nCopies(count, GOOD).toArray());
+        commitFailure = new TimeoutException("the broker is down");
+        refuseAsFuture(count);
+        commitFailure = new WakeupException();
+        committed();
+        assertThatThrownBy(() -> consumer.poll(Duration.ZERO)).isInstanceOf(WakeupException.class);
+        backlog.throwAnyFailure();
+        assertThat(refused).isEmpty();
+
+        commitFailure = null;
+        assertThat(committed()).isZero();
+        assertThat(refused).hasSize(Offsets.MAX_NOTED);
     }
 
     @Test

@@ -1,0 +1,138 @@
+package io.surety.kafka;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.CommitFailedException;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RebalanceInProgressException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.WakeupException;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far each partition is finished, and which of its later records were refused as `future`. That refusal lapses, so a
+ * record that was judged again could count in spite of its dead letter. It is noted in the committed offset's metadata
+ * before the letter is written. Connect's own offsets are not used: after a rebalance they can cover records that the task
+ * was never given.
+ */
+final class Offsets {
+    /** Records to a note, so that several crashes' notes fit in the 4,096 characters that a broker allows. */
+    static final int MAX_NOTED = 100;
+
+    private static final Duration PATIENCE = Duration.ofSeconds(1);
+    private static final String MARK = "future";
+    private static final Pattern NOTE = Pattern.compile(MARK + "( \\d{1,18})++");
+
+    private final @Nullable Consumer<?, ?> consumer;
+    private final Map<TopicPartition, Long> finished = new HashMap<>();
+    private final Map<TopicPartition, NavigableSet<Long>> noted = new HashMap<>();
+
+    /** @param consumer the task's own; with none, nothing is noted */
+    Offsets(@Nullable Consumer<?, ?> consumer) {
+        this.consumer = consumer;
+    }
+
+    /** Reads the notes of new partitions. Until it has returned true, no record may be sent and no offset committed. */
+    boolean load() {
+        if (consumer == null || noted.keySet().containsAll(consumer.assignment())) {
+            return true;
+        }
+        Set<TopicPartition> unread = new HashSet<>(consumer.assignment());
+        unread.removeAll(noted.keySet());
+        return attempt(consumer, () -> {
+            Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(unread, PATIENCE);
+            unread.forEach(partition -> adopt(partition, committed.get(partition)));
+        });
+    }
+
+    private void adopt(TopicPartition partition, @Nullable OffsetAndMetadata committed) {
+        NavigableSet<Long> offsets = new TreeSet<>();
+        noted.put(partition, offsets);
+        if (committed != null && NOTE.matcher(committed.metadata()).matches()) {
+            // Connect would otherwise commit this offset again, without its note.
+            finished.put(partition, committed.offset());
+            for (String distance :
+                    committed.metadata().substring(MARK.length() + 1).split(" ", -1)) {
+                offsets.add(committed.offset() + Long.parseLong(distance));
+            }
+        }
+    }
+
+    boolean wasRefusedAsFuture(SinkRecord record) {
+        NavigableSet<Long> offsets = noted.get(Delivery.partitionOf(record));
+        return offsets != null && offsets.contains(record.originalKafkaOffset());
+    }
+
+    /**
+     * Commits a note of these records. Returns false if that has to be tried again.
+     *
+     * @param records in order. All others before them must be finished.
+     */
+    boolean noteAsFuture(Collection<SinkRecord> records) {
+        if (consumer == null) {
+            return true;
+        }
+        Set<TopicPartition> partitions = new HashSet<>();
+        for (SinkRecord record : records) {
+            TopicPartition partition = Delivery.partitionOf(record);
+            if (partitions.add(partition)) {
+                finish(partition, record.originalKafkaOffset());
+            }
+            notesOf(partition).add(record.originalKafkaOffset());
+        }
+        return attempt(consumer, () -> consumer.commitSync(committable(partitions), PATIENCE));
+    }
+
+    void finish(TopicPartition partition, long end) {
+        finished.put(partition, end);
+        notesOf(partition).headSet(end).clear();
+    }
+
+    /** Those of these partitions' offsets that may be committed. */
+    Map<TopicPartition, OffsetAndMetadata> committable(Collection<TopicPartition> partitions) {
+        Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+        for (TopicPartition partition : partitions) {
+            Long end = finished.get(partition);
+            if (end != null) {
+                String distances = notesOf(partition).stream()
+                        .map(offset -> " " + (offset - end))
+                        .collect(Collectors.joining());
+                offsets.put(partition, new OffsetAndMetadata(end, distances.isEmpty() ? "" : MARK + distances));
+            }
+        }
+        return offsets;
+    }
+
+    void revoke(Collection<TopicPartition> partitions) {
+        finished.keySet().removeAll(partitions);
+        noted.keySet().removeAll(partitions);
+    }
+
+    private NavigableSet<Long> notesOf(TopicPartition partition) {
+        return noted.computeIfAbsent(partition, _ -> new TreeSet<>());
+    }
+
+    private static boolean attempt(Consumer<?, ?> consumer, Runnable call) {
+        try {
+            call.run();
+            return true;
+        } catch (WakeupException _) {
+            // It was meant for Connect, which is being paused or stopped.
+            consumer.wakeup();
+            return false;
+        } catch (RetriableException | RebalanceInProgressException | CommitFailedException _) {
+            return false;
+        }
+    }
+}
