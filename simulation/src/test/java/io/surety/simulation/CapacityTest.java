@@ -3,9 +3,13 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.surety.cluster.api.FileSizes;
+import io.surety.cluster.api.NodeSettings;
+import io.surety.platform.sim.Simulation;
 import io.surety.protocol.SuretyException;
 import io.surety.query.manifest.Manifest;
 import io.surety.sql.ManifestCompiler;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -16,7 +20,7 @@ class CapacityTest {
     private static final String WINDOW = "TUMBLE(TABLE s0, DESCRIPTOR(ts), INTERVAL '1' SECOND)";
     private static final String SUMS = "SELECT home, SUM(load) FROM " + WINDOW + " GROUP BY window_end, home";
 
-    private final SimulatedCluster cluster = new SimulatedCluster(1, 3);
+    private SimulatedCluster cluster = new SimulatedCluster(1, 3);
 
     @Test
     void tooManyPartitionsAreRefusedUntilThereAreMoreNodes() {
@@ -41,6 +45,29 @@ class CapacityTest {
         // Each of the other four would hold 1,125.
         assertThatThrownBy(() -> cluster.simulation().await(cluster.gateway(0).drainNode(cluster.id(last), true)))
                 .hasMessageContaining("the limit is 1024");
+    }
+
+    @Test
+    void theOnlyNodeOfAZoneCountsAsHoldingEverything() {
+        List<String> zones = List.of("a", "b", "c", "b", "c", "b", "c");
+        cluster = new SimulatedCluster(
+                new Simulation(1), zones, FileSizes.DEFAULT, NodeSettings.FAN_OUT, NodeSettings.FAN_IN);
+
+        assertRefused(streams(3, 500), "1500 partitions, and the limit is 1024");
+        cluster.addNode("a");
+        cluster.awaitServing();
+        apply(streams(3, 500));
+    }
+
+    @Test
+    void aNodeThatIsAwayCountsAsHoldingNothingNew() {
+        cluster.addNode();
+        int last = cluster.addNode();
+        cluster.awaitServing();
+        cluster.machine(last).kill();
+        cluster.simulation().runFor(3_000);
+
+        assertRefused(streams(3, 500), "1125 partitions, and the limit is 1024");
     }
 
     @Test

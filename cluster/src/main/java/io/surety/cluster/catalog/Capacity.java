@@ -1,6 +1,6 @@
 package io.surety.cluster.catalog;
 
-import io.surety.cluster.net.Identity;
+import io.surety.cluster.api.NodeAddress;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.query.manifest.CatalogSize;
@@ -32,34 +32,38 @@ final class Capacity {
     /** A change of terms or contract adds a little, and must stay possible. */
     private static final long BYTES_THAT_ARE_NO_GROWTH = 4 << 10;
 
-    /** What the average node holds. */
+    /** What the busiest node holds. */
     private record Share(long partitions, long feeds, long heapBytes) {}
 
     private Capacity() {}
 
-    /** Comes before anything is placed, which takes long for many parts. {@code heapBytes} is the least of any node. */
-    static void requireRoomOnNodes(ClusterMap map, Manifest manifest, long heapBytes) {
+    /** Comes before anything is placed, which takes long for many parts. */
+    static void requireRoomOnNodes(Draft draft, Manifest manifest) {
+        ClusterMap map = draft.map();
         Manifest before = map.manifest();
         Manifest after = before.with(manifest);
         CatalogSize.requireCounts(after.streams().size(), after.tasks().size());
-        int nodes = holders(map);
-        excess(shareOf(map, before, nodes), shareOf(map, after, nodes), heapBytes)
+        List<NodeAddress> nodes = Placer.nodesFor(draft);
+        excess(shareOf(map, before, nodes), shareOf(map, after, nodes), draft.leastHeapBytes())
                 .ifPresent(excess -> {
                     throw new SuretyException(
                             ErrorCode.INVALID_MANIFEST,
-                            "each node would hold " + excess + "; ask for fewer partitions or tasks, or add nodes");
+                            "a node would hold " + excess + "; ask for fewer partitions or tasks, or add nodes");
                 });
     }
 
     /** Comes before a drain, which shares out one node's replicas among the rest. */
-    static void requireRoomWithout(ClusterMap map, String node, long heapBytes) {
+    static void requireRoomWithout(Draft draft, String node) {
+        ClusterMap map = draft.map();
         Manifest catalog = map.manifest();
-        int nodes = holders(map);
-        excess(shareOf(map, catalog, nodes), shareOf(map, catalog, nodes - 1), heapBytes)
+        List<NodeAddress> nodes = Placer.nodesFor(draft);
+        List<NodeAddress> others =
+                nodes.stream().filter(other -> !other.id().equals(node)).toList();
+        excess(shareOf(map, catalog, nodes), shareOf(map, catalog, others), draft.leastHeapBytes())
                 .ifPresent(excess -> {
                     throw new SuretyException(
                             ErrorCode.CONFLICT,
-                            "without " + node + ", each node would hold " + excess + "; add a node first");
+                            "without " + node + ", a node would hold " + excess + "; add a node first");
                 });
     }
 
@@ -88,12 +92,8 @@ final class Capacity {
         }
     }
 
-    private static int holders(ClusterMap map) {
-        return Math.max(Identity.REPLICAS, map.nodes().size() - map.draining().size());
-    }
-
     /** Counts the partitions that splits have yet to make. */
-    private static Share shareOf(ClusterMap map, Manifest catalog, int nodes) {
+    private static Share shareOf(ClusterMap map, Manifest catalog, List<NodeAddress> nodes) {
         long allPartitions = 0;
         long feeds = 0;
         long bytes = 0;
@@ -102,7 +102,7 @@ final class Capacity {
                     stream.partitions(),
                     map.stream(stream.name())
                             .map(placed -> placed.currentPartitions().size())
-                            .orElse(stream.partitions() > 0 ? 0 : Placer.partitionCount(nodes)));
+                            .orElse(stream.partitions() > 0 ? 0 : Placer.partitionCount(nodes.size())));
             List<TaskDefinition> tasks = catalog.tasks().stream()
                     .filter(task -> task.stream().equals(stream.name()))
                     .toList();
@@ -114,10 +114,11 @@ final class Capacity {
             bytes += partitions * (PARTITION_BYTES + keyed * KEYED_TASK_BYTES)
                     + ranges * (RANGE_BYTES + partitions * RANGE_BYTES_A_PARTITION);
         }
+        double share = Placer.largestShare(nodes);
         return new Share(
-                Math.ceilDiv(allPartitions * Identity.REPLICAS, nodes),
-                Math.ceilDiv(feeds * Identity.REPLICAS, nodes),
-                bytes * Identity.REPLICAS / nodes);
+                Math.round(share * (double) allPartitions),
+                Math.round(share * (double) feeds),
+                Math.round(share * (double) bytes));
     }
 
     private static long rangesOf(ClusterMap map, List<TaskDefinition> tasks) {

@@ -38,7 +38,7 @@ public final class CatalogEdits {
 
     public static Applied apply(Draft draft, Manifest manifest) {
         ClusterMap before = draft.map();
-        Capacity.requireRoomOnNodes(before, manifest, draft.leastHeapBytes());
+        Capacity.requireRoomOnNodes(draft, manifest);
         List<Applied.Change> streams = manifest.streams().stream()
                 .map(stream -> applyStream(draft, stream))
                 .toList();

@@ -97,7 +97,7 @@ public final class NodeEdits {
                         ErrorCode.CONFLICT,
                         "without " + id + ", fewer than 3 nodes would hold copies; add a node first");
             }
-            Capacity.requireRoomWithout(map, id, draft.leastHeapBytes());
+            Capacity.requireRoomWithout(draft, id);
         }
         draft.setDraining(id, drain);
         draft.record((drain ? "began to drain " : "stopped draining ") + id, "requested");

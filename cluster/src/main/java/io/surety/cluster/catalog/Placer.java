@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Chooses the nodes that new parts begin on. */
@@ -62,6 +63,24 @@ public final class Placer {
         return spreadOver(roomy.size() >= Identity.REPLICAS && zones(roomy) == zones(all) ? roomy : all, parts);
     }
 
+    /** The share of all parts that the busiest of these nodes holds. Zones come before balance, so a small one's hold more. */
+    static double largestShare(List<NodeAddress> nodes) {
+        List<Long> largestFirst = nodes.stream()
+                .collect(Collectors.groupingBy(NodeAddress::failureDomain, Collectors.counting()))
+                .values()
+                .stream()
+                .sorted(Comparator.reverseOrder())
+                .toList();
+        double share = (double) Identity.REPLICAS / nodes.size();
+        long zones = zones(nodes);
+        long outside = nodes.size();
+        for (int largest = 1; largest < zones; largest++) {
+            outside -= largestFirst.get(largest - 1);
+            share = Math.max(share, (double) (zones - largest) / (double) outside);
+        }
+        return Math.min(1, share);
+    }
+
     private static long zones(List<NodeAddress> nodes) {
         return nodes.stream()
                 .map(NodeAddress::failureDomain)
@@ -100,7 +119,7 @@ public final class Placer {
     }
 
     /** Unreachable nodes are used only where there would otherwise be fewer than three. */
-    private static List<NodeAddress> nodesFor(Draft draft) {
+    static List<NodeAddress> nodesFor(Draft draft) {
         ClusterMap map = draft.map();
         Map<String, Integer> load = new HashMap<>();
         Part.allOf(map).stream()
