@@ -5,24 +5,42 @@
 **How it showed.** Backups A and B were taken of all nodes. The cluster went back to A and saved new readings. One node was then restored from B, and served B's rows as exact.
 Where B had higher terms, the node never caught up, and kept a partition from having a leader.
 
-**Cause.** Going back uses Raft's terms again, so two histories have different entries at one position, and log matching takes them for equal.
+**Cause.** Going back uses Raft's terms and the control state's versions again, so two histories have different entries at one position, and log matching takes them for equal.
 
-**This is open. The fix below was built in bb279928, and undone.**
+**Fix.** The histories are told apart before Raft sees them. A controller whose own process has yet to join begins an *era*: a random id, and the version that it follows. The map lists the last 16.
+Every node keeps the eras and the latest version that it has seen in `provenance`. A directory has left the cluster's history if it knows an era that the cluster does not, or a version past the end of one.
+It is *superseded* if its node has also joined since, on another directory, or is no member. Otherwise it is one of the copies that were restored together, and may hold the only copy of something.
 
-**The attempt.** Going back takes a stop of the whole cluster, which the first controller afterwards notices, since it has not joined yet. The map then lists the first [generation](one-process-an-id.md) that each node joins with.
-A disk with a lower one is from before the stop, and the node has run on another since. `DiskCheck` asks for that number before any replica is opened, and such a disk is emptied and refilled.
-If no peer has joined either, a controller goes by what both other controllers' disks remember.
-
-**Designs that I dropped**, none of them built:
-
-| | why not |
+| who checks | when |
 | --- | --- |
-| Terms from the clock, so that no two histories share one | Raft would mend the logs, but not snapshots or feeds. |
-| A random id for each controller's time in office | Two snapshots of one running cluster have the same. |
-| Empty any disk that is older than the listed generation | Restoring a rolling backup would empty every node but the last. |
-| Refuse to start | An innocent old copy looks the same, and must be refilled unaided. |
+| the controller | at each join. No partition is opened before that. |
+| the other control nodes, from their own files | before a control node opens its replica, which must vote before anyone can join |
 
-**Why it was undone.** An independent test of the fix stopped six nodes, and booted the three of one partition with empty directories, as when volumes are not mounted. Started again on their real disks, all three took those for superseded and erased them: 7,470 of 10,000 readings were left, labelled exact. The release recovers all of them.
-That slip is likelier than the bug, and its loss cannot be undone. Ignoring empty disks would only have moved it to the second such boot. A next attempt must delete nothing until other copies are known to hold it, or set the directory aside.
+A superseded node takes no part, and its status says why. Once a survey shows a current copy of each of its parts on another node, it moves its data to `set-aside/` and is refilled. Nothing is deleted.
+If all nodes were stopped, the others wait for its word, so no copy is current and it stays out until the operator acts. That is on purpose: it cannot be told which backup the operator meant.
 
-**Tests.** `RestoreTest.aBackupOfAHistoryThatWasGivenUpIsRefilled` is expected to fail. `intactDisksAreKeptAfterTheirNodesHaveOnceBootedWithoutThem` guards the next attempt.
+Removals used to be remembered for good, and passed from node to node. A node that joins now keeps only those in the map, or a node that was added after the backup would bring back the removal of the one that it replaced.
+
+## The first fix, which was undone
+
+It (bb279928) emptied any disk from before the last full stop, if its node had since run on another. An independent test booted the three nodes of one partition with empty directories, as when volumes are not mounted.
+Started again on their real disks, all three erased them: 7,470 of 10,000 readings were left, labelled exact. Its mistake was to ask whether the disk was *old*. Those disks are ancestors of the cluster's history, so they now pass.
+
+| other designs, none built | why not |
+| --- | --- |
+| Terms from the clock, so that no two histories share one | Raft would mend the logs, but not snapshots, feeds or the control state that other nodes adopt by version. |
+| A random id for each controller's time in office, with no version | Two snapshots of one running cluster have the same. |
+| Set aside any directory that has left the history | Of copies that were taken seconds apart, all that are later than the controllers' would go. |
+| Let any node judge | Had the control nodes once booted on old copies, the others would turn their real disks away. |
+| Count a peer's whole feeds as proof that it holds the data | An empty replica's blocks are whole too. |
+
+**Tests.** `RestoreTest`, from `aBackupOfAHistoryThatWasGivenUpIsRefilled` to `itIsTakenOnceAllNodesHaveIt`. Before the fix the first gave wrong sums, with the backup on a control node and on another.
+`intactDisksAreKeptAfterTheirNodesHaveOnceBootedWithoutThem` guards against the first fix's loss.
+
+**Cost.** Each node forces one small file every second or two. A restarted control node opens its replica one round trip later. What is set aside takes disk until the operator deletes it.
+
+**What is left.** From reading the code, these pass unnoticed: a later backup that an earlier release wrote, which has no `provenance`; one that was taken within a second or two of the one that was restored;
+and one whose node's clock was later then than at any start since, as "joined since" compares generations.
+
+An independent test also started a node that had replaced another after the backup, on its own disk, *together* with the restored ones. It refilled them, and the restore was undone.
+Before an era has begun, that cannot be told from two old disks, which must be refilled. So the docs now say to empty such a node. If it starts later, it is set aside.

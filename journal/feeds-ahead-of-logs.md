@@ -24,10 +24,13 @@ A cut is an empty file whose name says where older segments end. Truncating was 
 
 **Cost.** A restart seals every replayed block again, and computes a few seconds of counts and rows. A checkpoint from the last few seconds before a stop is lost, and its window is then loaded whole.
 
-**What is left.** These come from reading the code, and take copies that were not made at one moment.
+**Two gaps** were first only read in the code. Tests then gave wrong exact sums for both.
 
-- The safe mark cannot pass the restored logs until all of a partition's replicas have started. A node with a value range but no partition of that stream can start later, and then believes its counts up to the newer mark.
-- A comparison that the snapshot's sender does not answer is skipped.
-- Blocks or results that a restored snapshot names, but no copy of `feeds/` caught, are gone. The nodes answer 503 and name the feed. `RestoreTest.nodesServeAgainWhereNoCopyCaughtWhatASnapshotNames` has since shown it, and is expected to fail.
+- The safe mark cannot pass the restored logs until all of a partition's replicas have started. But a node with only a value range could start later, and believed its counts up to the newer mark.
+  Each [era](abandoned-history.md) now keeps the marks that it began with, and a directory that went on past that point cuts its counts back to them. `aRangeOwnerThatWasCopiedLaterAndStartsLateDropsItsLaterCounts` shows it.
+- A comparison that the snapshot's sender did not answer was skipped. The snapshot is now declined, and offered again, unless the sender says that it lacks those slides. `norAreTheyWhereASnapshotSkipsThem` cuts the node off at that moment.
 
-Fixed in 69bc406f and bb279928.
+**What is left.** From reading the code: slides that the sender itself lacks are not compared, and counts are not cut if only `feeds/` is from later than the rest of a late starter's directory.
+Blocks or results that no copy caught are [gone](rolling-backups.md).
+
+First fixed in 69bc406f and bb279928.

@@ -5,16 +5,22 @@
 **How it showed.** Five nodes were stopped and copied in turn, and later all restored. Readings were saved, but global tasks never yielded again, and four nodes said "copying from a peer" for ever.
 
 **Cause.** The newest copy of the control group called slides safe that the older copies of some counts and rows did not have. Safe slides are only ever copied.
+Worse, a partition whose copies were all old closed its lost slides again, empty, although other ranges' counts and decided results included their readings.
 
-**This is open. The fix below was built in bb279928, and undone.**
+**What is mended.** The nodes still wait, but they say what for, and nothing is decided wrongly meanwhile.
 
-**The attempt.** A node reports a hole that it started with. When every host of a feed reports the same one, the controller deletes the stream's tasks and adds them again, and lists that among its decisions.
+- A node whose hole no peer has filled for 10 s asks every host of the feed. If all lack the slide, its status says that it is on no disk, and gives both ways out: the latest directories, or deleting the tasks (for blocks, the stream).
+- A partition's leader that is behind the safe counts or rows of its stream has no clock. So it closes nothing and takes no readings, and says which slides are lost.
+  The evidence is the tasks' own marks, so deleting the tasks lifts it, and nothing had to be stored.
 
-Computing the hole from the blocks was the obvious fix, and would be wrong. A partition whose three copies are all old has lost readings that other ranges' counts, and decided results, still include.
-Lowering the marks would need every node, even one that is down, to cut its feeds. New ids make all of them unused at once.
+**The first fix, which was undone** (bb279928), had the controller delete the tasks and add them again by itself. Nodes that boot once [without their volumes](empty-replicas.md) report the same holes.
+It then deleted retained results, and went on with a partition's readings missing. Only the operator knows whether the data is gone, so going on by itself is not a goal any more.
 
-**Why it was undone.** Nodes that boot once [without their volumes](abandoned-history.md) report the same holes. The controller then deleted the tasks with their retained results, and went on with a partition's readings missing, where the release says 503 until the disks are back. Only the operator knows whether the data is gone, so the docs now tell the operator to add the tasks again.
+Computing the hole from the blocks would be wrong where a partition has lost readings, and lowering the marks would need every node, even one that is down, to cut its feeds. New ids make all of them unused at once.
 
-**Test.** `RestoreTest.tasksGoOnWhereCopiesOfDifferentAgesLeaveAHole` is expected to fail.
+**Tests.** `RestoreTest.tasksGoOnOnceAddedAgainWhereCopiesOfDifferentAgesLeaveAHole`, `nodesServeOnceTheStreamIsAddedAgainWhereNoCopyCaughtWhatASnapshotNames` and `aPartitionWhoseCopiesAreAllOlderThanItsCountsWaitsForTheLatest`.
+The first two replace tests that expected the cluster to go on unaided.
 
-**What is left.** If a partition has lost readings but no feed has a hole, nothing is noticed. Every node then gives the same results, but global values may count readings that the rows do not, for one window's length. This comes from reading the code.
+**Cost.** After such a restore, a partition that has lost counted readings refuses new ones until the operator acts. Before, it saved them.
+
+**What is left.** The marks trail the closed slides by a few seconds, so a loss of only those is not noticed.

@@ -9,7 +9,7 @@ readings into `water`, in a new cluster on the same ports that had declared the 
 **Cause.** A batch named its stream by id, and every cluster counts ids from 1. Nothing in the protocol named the cluster. The client never forgot an address, and it took
 a route from whoever answered, so one stranger's reply taught it all the other cluster's nodes.
 
-**Fix** (`85b99068`). The id that a route gives now has 30 random bits of the cluster's id above the stream's own (`ScopedId`). The node checks them on every batch, and answers
+**Fix** (`85b99068`). The id that a route gives now has random bits of the cluster's id above the stream's own (`ScopedId`). The node checks them on every batch, and answers
 `misdirected`. The client passes over such a node for as long as the connection lasts, takes no route from it, and forgets addresses that have left the cluster and no longer work.
 When every address is foreign, sends fail with `NOT_FOUND`. While even one is merely dead it goes on trying, since its cluster may yet come back there.
 
@@ -24,7 +24,4 @@ An id with no mark is still taken, so that a writer that is open across the upgr
 **The same mistake elsewhere.** Subscribers named no cluster either: see [resuming subscriptions](resuming-subscriptions.md). A request over HTTP or MQTT names its stream
 by name at an address that the user gave, and holds no id to go stale.
 
-**Not covered.** A cluster that is restored from a backup keeps its id, as does any second copy of that backup, and counts ids on from where the backup stood.
-A writer that outlives the restore could meet a different stream under its id, if its own was made after the backup. `RestoredIdsTest` shows the id being given again, in the simulation, and is marked as expected to fail.
-Three ways out were weighed and none was built. Ids that follow the clock would not repeat, but every id in the cluster would change. Mixing the stream's name into the id would still let a stream of the same name with other columns through.
-Ending a writer for good once its name is unknown leaves a race, and would believe a stranger's `not_found`.
+A cluster that is restored from a backup keeps its id, which [needed a fix of its own](restored-ids.md).

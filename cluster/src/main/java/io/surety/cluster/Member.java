@@ -35,6 +35,7 @@ import io.surety.protocol.SuretyException;
 import io.surety.query.manifest.Replanner;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -96,7 +97,7 @@ final class Member {
         this.gathers = Gathers.host(services);
         formation.onChange(_ -> placeControlReplica());
         placeControlReplica();
-        control.start(address);
+        control.start(address, this::placeControlReplica);
         links.consensus().setWarm(false);
         platform.mainLoop().schedule(COMPILING_MS, this::warmUp);
     }
@@ -150,7 +151,9 @@ final class Member {
         Loop loop = services.links().platform().mainLoop();
         List<CompletableFuture<List<String>>> parts = new ArrayList<>();
         parts.add(CompletableFuture.completedFuture(
-                Stream.ofNullable(services.control().waitingFor()).toList()));
+                Stream.of(services.control().waitingFor(), services.control().vettingWaitsFor())
+                        .filter(Objects::nonNull)
+                        .toList()));
         ControlReplica replica = controlReplica;
         if (replica != null && !services.control().map().control().inTransitAt(address.id())) {
             parts.add(ReplicaHealth.ask(loop, "the control group", replica.loop(), replica::waitingFor));
@@ -192,7 +195,7 @@ final class Member {
      */
     private void placeControlReplica() {
         boolean wanted = services.control().controllers().contains(address.id());
-        if (wanted && controlReplica == null) {
+        if (wanted && controlReplica == null && services.control().mayHostControl()) {
             controlReplica = new ControlReplica(
                     services.links(),
                     formation.identity(),

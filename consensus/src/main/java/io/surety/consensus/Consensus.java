@@ -32,11 +32,12 @@ public final class Consensus {
         void send(String node, Network.Lane lane, byte[] message);
     }
 
-    private final Host host;
+    private final long segmentBytes;
     private final LeaderWatch watch;
     private final Map<String, StoredGroup> unopened;
     private final Map<String, Replica<?>> replicas = new TreeMap<>();
     private final Map<String, Set<String>> excused = new TreeMap<>();
+    private Host host;
     private Set<String> lost = Set.of();
     private boolean mayLead = true;
     private boolean warm = true;
@@ -50,6 +51,7 @@ public final class Consensus {
 
     /** Small sizes let a short simulation pass through many log segments and snapshots. */
     public Consensus(Platform platform, String self, Transport transport, long segmentBytes, long snapshotAfterBytes) {
+        this.segmentBytes = segmentBytes;
         SnapshotFiles snapshots = new SnapshotFiles(platform);
         unopened = snapshots.readAll();
         host = new Host(
@@ -68,6 +70,16 @@ public final class Consensus {
                 () -> roundTripMs.getAsLong(),
                 replicas::size);
         watch = new LeaderWatch(platform, self, host.mail(), replicas.values());
+    }
+
+    /** Reads what is stored again, after the directory has been changed. No replica may have been opened. */
+    public void reload() {
+        if (!replicas.isEmpty()) {
+            throw new IllegalStateException("groups are open: " + replicas.keySet());
+        }
+        unopened.clear();
+        unopened.putAll(host.snapshots().readAll());
+        host = host.with(new WriteAheadLog(host.platform(), segmentBytes, unopened));
     }
 
     public void receive(String from, ByteReader message) {

@@ -10,8 +10,14 @@ import java.util.List;
  * @param brandNew true only if no earlier run of this node can have taken part, so that it has forgotten nothing
  * @param holders the nodes that hold the group now, as far as the caller knows. If it has moved and its founders have
  *     deleted their copies, only this stops them from founding it again when it moves back.
+ * @param mayFound false if the group is older than this node's disk. An empty log then does not show that nothing
+ *     has happened, so this replica does not begin one.
  */
-public record GroupSpec(String name, List<String> founders, boolean brandNew, List<String> holders) {
+public record GroupSpec(String name, List<String> founders, boolean brandNew, List<String> holders, boolean mayFound) {
+    public GroupSpec(String name, List<String> founders, boolean brandNew, List<String> holders) {
+        this(name, founders, brandNew, holders, true);
+    }
+
     /** For a group that at least one founder has held all along. */
     public GroupSpec(String name, List<String> founders, boolean brandNew) {
         this(name, founders, brandNew, founders);

@@ -25,5 +25,8 @@ public interface Disk {
     /** Deletes a file or a directory tree, if it exists. Power loss may bring it back. */
     void delete(String path);
 
+    /** Gives a file or a directory tree, if it exists, a name that is not in use. Blocks until that is durable. */
+    void move(String from, String to);
+
     long freeBytes();
 }

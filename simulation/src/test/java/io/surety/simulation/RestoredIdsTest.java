@@ -10,16 +10,12 @@ import io.surety.sql.ManifestCompiler;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A writer can outlive the return of its whole cluster to a backup. */
 class RestoredIdsTest {
     private final SimulatedCluster cluster = new SimulatedCluster(1, 3);
 
     @Test
-    @ExpectedToFail(
-            value = "a restored cluster keeps its id, and counts its streams' ids on from the backup",
-            withExceptions = AssertionError.class)
     void theIdOfAStreamThatARestoreUndidIsNotGivenToAnother() {
         declare("first");
         List<SimulatedDisk.Copy> backup =

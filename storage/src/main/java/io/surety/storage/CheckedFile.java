@@ -17,6 +17,9 @@ public final class CheckedFile {
     private static final Logger LOG = LoggerFactory.getLogger(CheckedFile.class);
     private static final int MAGIC = 'S' | 'R' << 8 | 'T' << 16 | 'Y' << 24;
 
+    /** A file's content, and the version that it was written in. */
+    public record Versioned(int version, byte[] content) {}
+
     private CheckedFile() {}
 
     public static CompletableFuture<Void> write(Disk disk, String path, int formatVersion, byte[] content) {
@@ -25,11 +28,12 @@ public final class CheckedFile {
 
     /** Null if the file is absent or damaged. Throws if it is intact but has another format version. */
     public static byte @Nullable [] read(Disk disk, String path, int formatVersion) {
-        return read(disk, path, formatVersion, formatVersion);
+        Versioned found = read(disk, path, formatVersion, formatVersion);
+        return found == null ? null : found.content;
     }
 
     /** The same, for a format whose reader also understands earlier versions. */
-    public static byte @Nullable [] read(Disk disk, String path, int oldestVersion, int formatVersion) {
+    public static @Nullable Versioned read(Disk disk, String path, int oldestVersion, int formatVersion) {
         byte[] stored = disk.read(path);
         return stored == null ? null : unwrap(path, oldestVersion, formatVersion, stored);
     }
@@ -40,7 +44,7 @@ public final class CheckedFile {
         return out.putInt(Crc32c.of(out.reserve(0), 0, out.size())).finish();
     }
 
-    static byte @Nullable [] unwrap(String path, int oldestVersion, int formatVersion, byte[] stored) {
+    static @Nullable Versioned unwrap(String path, int oldestVersion, int formatVersion, byte[] stored) {
         if (stored.length >= ENVELOPE_BYTES) {
             ByteReader in = new ByteReader(stored);
             int magic = in.getInt();
@@ -51,7 +55,7 @@ public final class CheckedFile {
                     throw new IllegalStateException(path + " has format version " + version
                             + ", but this release of Surety reads version " + formatVersion);
                 }
-                return content;
+                return new Versioned(version, content);
             }
         }
         LOG.warn("{} is damaged or incomplete", path);

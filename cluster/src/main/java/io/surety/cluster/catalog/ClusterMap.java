@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastId ids are never reused, so a recreated stream or task shares nothing with the old one
  * @param draining nodes that are to hold nothing, so that they can be removed
  * @param stopped by task id
+ * @param eras the latest, oldest first
  * @param decisions the controller's most recent, oldest first
  */
 public record ClusterMap(
@@ -41,6 +42,7 @@ public record ClusterMap(
         List<TaskEntry> tasks,
         SortedMap<Long, TaskStop> stopped,
         CatalogHistory history,
+        List<Era> eras,
         List<ClusterStatus.Decision> decisions) {
     private static final int NODES_TO_SPARE_CONTROL = 128;
 
@@ -48,6 +50,7 @@ public record ClusterMap(
     public ClusterMap {
         history = Objects.requireNonNullElseGet(history, () -> CatalogHistory.empty(nodes.size()));
         stopped = Objects.requireNonNullElseGet(stopped, TreeMap::new);
+        eras = Objects.requireNonNullElse(eras, List.of());
     }
 
     public Optional<StreamEntry> stream(String name) {

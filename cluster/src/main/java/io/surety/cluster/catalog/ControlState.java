@@ -59,6 +59,7 @@ public record ControlState(
                 List.of(),
                 new TreeMap<>(),
                 CatalogHistory.empty(identity.founders().size()),
+                List.of(),
                 List.of());
         return new ControlState(0, map, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
     }
@@ -111,6 +112,20 @@ public record ControlState(
                 ? partition.rowsStart(map.task(feed.owner()).orElseThrow())
                 : family.floor();
         return family.advance(start, start).upTo(partition.through());
+    }
+
+    /** A slide that a partition is known to have closed, since counts or rows that were made from it are safe. */
+    public long knownClosed(StreamEntry stream, PartitionEntry partition) {
+        long closed = Long.MIN_VALUE;
+        for (CountsEntry counts : stream.counts()) {
+            long safe = markOf(FeedId.counts(counts.id(), 0)).safe();
+            closed = safe > counts.start() ? Math.max(closed, safe) : closed;
+        }
+        for (TaskEntry task : map.tasksOf(stream.id())) {
+            Mark rows = marks.get(FeedId.rows(task.id(), 0).family());
+            closed = rows != null && rows.safe() > partition.rowsStart(task) ? Math.max(closed, rows.safe()) : closed;
+        }
+        return closed > partition.after() ? Math.min(closed, partition.through()) : Long.MIN_VALUE;
     }
 
     /** A stream's clock, given cluster time; {@link ClusterClock#UNKNOWN} if it cannot be told or has not started. */

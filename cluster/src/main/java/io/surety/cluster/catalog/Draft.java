@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 /** The next control state while it is being worked out. It has no effect until the control group commits it. */
 public final class Draft {
     private static final int KEPT_DECISIONS = 50;
+    private static final int KEPT_ERAS = 16;
+
+    /** An era skips this many ids at least, and at random as many again. */
+    private static final long SKIPPED_IDS = 1 << 20;
 
     private final ControlState base;
     private final long clusterTimeMs;
@@ -30,6 +34,7 @@ public final class Draft {
     private final SortedMap<Long, Long> clocks;
     private final SortedMap<String, Mark> marks;
     private final List<String> draining;
+    private final List<Era> eras;
     private List<String> unreachable = List.of();
     private long leastHeapBytes = Long.MAX_VALUE;
     private Overload overload;
@@ -51,6 +56,7 @@ public final class Draft {
         clocks = new TreeMap<>(base.clocks());
         marks = new TreeMap<>(base.marks());
         draining = new ArrayList<>(map.draining());
+        eras = new ArrayList<>(map.eras());
         overload = map.overload();
         control = map.control();
         history = map.history();
@@ -84,6 +90,29 @@ public final class Draft {
 
     public long newId() {
         return ++lastId;
+    }
+
+    /**
+     * Begins an era, unless that is done. Clients may hold ids from a history that was given up, so it skips some.
+     *
+     * @param id random in its low bits
+     */
+    public void beginEra(long id) {
+        if (eras.stream().anyMatch(era -> era.id() == id)) {
+            return;
+        }
+        SortedMap<Long, Long> safe = new TreeMap<>();
+        streams.values().stream()
+                .flatMap(stream -> stream.counts().stream())
+                .forEach(counts -> safe.put(
+                        counts.id(), markOf(FeedId.counts(counts.id(), 0)).safe()));
+        eras.add(new Era(id, base.version(), safe));
+        if (eras.size() > KEPT_ERAS) {
+            eras.removeFirst();
+        }
+        if (base.version() > 0) {
+            lastId += SKIPPED_IDS + Math.floorMod(id, SKIPPED_IDS);
+        }
     }
 
     boolean has(NodeAddress node) {
@@ -235,6 +264,7 @@ public final class Draft {
                 List.copyOf(tasks.values()),
                 new TreeMap<>(stopped),
                 history,
+                List.copyOf(eras),
                 List.copyOf(decisions));
     }
 }

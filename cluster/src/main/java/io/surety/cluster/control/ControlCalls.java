@@ -12,10 +12,19 @@ import io.surety.platform.Network;
 import io.surety.query.manifest.Manifest;
 import java.util.List;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /** What nodes ask of the controller. */
 public final class ControlCalls {
     public static final String GROUP = "control";
+
+    /** The answer to a join from a directory that is superseded, and that the cluster can do without. */
+    static final long SET_ASIDE = -1;
+
+    /** The same, while the cluster is not known to do without it. */
+    static final long STAY_OUT = -2;
+
+    record Join(NodeAddress node, @Nullable Provenance directory) {}
 
     /** A manifest to apply, or only to try. */
     public record Apply(Manifest manifest, boolean dryRun, Request request) {}
@@ -52,7 +61,7 @@ public final class ControlCalls {
             SortedMap<String, Double> busy) {}
 
     // Each of these replies with a version of the control state that includes the change.
-    public static final Method<NodeAddress, Long> JOIN = edit("join", Codec.json(NodeAddress.class));
+    static final Method<Join, Long> JOIN = edit("join", Codec.json(Join.class));
     public static final Method<Boolean, Long> BARRIER = edit("barrier", Codec.BOOLEAN);
     public static final Method<Boolean, Long> PLACE_KEPT = edit("place-kept", Codec.BOOLEAN);
     public static final Method<String, Long> CHECK_REMOVAL = edit("check-removal", Codec.STRING);

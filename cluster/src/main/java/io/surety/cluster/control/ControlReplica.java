@@ -66,7 +66,11 @@ public final class ControlReplica {
         this.group = links.consensus()
                 .open(
                         new GroupSpec(
-                                ControlCalls.GROUP, identity.foundingControllers(), false, identity.controllers()),
+                                ControlCalls.GROUP,
+                                identity.foundingControllers(),
+                                false,
+                                identity.controllers(),
+                                identity.version() == 0),
                         machine,
                         loop);
         group.onLeaderChange(this::leaderChanged);
@@ -147,7 +151,7 @@ public final class ControlReplica {
     private void serve(Leaders.Office office) {
         office.serve(ControlCalls.BARRIER, _ -> controller().barrier());
         office.serve(ControlCalls.PLACE_KEPT, _ -> controller().edit(KeptEntry::create));
-        office.serve(ControlCalls.JOIN, node -> controller().join(node));
+        office.serve(ControlCalls.JOIN, request -> controller().join(request));
         office.serve(
                 ControlCalls.CHECK_REMOVAL,
                 node -> controller().editMembers(draft -> NodeEdits.requireCopiesWithout(draft.map(), node)));

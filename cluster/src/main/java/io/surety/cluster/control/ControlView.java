@@ -3,6 +3,7 @@ package io.surety.cluster.control;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.ControlState;
+import io.surety.cluster.catalog.Era;
 import io.surety.cluster.feed.FeedDirectory;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.Mark;
@@ -10,6 +11,7 @@ import io.surety.cluster.net.Async;
 import io.surety.cluster.net.CatalogLease;
 import io.surety.cluster.net.Formation;
 import io.surety.cluster.net.Generation;
+import io.surety.cluster.net.Identity;
 import io.surety.cluster.net.Links;
 import io.surety.cluster.net.Method;
 import io.surety.cluster.net.Waiters;
@@ -48,10 +50,17 @@ public final class ControlView implements FeedDirectory {
     private final StateTree tree;
     private final Uplink uplink;
     private final Removals removals;
+    private final ProvenanceFile provenance;
+    private final Vetting vetting;
     private final List<Runnable> listeners = new ArrayList<>();
     private long heardAtMs;
     private boolean catchingUp;
+    private boolean followed;
     private volatile ControlState state;
+
+    /** The era that does not follow from all that this directory had seen, if it was restored with older ones. */
+    private volatile @Nullable Era leftAt;
+
     private volatile long joinVersion = Long.MAX_VALUE;
     private volatile String joinObstacle = WAITING_TO_JOIN;
 
@@ -73,6 +82,8 @@ public final class ControlView implements FeedDirectory {
         links.rpc().serve(ControlCalls.CATCH_UP, version -> reached(version).thenApply(_ -> true));
         links.rpc().serve(ControlCalls.PEEK, version -> CompletableFuture.completedFuture(state.since(version)));
         this.removals = new Removals(links, formation, this);
+        this.provenance = new ProvenanceFile(links.platform(), links.self());
+        this.vetting = new Vetting(links, formation, this, provenance, this::isGivenUpByControl);
     }
 
     /** The listener runs on the main loop, at every new state from the one that this run joined at. */
@@ -80,7 +91,9 @@ public final class ControlView implements FeedDirectory {
         listeners.add(listener);
     }
 
-    public void start(NodeAddress self) {
+    /** The task runs once {@link #mayHostControl} has become true, unless a join came first */
+    public void start(NodeAddress self, Runnable whenVetted) {
+        vetting.start(whenVetted);
         loop.schedule(links.platform().random().nextLong(joinGapMs()), () -> join(self));
         watch();
         heardAtMs = links.platform().clock().monotonicMs();
@@ -115,6 +128,21 @@ public final class ControlView implements FeedDirectory {
         return version > joinVersion;
     }
 
+    /** Whether this directory has been in use since before a version. Called on the main loop. */
+    public boolean predates(long version) {
+        return version > provenance.firstVersion();
+    }
+
+    /** Whether this directory is known not to be from a history that was given up. Called on the main loop. */
+    public boolean mayHostControl() {
+        return joined() || vetting.passed();
+    }
+
+    /** Why it is not, at a control node. Called on the main loop. */
+    public @Nullable String vettingWaitsFor() {
+        return joined() ? null : vetting.waitingFor();
+    }
+
     public @Nullable String waitingFor() {
         if (formation.identity().removed().contains(links.self())) {
             return "removed from its cluster for good; start it under a new id, with an empty directory";
@@ -141,7 +169,15 @@ public final class ControlView implements FeedDirectory {
 
     @Override
     public boolean isGivenUp(FeedId feed, String node) {
-        return formation.identity().removed().contains(node) || (ofControlGroup(feed) && removals.isExcused(node));
+        return ofControlGroup(feed)
+                ? isGivenUpByControl(node)
+                : formation.identity().removed().contains(node);
+    }
+
+    @Override
+    public long sharedThrough(FeedId feed) {
+        Era era = leftAt;
+        return era == null ? Long.MAX_VALUE : era.safe().getOrDefault(feed.owner(), Long.MAX_VALUE);
     }
 
     @Override
@@ -202,6 +238,10 @@ public final class ControlView implements FeedDirectory {
         return await("the controller's state", current -> current.version() >= version);
     }
 
+    private boolean isGivenUpByControl(String node) {
+        return formation.identity().removed().contains(node) || removals.isExcused(node);
+    }
+
     private static boolean ofControlGroup(FeedId feed) {
         return feed.kind() == FeedId.Kind.GLOBALS || feed.kind() == FeedId.Kind.RESULTS;
     }
@@ -216,8 +256,17 @@ public final class ControlView implements FeedDirectory {
         long asking = generation.value();
         Async.when(
                 loop,
-                ask(ControlCalls.JOIN, self.withGeneration(asking), PATIENCE_MS),
+                ask(
+                        ControlCalls.JOIN,
+                        new ControlCalls.Join(self.withGeneration(asking), provenance.found()),
+                        PATIENCE_MS),
                 version -> {
+                    if (version == ControlCalls.SET_ASIDE || version == ControlCalls.STAY_OUT) {
+                        boolean emptied = vetting.refused(version == ControlCalls.SET_ASIDE);
+                        joinObstacle = emptied ? WAITING_TO_JOIN : Vetting.SUPERSEDED;
+                        loop.schedule(emptied ? 0 : Vetting.RETRY_MS, () -> join(self));
+                        return;
+                    }
                     if (generation.value() != asking) {
                         join(self);
                         return;
@@ -327,10 +376,18 @@ public final class ControlView implements FeedDirectory {
     private void changed() {
         if (joined()) {
             ClusterMap map = map();
+            Identity identity = formation.identity();
+            if (!followed) {
+                followed = true;
+                Provenance found = provenance.found();
+                leftAt = found == null ? null : found.leftAt(map).orElse(null);
+                // This state is current. Other removals than its own may be from a history that was given up.
+                identity = identity.withoutRemovals();
+            }
+            provenance.follow(state, joinVersion);
             loop.when(
-                    formation.update(formation
-                            .identity()
-                            .at(state.version(), map.nodes(), map.control().hosts(), map.removed())),
+                    formation.update(identity.at(
+                            state.version(), map.nodes(), map.control().hosts(), map.removed())),
                     _ -> {});
             lease.hold(state.version(), map.history().version(), true);
             listeners.forEach(Runnable::run);
@@ -338,7 +395,12 @@ public final class ControlView implements FeedDirectory {
             awaitingLease.wake();
         } else {
             // A node can call only those that it knows of, and it must call the controller to join.
-            loop.when(formation.update(formation.identity().including(map().nodes(), map().removed())), _ -> {});
+            loop.when(
+                    formation.update(formation
+                            .identity()
+                            .including(map().nodes(), map().removed())
+                            .includingIfUndated(map().control().hosts())),
+                    _ -> {});
             lease.hold(state.version(), map().history().version(), false);
         }
     }

@@ -111,8 +111,7 @@ final class Controller {
         return edits.add(
                 () -> {
                     long nowMs = links.clock().nowMs();
-                    return new Draft(
-                            replica.state(),
+                    return draftAt(
                             nowMs != ClusterClock.UNKNOWN
                                     ? nowMs
                                     : links.platform().clock().wallMs());
@@ -153,7 +152,13 @@ final class Controller {
         });
     }
 
-    CompletableFuture<Long> join(NodeAddress node) {
+    CompletableFuture<Long> join(ControlCalls.Join request) {
+        NodeAddress node = request.node();
+        if (request.directory() != null && Provenance.isSuperseded(request.directory(), node.id(), replica.state())) {
+            boolean spare = survey != null
+                    && survey.runsWithout(node.id(), replica.state().map());
+            return CompletableFuture.completedFuture(spare ? ControlCalls.SET_ASIDE : ControlCalls.STAY_OUT);
+        }
         List<String> members =
                 replica.state().map().nodes().stream().map(NodeAddress::id).toList();
         if (!admissions.admit(
@@ -203,13 +208,28 @@ final class Controller {
         if (nowMs == ClusterClock.UNKNOWN) {
             throw SuretyException.unavailable("too few nodes agree on the time");
         }
-        Draft draft = new Draft(replica.state(), nowMs);
+        Draft draft = draftAt(nowMs);
         draft.setLeastHeapBytes(
                 Math.min(links.platform().heapBytes(), survey == null ? Long.MAX_VALUE : survey.leastHeapBytes()));
         draft.setUnreachable(replica.state().map().nodes().stream()
                 .map(NodeAddress::id)
                 .filter(node -> !links.peers().reachable(node))
                 .toList());
+        return draft;
+    }
+
+    /** If this process has yet to join, the whole control group may have been stopped, and restored from a backup. */
+    private Draft draftAt(long nowMs) {
+        Draft draft = new Draft(replica.state(), nowMs);
+        long generation = links.peers().generation().value();
+        if (replica.state()
+                        .map()
+                        .node(links.self())
+                        .map(NodeAddress::generation)
+                        .orElse(0L)
+                != generation) {
+            draft.beginEra(generation);
+        }
         return draft;
     }
 

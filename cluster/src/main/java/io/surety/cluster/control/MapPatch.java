@@ -72,6 +72,7 @@ record MapPatch(
                 tasks,
                 map.stopped(),
                 map.history(),
+                map.eras(),
                 decisions);
     }
 }

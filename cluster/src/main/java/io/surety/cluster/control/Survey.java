@@ -154,6 +154,17 @@ final class Survey {
         return reaches.length < 2 ? Long.MIN_VALUE : reaches[reaches.length - 2];
     }
 
+    /** Whether each of a node's parts has a full, current copy on another. */
+    boolean runsWithout(String node, ClusterMap current) {
+        return Part.allOf(current).stream()
+                .filter(part -> part.started() && part.placement().hosts().contains(node))
+                .allMatch(part -> part.placement().replicas().stream()
+                        .filter(other -> !other.equals(node))
+                        .flatMap(other -> Stream.ofNullable(loads.get(other)))
+                        .flatMap(load -> Stream.ofNullable(load.replicas().get(part.name())))
+                        .anyMatch(NodeLoad.Replica::ready));
+    }
+
     /** Worked out once for each map, since every node's status asks for it. */
     List<String> missingReplicas(ClusterMap current) {
         if (missingAtVersion != current.version()) {

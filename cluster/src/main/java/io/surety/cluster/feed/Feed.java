@@ -8,6 +8,8 @@ import io.surety.protocol.SuretyException;
 import io.surety.storage.SlideLog;
 import io.surety.storage.Span;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ public final class Feed {
     /** A local operator may hold back trimming by this many slides, so one that is stuck cannot fill the disk. */
     public static final long MAX_HOLD_SLIDES = 3_600;
 
+    private static final long MAX_COMPARE_PATIENCE_MS = 60_000;
     private static final int MAX_READ_BYTES = 256 << 10;
     private static final int MAX_WHOLE_VALUE_BYTES = Network.MAX_MESSAGE_BYTES / 4;
     private static final int SCRUB_BYTES = 128 << 10;
@@ -45,12 +48,14 @@ public final class Feed {
     private final Owner owner;
     private final FeedStore store;
     private final Waiters waiters;
+    private final Loss loss;
     private @Nullable SlideLog log;
     /** The last slide of the latest snapshot that the owner was offered. */
     private long offeredThrough = Long.MIN_VALUE;
 
     private long inheritedThrough = Long.MAX_VALUE;
     private long comparedThrough = Long.MIN_VALUE;
+    private long comparePatienceMs = WAIT_MS;
 
     private boolean repairing;
     private boolean growing = true;
@@ -62,6 +67,7 @@ public final class Feed {
         this.owner = owner;
         this.store = store;
         this.waiters = new Waiters(loop);
+        this.loss = store.lossOf(id, loop);
     }
 
     public FeedId id() {
@@ -77,7 +83,7 @@ public final class Feed {
             log = store.openLog(id, loop);
             Mark mark = store.mark(id);
             if (id.isDerived() && mark != null) {
-                inheritedThrough = mark.safe();
+                inheritedThrough = Math.min(mark.safe(), store.sharedThrough(id));
                 log.cutAfter(inheritedThrough);
             }
         }
@@ -160,24 +166,52 @@ public final class Feed {
         return Async.then(
                 loop,
                 compareWith(sender, after, slide),
-                _ -> store.skip(this, sender, replicas, after, slide).secure());
+                compared -> compared
+                        ? store.skip(this, sender, replicas, after, slide).secure()
+                        : CompletableFuture.completedFuture(false));
     }
 
-    /** No replay will check the slides that a snapshot skips, so those that are here are held against its sender's. */
+    /**
+     * No replay will check the slides that a snapshot skips, so those that are here are held against its sender's. False
+     * if the sender may have some that it did not send.
+     */
     private CompletableFuture<Boolean> compareWith(String sender, long after, long through) {
         long from = deleted ? through : log().holeEnd(Math.max(after, comparedThrough));
         if (from >= through) {
             return CompletableFuture.completedFuture(true);
         }
         CompletableFuture<Span> theirs =
-                Async.within(loop, WAIT_MS, sender, store.reader().readFrom(sender, id, from));
+                Async.within(loop, comparePatienceMs, sender, store.reader().readFrom(sender, id, from));
         return Async.then(loop, Async.orElse(theirs, Span.empty(from, from)), span -> {
-            if (deleted || span.through() == from) {
+            if (deleted) {
                 return CompletableFuture.completedFuture(false);
+            }
+            if (span.through() == from) {
+                return comparePastHole(sender, from, through);
             }
             log().overrule(span);
             comparedThrough = span.through();
             return compareWith(sender, after, through);
+        });
+    }
+
+    private CompletableFuture<Boolean> comparePastHole(String sender, long from, long through) {
+        CompletableFuture<Optional<Skip.Stock>> theirs = Async.within(
+                loop, WAIT_MS, sender, store.stockAt(sender, id, from).thenApply(Optional::of));
+        return Async.then(loop, Async.orElse(theirs, Optional.empty()), answer -> {
+            Skip.Stock stock = answer.orElse(null);
+            if (stock == null) {
+                return CompletableFuture.completedFuture(false);
+            }
+            if (stock.floor() <= from && stock.forcedThrough() > from) {
+                // The slide may be too large to arrive in time.
+                comparePatienceMs = Math.min(2 * comparePatienceMs, MAX_COMPARE_PATIENCE_MS);
+                return CompletableFuture.completedFuture(false);
+            }
+            long next = Math.max(stock.floor(), stock.holeEnd());
+            return next > from && next < through
+                    ? compareWith(sender, next, through)
+                    : CompletableFuture.completedFuture(true);
         });
     }
 
@@ -188,7 +222,9 @@ public final class Feed {
             return null;
         }
         long held = log().heldThrough(mark.floor());
-        return held < dueThrough() ? "copying " + id + " from a peer, at slide " + held : null;
+        return held < dueThrough()
+                ? Objects.requireNonNullElse(loss.describe(held), "copying " + id + " from a peer, at slide " + held)
+                : null;
     }
 
     public void delete() {
@@ -257,6 +293,7 @@ public final class Feed {
             repairing = true;
             Async.when(loop, store.reader().copy(id, List.of(), after, through, false), this::fill, refusal -> {
                 repairing = false;
+                loss.unfilled(after);
                 LOG.debug("no peer could supply {} after slide {}: {}", id, after, refusal.detail());
             });
         }

@@ -20,4 +20,7 @@ public interface FeedDirectory {
     /** Null for a feed that does not exist. */
     @Nullable
     Mark mark(FeedId feed);
+
+    /** The slide up to which what earlier runs left of a derived feed is of the cluster's own history. */
+    long sharedThrough(FeedId feed);
 }

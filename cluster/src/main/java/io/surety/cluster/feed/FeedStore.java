@@ -101,6 +101,18 @@ public final class FeedStore {
         return directory.mark(id);
     }
 
+    long sharedThrough(FeedId id) {
+        return directory.sharedThrough(id);
+    }
+
+    Loss lossOf(FeedId id, Loop loop) {
+        return new Loss(links, directory, id, loop);
+    }
+
+    CompletableFuture<Skip.Stock> stockAt(String node, FeedId id, long after) {
+        return links.rpc().call(node, Skip.STOCK, new Skip.Question(id, after));
+    }
+
     Skip skip(Feed feed, String sender, List<String> replicas, long after, long through) {
         return new Skip(links, reader, directory, feed, sender, replicas, after, through);
     }

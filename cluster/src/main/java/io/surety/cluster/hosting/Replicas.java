@@ -16,6 +16,7 @@ import io.surety.cluster.load.LoadMeter;
 import io.surety.cluster.load.PartLoop;
 import io.surety.cluster.partition.PartitionHost;
 import io.surety.cluster.range.RangeHost;
+import io.surety.consensus.GroupSpec;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -67,17 +68,22 @@ public final class Replicas {
         for (StreamEntry stream : map.startedStreams()) {
             for (PartitionEntry partition : stream.partitions()) {
                 FeedId blocks = FeedId.blocks(stream.id(), partition.number());
+                long created = Math.max(
+                        partition.version(),
+                        Objects.requireNonNull(stream.start()).version());
                 // A replica that this run has deleted has forgotten its votes, like one that restarted.
-                boolean brandNew = services.control()
-                                .newToThisRun(Math.max(
-                                        partition.version(),
-                                        Objects.requireNonNull(stream.start()).version()))
-                        && !meter.hasHosted(blocks.toString());
+                boolean brandNew = services.control().newToThisRun(created) && !meter.hasHosted(blocks.toString());
+                GroupSpec group = new GroupSpec(
+                        stream.groupOf(partition.number()),
+                        partition.placement().founders(),
+                        brandNew,
+                        partition.placement().replicas(),
+                        services.control().predates(created));
                 host(
                         blocks,
                         partition.placement(),
                         unwanted,
-                        loop -> new PartitionHost(services, loop, stream, partition, brandNew));
+                        loop -> new PartitionHost(services, loop, stream, partition, group));
             }
             for (CountsEntry counts : stream.counts()) {
                 for (int index = 0; index < counts.ranges().size(); index++) {

@@ -52,6 +52,7 @@ public final class Formation {
     private long nextSeedPeriod;
     private byte[] encoded = {};
     private boolean invited;
+    private boolean withheld;
     private volatile @Nullable Identity identity;
     private CompletableFuture<Boolean> lastWrite = CompletableFuture.completedFuture(true);
 
@@ -72,15 +73,16 @@ public final class Formation {
 
     public void start() {
         messenger.listen();
-        byte[] stored = CheckedFile.read(platform.disk(), FILE, OLDEST_FORMAT_VERSION, FORMAT_VERSION);
+        CheckedFile.Versioned stored = CheckedFile.read(platform.disk(), FILE, OLDEST_FORMAT_VERSION, FORMAT_VERSION);
         if (stored != null) {
-            ByteReader in = new ByteReader(stored);
+            ByteReader in = new ByteReader(stored.content());
             String owner = in.getString();
             if (!owner.equals(messenger.self().id())) {
                 throw new IllegalStateException("this data directory belongs to node " + owner + ", not "
                         + messenger.self().id());
             }
-            Identity last = CODEC.decode(in.getRaw(in.remaining()));
+            Identity read = CODEC.decode(in.getRaw(in.remaining()));
+            Identity last = stored.version() == OLDEST_FORMAT_VERSION ? read.undated() : read;
             platform.mainLoop().when(update(last.lists(messenger.self()) ? last : last.doubtingAll()), _ -> {});
         }
         // Nodes that were given one list of seeds start at different places in it.
@@ -98,17 +100,26 @@ public final class Formation {
         Identity changed = told.unconfirmed().isEmpty() ? told : told.confirmedBy(messenger.addressesHeard());
         if (!changed.equals(identity)) {
             encoded = CODEC.encode(changed);
-            ByteWriter out = new ByteWriter().putString(messenger.self().id()).putRaw(encoded, 0, encoded.length);
+            byte[] content = stored();
             Loop loop = platform.mainLoop();
             lastWrite = Async.then(
                     loop,
                     lastWrite,
-                    _ -> Async.map(
-                            loop, CheckedFile.write(platform.disk(), FILE, FORMAT_VERSION, out.toBytes()), _ -> true));
+                    _ -> Async.map(loop, CheckedFile.write(platform.disk(), FILE, FORMAT_VERSION, content), _ -> true));
             loop.when(lastWrite, _ -> {});
             announce(changed);
         }
         return lastWrite.copy();
+    }
+
+    /** Keeps from others an identity that is from a history that was given up. It matters until the node joins. */
+    public void setWithheld(boolean withhold) {
+        withheld = withhold;
+    }
+
+    public void copyTo(String folder) {
+        platform.mainLoop()
+                .when(CheckedFile.write(platform.disk(), folder + "/" + FILE, FORMAT_VERSION, stored()), _ -> {});
     }
 
     /** Forms a cluster, once every listed node has said that it belongs to none. */
@@ -127,6 +138,13 @@ public final class Formation {
         if (address != null) {
             ask(address);
         }
+    }
+
+    private byte[] stored() {
+        return new ByteWriter()
+                .putString(messenger.self().id())
+                .putRaw(encoded, 0, encoded.length)
+                .toBytes();
     }
 
     private void askAround() {
@@ -175,7 +193,7 @@ public final class Formation {
     }
 
     private void answer(String from, ByteReader request) {
-        if (identity != null) {
+        if (identity != null && (!withheld || messenger.generation().joined())) {
             messenger.sendTo(
                     request.getString(),
                     from,

@@ -27,7 +27,7 @@ public final class Generation {
     private final String node;
     private final GenerationFile file;
     private BooleanSupplier startOver = () -> true;
-    private long value;
+    private volatile long value;
     private boolean joined;
     private volatile @Nullable Refusal refusal;
 
@@ -38,6 +38,7 @@ public final class Generation {
         this.value = withRandomBits(Math.clamp(platform.clock().wallMs(), 1, LATEST_CLOCK_MS));
     }
 
+    /** Safe on any loop. */
     public long value() {
         return value;
     }

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * @param founders the nodes that formed the cluster
  * @param nodes the members as last heard
  * @param controllers the control group's replicas as last heard
- * @param version of the control state that named those replicas; 0 if they are the founders, or it was not stored
+ * @param version of the control state that named those replicas; 0 while the control group may have committed nothing
  * @param removed nodes that were declared lost for good
  * @param unconfirmed members whose listed addresses are not to be called or given to clients. This directory has been
  *     started at a new address, so it may be a copy, and those may be the nodes of the cluster that it was copied from.
@@ -33,6 +33,9 @@ public record Identity(
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> unconfirmed) {
     public static final int REPLICAS = 3;
 
+    /** Stands for the version that earlier releases did not store. */
+    private static final long UNDATED = 1;
+
     public static Identity founding(long clusterId, boolean singleMachine, List<NodeAddress> founders) {
         return new Identity(
                 clusterId, singleMachine, founders, founders, firstControllers(founders), 0, List.of(), List.of());
@@ -45,7 +48,7 @@ public record Identity(
     /** Takes a committed state's lists. If nothing else has changed the version stays, so that it is seldom written. */
     public Identity at(
             long stateVersion, List<NodeAddress> newNodes, List<String> newControllers, List<String> newlyRemoved) {
-        return version > 0 && equals(with(newNodes, newControllers, version, newlyRemoved))
+        return version > UNDATED && equals(with(newNodes, newControllers, version, newlyRemoved))
                 ? this
                 : with(newNodes, newControllers, stateVersion, newlyRemoved);
     }
@@ -80,6 +83,22 @@ public record Identity(
 
     boolean lists(NodeAddress self) {
         return idsOf(nodes).contains(self.id()) && !hasMoved(self);
+    }
+
+    /** Adds a committed state's controllers to a list that may be older or newer, as the group may need any of them. */
+    public Identity includingIfUndated(List<String> otherControllers) {
+        List<String> both = Stream.concat(controllers.stream(), otherControllers.stream())
+                .distinct()
+                .toList();
+        return version == UNDATED ? with(nodes, both, version, List.of()) : this;
+    }
+
+    Identity undated() {
+        return with(nodes, controllers, UNDATED, List.of());
+    }
+
+    public Identity withoutRemovals() {
+        return new Identity(clusterId, singleMachine, founders, nodes, controllers, version, List.of(), unconfirmed);
     }
 
     Identity doubtingAll() {

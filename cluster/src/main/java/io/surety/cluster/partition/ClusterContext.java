@@ -11,6 +11,7 @@ import io.surety.cluster.dataflow.PartitionHeap;
 import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.net.Async;
+import io.surety.cluster.net.ClusterClock;
 import io.surety.cluster.net.Leaders;
 import io.surety.cluster.net.Links;
 import io.surety.ingest.Hold;
@@ -21,6 +22,7 @@ import io.surety.query.plan.KeyedPlan;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,10 +33,12 @@ final class ClusterContext implements PartitionContext {
     private final Links links;
     private final PartitionHeap.Account heap;
     private final int number;
+    private final LongSupplier closedThrough;
     private ControlState state;
     private StreamEntry stream;
     private List<Terms> terms;
     private long blocksFloor;
+    private long knownClosed;
     private long followedVersion = -1;
     private List<String> hosts = List.of();
     private long holdSlides;
@@ -42,7 +46,14 @@ final class ClusterContext implements PartitionContext {
     private boolean toldOfHold;
     private long nextNoticeMs = Long.MIN_VALUE;
 
-    ClusterContext(Links links, PartitionHeap.Account heap, ControlState state, StreamEntry stream, int number) {
+    ClusterContext(
+            Links links,
+            PartitionHeap.Account heap,
+            ControlState state,
+            StreamEntry stream,
+            int number,
+            LongSupplier closedThrough) {
+        this.closedThrough = closedThrough;
         this.heap = heap;
         this.number = number;
         this.links = links;
@@ -52,6 +63,7 @@ final class ClusterContext implements PartitionContext {
         this.blocksFloor = state.startedStream(stream.id())
                 .map(started -> started.blocks().floor())
                 .orElse(Objects.requireNonNull(stream.start()).origin());
+        this.knownClosed = knownClosed();
     }
 
     void update(ControlState newer) {
@@ -61,6 +73,7 @@ final class ClusterContext implements PartitionContext {
                 stream = current.entry();
                 terms = stream.terms();
                 blocksFloor = current.blocks().floor();
+                knownClosed = knownClosed();
             });
         }
     }
@@ -69,9 +82,17 @@ final class ClusterContext implements PartitionContext {
         return stream;
     }
 
+    /** Whether the replica has yet to close a slide that was closed before. True of a leader only if every disk went back. */
+    boolean hasLostSlides() {
+        return closedThrough.getAsLong() < knownClosed;
+    }
+
+    /** With no clock a partition decides nothing, so it cannot close such a slide again with fewer readings. */
     @Override
     public long clockMs() {
-        return state.clockMs(stream, links.clock().nowMs());
+        return hasLostSlides()
+                ? ClusterClock.UNKNOWN
+                : state.clockMs(stream, links.clock().nowMs());
     }
 
     @Override
@@ -131,6 +152,12 @@ final class ClusterContext implements PartitionContext {
 
     void close() {
         heap.close();
+    }
+
+    private long knownClosed() {
+        return stream.partition(number)
+                .map(entry -> state.knownClosed(stream, entry))
+                .orElse(Long.MIN_VALUE);
     }
 
     private void followMap() {

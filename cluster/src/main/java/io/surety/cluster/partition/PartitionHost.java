@@ -34,6 +34,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A partition's replica with the operators that read its blocks: its counter, and each task's keyed operators. */
 public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listener {
@@ -59,7 +60,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
 
     /** Called on the main loop. */
     public PartitionHost(
-            NodeServices services, PartLoop loop, StreamEntry stream, PartitionEntry entry, boolean brandNew) {
+            NodeServices services, PartLoop loop, StreamEntry stream, PartitionEntry entry, GroupSpec group) {
         this.services = services;
         this.loop = loop;
         this.index = entry.number();
@@ -70,13 +71,9 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
                 services.partitionHeap().new Account(),
                 services.control().state(),
                 stream,
-                index);
+                index,
+                this::writtenThrough);
         this.blocks = services.feeds().open(FeedId.blocks(stream.id(), index), loop, this);
-        GroupSpec group = new GroupSpec(
-                groupName,
-                entry.placement().founders(),
-                brandNew,
-                entry.placement().replicas());
         PartitionSpec spec = new PartitionSpec(
                 stream.firstSchema(),
                 index,
@@ -99,6 +96,10 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         Leaders.Office office = links.leaders().open(groupName, partition.group(), loop);
         office.serve(PartitionCalls.INGEST, send -> {
             DiskWatch.requireRoom(links);
+            String loss = loss();
+            if (loss != null) {
+                throw SuretyException.unavailable(loss);
+            }
             return partition.ingest(send.batch(), send.stamp());
         });
         office.serve(PartitionOrders.FENCE, handover::fence);
@@ -272,10 +273,21 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
                         .waitingFor(services.links().self(), partition.group().status()))
                 .orElse(null);
         return Stream.concat(
-                        Stream.of(group == null ? null : groupName + ": " + group, blocks.waitingFor()),
+                        Stream.of(group == null ? null : groupName + ": " + group, loss(), blocks.waitingFor()),
                         producers.values().stream().map(RowProducer::waitingFor))
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    /** Only a leader is sure to have all of the log that there is. */
+    private @Nullable String loss() {
+        return partition.group().leads() && context.hasLostSlides()
+                ? "partition " + index + " of " + context.stream().name() + " has lost the readings after slide "
+                        + partition.closedThrough() + ", which its tasks have counted. Start "
+                        + String.join(", ", services.control().replicas(blocks.id()))
+                        + " on their latest directories, or go on without those readings:"
+                        + " delete all the stream's tasks, and apply them again"
+                : null;
     }
 
     private void weigh() {

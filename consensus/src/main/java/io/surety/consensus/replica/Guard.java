@@ -28,6 +28,7 @@ final class Guard {
 
     private final Seat seat;
     private final List<String> holders;
+    private final boolean mayFound;
     private final Map<String, ProbeAnswer> answers = new TreeMap<>();
     /** The members may have changed entirely since this disk last saw them, so whoever writes is asked too. */
     private final Set<String> correspondents = new TreeSet<>();
@@ -37,9 +38,10 @@ final class Guard {
     private int highestTerm;
     private long nextProbeMs;
 
-    Guard(Seat seat, List<String> holders, boolean forgotNothing) {
+    Guard(Seat seat, List<String> holders, boolean mayFound, boolean forgotNothing) {
         this.seat = seat;
         this.holders = holders;
+        this.mayFound = mayFound;
         this.nonce = seat.host().platform().random().nextLong();
         this.stage = forgotNothing ? Stage.LIFTED : Stage.ASKING;
     }
@@ -102,7 +104,11 @@ final class Guard {
                 "word from " + (unheard().isEmpty() ? "a current replica" : String.join(", ", unheard()))
                         + ", in case this node's disk is an old copy;"
                         + " `surety remove NODE` declares a node lost for good";
-            case BOUND -> "log entries that another replica holds";
+            case BOUND ->
+                bound().index() > 0
+                        ? "log entries that another replica holds"
+                        : "its log, which none of " + String.join(", ", holders) + " has on its disk;"
+                                + " stop them all, and start them on the directories that they had";
             case LIFTED -> null;
         };
     }
@@ -123,7 +129,7 @@ final class Guard {
                 seat.core().follow(highestTerm);
             }
         }
-        if (stage == Stage.BOUND && !seat.core().last().isBefore(bound())) {
+        if (stage == Stage.BOUND && !seat.core().last().isBefore(bound()) && (mayFound || bound().index() > 0)) {
             stage = Stage.LIFTED;
         }
     }

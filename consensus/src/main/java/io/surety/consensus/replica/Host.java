@@ -43,6 +43,23 @@ public record Host(
         return log.typicalLatencyMs() + roundTripMs.getAsLong();
     }
 
+    public Host with(WriteAheadLog newLog) {
+        return new Host(
+                platform,
+                self,
+                ticker,
+                mail,
+                newLog,
+                snapshots,
+                snapshotAfterBytes,
+                isLost,
+                mayLead,
+                warm,
+                diskLow,
+                roundTripMs,
+                groupCount);
+    }
+
     public void deleteStored(String group) {
         log.delete(group);
         snapshots.delete(group);

@@ -53,7 +53,7 @@ public final class Replica<R> implements Group<R> {
                 spec.name(), host, core, new Durability(spec.name(), host.log(), this::durableAdvanced), applier);
         proposals = new Proposals<>(seat);
         compaction = new Compaction(seat, snapshot);
-        guard = new Guard(seat, List.copyOf(spec.holders()), spec.brandNew() && found == null);
+        guard = new Guard(seat, List.copyOf(spec.holders()), spec.mayFound(), spec.brandNew() && found == null);
         elections = new Elections(seat, guard);
         following = new Following(seat, elections, compaction);
         status = new GroupStatus(null, core.term(), core.committedMembers().voters(), "its start");

@@ -147,6 +147,23 @@ final class HostDisk implements Disk {
     }
 
     @Override
+    public void move(String from, String to) {
+        Path source = resolve(from);
+        Path target = resolve(to);
+        synchronized (names) {
+            if (!Files.exists(source)) {
+                return;
+            }
+            Io.run("move", source, () -> {
+                createParent(target);
+                Files.move(source, target, ATOMIC_MOVE);
+            });
+        }
+        forceName(target, root);
+        forceName(source, root);
+    }
+
+    @Override
     public long freeBytes() {
         // It is asked for every batch, and the system call costs more than a small batch does.
         FreeSpace known = freeSpace;

@@ -62,6 +62,11 @@ final class ProcessDisk implements Disk {
     }
 
     @Override
+    public void move(String from, String to) {
+        device().move(from, to);
+    }
+
+    @Override
     public long freeBytes() {
         return device().freeBytes();
     }

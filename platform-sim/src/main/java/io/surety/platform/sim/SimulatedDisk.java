@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,14 @@ public final class SimulatedDisk {
             mixed.files.keySet().removeIf(path -> path.startsWith(directory));
             mixed.files.putAll(other.files.subMap(directory, directory + Character.MAX_VALUE));
             return mixed;
+        }
+
+        /** One directory of this copy, whose name ends in a slash, as a disk of its own. */
+        public Copy only(String directory) {
+            Copy part = new Copy();
+            files.subMap(directory, directory + Character.MAX_VALUE)
+                    .forEach((path, content) -> part.files.put(path.substring(directory.length()), content));
+            return part;
         }
     }
 
@@ -210,6 +219,14 @@ public final class SimulatedDisk {
         settleDeletes();
         List.copyOf(under(path).keySet()).forEach(this::deleteFile);
         deleteFile(path);
+    }
+
+    void move(String from, String to) {
+        Predicate<String> moving = path -> path.equals(from) || path.startsWith(from + "/");
+        unsettledDeletes.removeIf(deleted -> moving.test(deleted.path));
+        for (String path : paths().stream().filter(moving).toList()) {
+            files.put(to + path.substring(from.length()), files.remove(path));
+        }
     }
 
     private void deleteFile(String path) {

@@ -1,0 +1,13 @@
+package io.surety.cluster.catalog;
+
+import java.util.SortedMap;
+
+/**
+ * The cluster's history from a start of its whole control group. It may have gone back to a backup just before, so the
+ * versions, terms and ids of an era can be those of a history that was given up. Only its own id tells them apart.
+ *
+ * @param id the generation of the controller that began it
+ * @param afterVersion the last version of the era before
+ * @param safe the safe marks of the counts at that version, by their id
+ */
+public record Era(long id, long afterVersion, SortedMap<Long, Long> safe) {}

@@ -1,0 +1,187 @@
+package io.surety.cluster.control;
+
+import io.surety.cluster.api.NodeAddress;
+import io.surety.cluster.net.Async;
+import io.surety.cluster.net.Codec;
+import io.surety.cluster.net.Formation;
+import io.surety.cluster.net.Links;
+import io.surety.cluster.net.Method;
+import io.surety.platform.Disk;
+import io.surety.platform.Loop;
+import io.surety.platform.Network;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a directory from a history that was given up out of the cluster. Raft would take its entries for the cluster's
+ * own. The controller checks each node that joins, but the control group must vote before that, so its nodes check each
+ * other before they open their replicas. Used on the main loop.
+ */
+final class Vetting {
+    private static final Logger LOG = LoggerFactory.getLogger(Vetting.class);
+    private static final long ASK_PERIOD_MS = 20;
+    private static final long PATIENCE_MS = 1_000;
+    private static final String SET_ASIDE = "set-aside";
+
+    /** A group of three has so many other voters, so a copy that is only moving in need not be waited for. */
+    private static final int ENOUGH_WORDS = 2;
+
+    static final long RETRY_MS = 250;
+    static final String SUPERSEDED = "on a directory from after a backup that the cluster has gone back to."
+            + " It sets that data aside once the other nodes are seen to run without it."
+            + " If it does not, start it on its latest directory, or else on an empty one";
+
+    record Question(String node, Provenance directory) {}
+
+    /** @param current whether the node that answers has joined, so that its word is enough */
+    record Verdict(boolean superseded, boolean current) {}
+
+    private static final Method<Question, Verdict> VET =
+            new Method<>("control.vet", Network.Lane.URGENT, Codec.json(Question.class), Codec.json(Verdict.class));
+
+    private final Links links;
+    private final Loop loop;
+    private final Formation formation;
+    private final ControlView control;
+    private final ProvenanceFile file;
+    private final Predicate<String> givenUp;
+    private final Set<String> asking = new HashSet<>();
+    private final Set<String> content = new HashSet<>();
+    private final Set<String> objecting = new HashSet<>();
+    private Runnable onPassed = () -> {};
+    private boolean vouchedFor;
+    private boolean passed;
+
+    Vetting(Links links, Formation formation, ControlView control, ProvenanceFile file, Predicate<String> givenUp) {
+        this.links = links;
+        this.loop = links.platform().mainLoop();
+        this.formation = formation;
+        this.control = control;
+        this.file = file;
+        this.givenUp = givenUp;
+        this.passed = file.found() == null;
+        links.rpc().serve(VET, question -> CompletableFuture.completedFuture(judge(question)));
+    }
+
+    void start(Runnable whenPassed) {
+        onPassed = whenPassed;
+        ask();
+    }
+
+    /** Whether this node may open its replica of the control group before it has joined. */
+    boolean passed() {
+        return passed;
+    }
+
+    @Nullable
+    String waitingFor() {
+        if (passed || !isController()) {
+            return null;
+        }
+        return !objecting.isEmpty()
+                ? SUPERSEDED
+                : "control group: word from " + NodeAddress.named(unheard().stream())
+                        + ", in case this node's disk is an old copy;"
+                        + " `surety remove NODE` declares a node lost for good";
+    }
+
+    /**
+     * Takes the controller's word that this directory is superseded. Returns whether it has been set aside, which cannot
+     * be done once this process has acted on its data.
+     */
+    boolean refused(boolean mayBeSetAside) {
+        formation.setWithheld(true);
+        if (!mayBeSetAside || passed) {
+            return false;
+        }
+        setAside();
+        return true;
+    }
+
+    /** Moves the data to a folder that nothing reads or deletes, so that the node is refilled as an empty one. */
+    private void setAside() {
+        Disk disk = links.platform().disk();
+        String folder = SET_ASIDE + "/" + links.peers().generation().value();
+        LOG.warn(
+                "This directory is from after a backup that the cluster has gone back to. Its data is moved to {},"
+                        + " which may be deleted, and the node is refilled from the others",
+                folder);
+        formation.copyTo(folder);
+        // The provenance goes last, so that a crash leaves nothing here that could pass for the cluster's own.
+        for (String name : List.of("feeds", "kept", "raft", ProvenanceFile.FILE)) {
+            disk.move(name, folder + "/" + name);
+        }
+        links.consensus().reload();
+        file.load();
+        pass();
+    }
+
+    private Verdict judge(Question question) {
+        if (control.joined()) {
+            return new Verdict(
+                    Provenance.isSupersededInControl(question.directory, question.node, control.state()), true);
+        }
+        Provenance own = file.found();
+        return new Verdict(
+                own != null && own.supersedes(question.directory, question.node, own.beganAfter(question.directory)),
+                false);
+    }
+
+    private void ask() {
+        Provenance found = file.found();
+        if (passed || found == null || control.joined()) {
+            return;
+        }
+        if (isController()) {
+            objecting.retainAll(unheard());
+            if (objecting.isEmpty()
+                    && (vouchedFor
+                            || content.size() >= ENOUGH_WORDS
+                            || unheard().isEmpty())) {
+                pass();
+                return;
+            }
+            unheard().stream().filter(asking::add).forEach(node -> ask(node, found));
+        }
+        loop.schedule(objecting.isEmpty() ? ASK_PERIOD_MS : RETRY_MS, this::ask);
+    }
+
+    private void ask(String node, Provenance found) {
+        Async.when(
+                loop,
+                Async.within(loop, PATIENCE_MS, node, links.rpc().call(node, VET, new Question(links.self(), found))),
+                verdict -> {
+                    asking.remove(node);
+                    if (verdict.superseded) {
+                        objecting.add(node);
+                    } else {
+                        objecting.remove(node);
+                        content.add(node);
+                        vouchedFor |= verdict.current;
+                    }
+                    formation.setWithheld(!objecting.isEmpty());
+                },
+                _ -> asking.remove(node));
+    }
+
+    private void pass() {
+        passed = true;
+        onPassed.run();
+    }
+
+    private boolean isController() {
+        return formation.identity().controllers().contains(links.self());
+    }
+
+    private List<String> unheard() {
+        return formation.identity().controllers().stream()
+                .filter(node -> !node.equals(links.self()) && !content.contains(node) && !givenUp.test(node))
+                .toList();
+    }
+}

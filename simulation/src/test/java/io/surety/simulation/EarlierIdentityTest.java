@@ -1,0 +1,63 @@
+package io.surety.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.platform.Disk;
+import io.surety.platform.sim.SimulatedDisk;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
+import io.surety.storage.CheckedFile;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The first start after an upgrade, when no node's identity says how new its list of control nodes is. */
+class EarlierIdentityTest {
+    private final SimulatedCluster cluster = new SimulatedCluster(1, 4);
+
+    @Test
+    void anOldDiskLearnsThatItsNodeHasBecomeAControlNode() {
+        SimulatedDisk.Copy old = cluster.machine(3).disk().copy();
+        cluster.simulation().await(cluster.gateway(0).drainNode("n3", true));
+        cluster.simulation().runFor(60_000);
+        assertThat(cluster.status(0).nodes().get(2).drained()).isTrue();
+        nodes().forEach(node -> cluster.machine(node).kill());
+        cluster.machine(3).disk().restore(old);
+        nodes().forEach(this::writeAsAnEarlierRelease);
+
+        nodes().forEach(cluster::restart);
+
+        cluster.awaitServing();
+        assertThat(cluster.status(3).serving()).isTrue();
+    }
+
+    @Test
+    void emptyControlNodesDoNotBeginANewCatalog() {
+        nodes().forEach(node -> cluster.machine(node).kill());
+        List.of(0, 1, 2).forEach(node -> cluster.machine(node).disk().wipe());
+        writeAsAnEarlierRelease(3);
+
+        nodes().forEach(cluster::restart);
+        cluster.simulation().runFor(20_000);
+
+        assertThat(cluster.status(0).reasons()).anyMatch(reason -> reason.contains("its log, which none of"));
+    }
+
+    private IntStream nodes() {
+        return IntStream.range(0, cluster.size());
+    }
+
+    private void writeAsAnEarlierRelease(int node) {
+        Disk disk = cluster.machine(node).boot().disk();
+        ByteReader in = new ByteReader(Objects.requireNonNull(CheckedFile.read(disk, "identity", 2)));
+        String owner = in.getString();
+        String json = new String(in.getBytes(), UTF_8).replaceAll("\"version\":\\d+,", "");
+        byte[] content =
+                new ByteWriter().putString(owner).putBytes(json.getBytes(UTF_8)).toBytes();
+        disk.delete("provenance");
+        cluster.simulation().await(CheckedFile.write(disk, "identity", 1, content));
+        cluster.machine(node).kill();
+    }
+}
