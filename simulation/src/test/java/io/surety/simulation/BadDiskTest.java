@@ -36,7 +36,7 @@ class BadDiskTest {
     }
 
     @Test
-    void whenEveryDiskIsNearlyFullARefusalNamesTheNodeAndATaskCanStillBeDeleted() {
+    void whenEveryDiskIsNearlyFullARefusalNamesThemAndATaskCanStillBeDeleted() {
         LiveCluster live = new LiveCluster(1, 3);
         live.start("t priority: 0");
         IntStream.range(0, 3).forEach(node -> live.cluster.machine(node).disk().fill(LOW_BYTES));
@@ -48,8 +48,37 @@ class BadDiskTest {
         int partition = route.split(batch).getFirst().partition();
         assertThatThrownBy(() ->
                         live.simulation.await(live.cluster.gateway(0).ingest(route.id(), partition, batch.encode())))
-                .hasMessageContaining("the disk of node " + leaders(live).get(partition) + " has under 256 MB free");
+                .hasMessageContaining("the disks of n1, n2, n3 have under 256 MB free");
         live.simulation.await(live.cluster.gateway(0).deleteTask("t"));
+    }
+
+    @Test
+    void aLeaderWithRoomRefusesReadingsWhenBothItsFollowersAreNearlyFull() {
+        LiveCluster live = new LiveCluster(1, 3);
+        live.start("t priority: 0");
+        List.of(1, 2).forEach(node -> live.cluster.machine(node).disk().fill(LOW_BYTES));
+        live.run(5);
+
+        StreamRoute route = live.simulation.await(live.cluster.gateway(0).route("readings"));
+        int partition = leaders(live).indexOf("n1");
+        byte[] batch = new ReadingBatch(route.schema(), 0).encode();
+        assertThatThrownBy(() -> live.simulation.await(live.cluster.gateway(0).ingest(route.id(), partition, batch)))
+                .hasMessageContaining("the disks of n2, n3 have under 256 MB free");
+    }
+
+    @Test
+    void oneNearlyFullDiskRefusesNothingWhileAnotherNodeIsDown() {
+        LiveCluster live = new LiveCluster(1, 3);
+        live.start("t priority: 0");
+        live.cluster.machine(1).disk().fill(LOW_BYTES);
+        live.run(5);
+        live.cluster.machine(2).kill();
+        live.run(15);
+        assertThat(leaders(live)).contains("n2");
+        live.cluster.restart(2);
+        live.run(15);
+
+        assertThat(live.refused()).isZero();
     }
 
     @Test

@@ -87,7 +87,7 @@ public final class KeptHost implements Hosted {
         if (!keep.space().displacing() && !machine.hasRoom(keep)) {
             return CompletableFuture.completedFuture(false);
         }
-        DiskWatch.requireRoom(links);
+        DiskWatch.requireRoom(group.status());
         long clusterTimeMs = links.clock().nowMs();
         if (clusterTimeMs == ClusterClock.UNKNOWN) {
             throw SuretyException.unavailable("too few nodes agree on the time");

@@ -1,6 +1,7 @@
 package io.surety.cluster.load;
 
 import io.surety.cluster.net.Links;
+import io.surety.consensus.GroupStatus;
 import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
@@ -40,8 +41,20 @@ public final class DiskWatch {
         tick();
     }
 
-    /** Slows senders down before the disk is full, since a delayed task may hold any amount of history. Any loop may call. */
-    public static void requireRoom(Links links) {
+    /**
+     * Slows senders down before a group's disks are full, since a delayed task may hold any amount of history. It goes on
+     * while a majority has room, whoever leads.
+     */
+    public static void requireRoom(GroupStatus group) {
+        if (2 * group.lowDisks().size() > group.members().size()) {
+            throw new SuretyException(
+                    ErrorCode.OVERLOADED,
+                    "the disks of " + String.join(", ", group.lowDisks()) + " have under 256 MB free");
+        }
+    }
+
+    /** For work that can wait until this node has room. Any loop may call. */
+    public static void requireOwnRoom(Links links) {
         if (links.platform().disk().freeBytes() < RESERVE_BYTES) {
             throw new SuretyException(
                     ErrorCode.OVERLOADED, "the disk of node " + links.self() + " has under 256 MB free");

@@ -166,7 +166,7 @@ final class Handover {
                                 partition.closedThrough(),
                                 partition.readingsIn(partition.closedThrough() + 1)));
         return Async.then(loop, asked, answer -> {
-            DiskWatch.requireRoom(services.links());
+            DiskWatch.requireOwnRoom(services.links());
             Extract extract = answer.value();
             long startedMs = nowMs();
             return Async.then(

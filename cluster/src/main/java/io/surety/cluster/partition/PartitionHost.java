@@ -95,7 +95,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         loop.execute(this::shrinkIfIdle);
         Leaders.Office office = links.leaders().open(groupName, partition.group(), loop);
         office.serve(PartitionCalls.INGEST, send -> {
-            DiskWatch.requireRoom(links);
+            DiskWatch.requireRoom(partition.group().status());
             String loss = loss();
             if (loss != null) {
                 throw SuretyException.unavailable(loss);

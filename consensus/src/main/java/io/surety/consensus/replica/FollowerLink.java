@@ -71,6 +71,10 @@ final class FollowerLink {
         return pulse != null && !pulse.diskLow();
     }
 
+    boolean isDiskLow() {
+        return pulse != null && pulse.diskLow();
+    }
+
     long lagMs() {
         return pulse == null ? 0 : pulse.lagMs();
     }

@@ -74,6 +74,15 @@ final class Leadership {
         return successor != null;
     }
 
+    List<String> lowDisks() {
+        return members.voters().stream().filter(this::isDiskLow).sorted().toList();
+    }
+
+    private boolean isDiskLow(String voter) {
+        FollowerLink link = links.get(voter);
+        return link == null ? seat.host().diskLow().getAsBoolean() : link.isDiskLow();
+    }
+
     long neededIndex() {
         return links.values().stream()
                 .mapToLong(FollowerLink::neededIndex)

@@ -56,7 +56,7 @@ public final class Replica<R> implements Group<R> {
         guard = new Guard(seat, List.copyOf(spec.holders()), spec.mayFound(), spec.brandNew() && found == null);
         elections = new Elections(seat, guard);
         following = new Following(seat, elections, compaction);
-        status = new GroupStatus(null, core.term(), core.committedMembers().voters(), "its start");
+        status = new GroupStatus(null, core.term(), core.committedMembers().voters(), "its start", List.of());
         if (snapshot != null) {
             applier.restore(snapshot.state());
         }
@@ -155,7 +155,7 @@ public final class Replica<R> implements Group<R> {
             compaction.close();
             endLeadership();
             seat.host().deleteStored(seat.group());
-            status = new GroupStatus(null, core.term(), status.members(), "nothing: it was deleted");
+            status = new GroupStatus(null, core.term(), status.members(), "nothing: it was deleted", List.of());
         }
     }
 
@@ -254,7 +254,11 @@ public final class Replica<R> implements Group<R> {
     private void publishStatus() {
         GroupStatus before = status;
         status = new GroupStatus(
-                core.leader(), core.term(), core.committedMembers().voters(), waitingFor());
+                core.leader(),
+                core.term(),
+                core.committedMembers().voters(),
+                waitingFor(),
+                leadership == null ? List.of() : leadership.lowDisks());
         if (!Objects.equals(before.leader(), core.leader()) || (core.isLeader() && before.term() != core.term())) {
             applier.leaderChanged(core.isLeader() ? core.term() : 0);
         }
