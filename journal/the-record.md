@@ -25,10 +25,10 @@ and has no causes. Many users have no Prometheus.
 cursor in one command, which names the version of the record that it follows. A deposed controller's command is ignored whole. `Retention` keeps results until they are
 counted. That costs one more commit every two seconds, which no result waits for. An upgraded cluster counts what it still retains.
 
-The price: the counts are up to 3 s behind, and a deleted task's last two seconds may go uncounted.
+The price: the counts are up to 3 s behind. A deletion [waits for them](last-counts.md).
 
 Refusals work alike. Nodes report running totals with the survey, and the record stores what it last took from each run of each node. So a report that two
-controllers both see counts once. I did not make a node's count durable before it answers: that would put a forced write on every refusal.
+controllers both see counts once. At first a node's count was not durable before it answered, to spare a forced write. [Now it is](last-counts.md).
 
 ## What to keep
 

@@ -7,6 +7,7 @@ import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.FileSizes;
 import io.surety.cluster.api.NodeSettings;
 import io.surety.cluster.api.RecordReport;
+import io.surety.cluster.api.Refusals;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ReadingBatch;
@@ -154,6 +155,54 @@ class RecordTest {
                 .flatMap(RecordReport.Tally::incidents)
                 .extracting(RecordReport.Incident::count, RecordReport.Incident::cause)
                 .containsExactly(tuple(90L, "closed"), tuple(9L, "no quorum"));
+    }
+
+    /** Each run but the first ends before any controller has heard from it. */
+    @Test
+    void refusalsOutliveANodeThatDiesAsItAnswers() {
+        start(1, "wall");
+        long id = simulation.await(cluster.gateway(0).route("s")).id();
+        int node = (controller() + 1) % 3;
+        refuseTen(node, id);
+        run(5_000);
+        for (int round = 0; round < 3; round++) {
+            refuseTen(node, id);
+            cluster.machine(node).powerLoss();
+            run(100);
+            cluster.restart(node);
+            run(300);
+        }
+        run(8_000);
+
+        assertThat(cluster.status(0).streams().getFirst().refused().readings()).isEqualTo(Map.of("late", 40L));
+    }
+
+    @Test
+    void aDeletedTasksLastResultsAndADeletedStreamsLastRefusalsAreCounted() {
+        start(1, "manual");
+        long id = simulation.await(cluster.gateway(0).route("s")).id();
+        long start = 1_000_000_000;
+        simulation.await(cluster.gateway(0).advanceClock("s", (start + 1) * 1000));
+        run(5_000);
+        simulation.await(cluster.gateway(0).advanceClock("s", (start + 101) * 1000));
+        Results.read(cluster, 0, "lasting", Homes.query(start + 100, start + 100, ResultQuery.Rows.NONE));
+        simulation.await(cluster.gateway(0).deleteTask("lasting"));
+        simulation.await(cluster.gateway(0).deleteTask("fleeting"));
+        refuseTen(1, id);
+        simulation.await(cluster.gateway(0).deleteStream("s"));
+        run(5_000);
+
+        assertThat(sum(tally(record(0, HOUR_END), "lasting").counts())).isEqualTo(100);
+        assertThat(record(0, HOUR_END).streams())
+                .extracting(RecordReport.Tally::name, RecordReport.Tally::counts)
+                .containsExactly(tuple("s", Map.of("late", 10L)));
+    }
+
+    /** As a server does before it answers. */
+    private void refuseTen(int node, long streamId) {
+        Refusals refusals = cluster.gateway(node).refusals();
+        refusals.countReadings(streamId, List.of(new Verdicts.Run(0, 9, Verdict.LATE, "closed")));
+        simulation.await(refusals.saved());
     }
 
     @Test

@@ -1,9 +1,15 @@
 package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.cluster.api.FileSizes;
 import io.surety.platform.HeapBudget;
+import io.surety.platform.sim.SimulatedDisk;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamRoute;
+import io.surety.protocol.Verdict;
+import io.surety.protocol.Verdicts;
 import io.surety.storage.SegmentLimits;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -13,6 +19,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** What a task that cannot go on costs the rest. Each case has a twin in which the task does go on. */
 class StuckTaskTest {
     private static final long START = 1_700_000_000;
+    private static final long DISK_RESERVE_BYTES = 256 << 20;
 
     @Test
     void aShortBudgetAloneHoldsUpNoTask() {
@@ -27,25 +34,66 @@ class StuckTaskTest {
 
     @Test
     void theDiskOfARunningTaskLevelsOff() {
-        requireDiskToLevelOff(false);
+        Homes homes = afterABurst(false);
+        long earlyBytes = homes.cluster.machine(0).disk().usedBytes();
+        homes.run(240);
+
+        assertThat(homes.cluster.status(0).reasons()).isEmpty();
+        assertThat(homes.cluster.machine(0).disk().usedBytes() - earlyBytes)
+                .as("growth in four minutes")
+                .isLessThan(300_000);
     }
 
+    /** It is promised every slide, so its input stays. The node with the least room follows, and so refuses nothing itself. */
     @Test
-    @ExpectedToFail("a stopped task keeps all its input, so that it can yield every slide, and nothing limits that")
-    void theDiskOfAStoppedTaskLevelsOff() {
-        requireDiskToLevelOff(true);
+    void aStoppedTaskPausesItsStreamBeforeAnyDiskIsFull() {
+        Homes homes = afterABurst(true);
+        SimulatedDisk smallest = homes.cluster.machine(2).disk();
+        smallest.fill(DISK_RESERVE_BYTES + 50_000);
+        homes.run(90);
+        long earlyBytes = smallest.usedBytes();
+        homes.run(240);
+
+        assertThat(smallest.usedBytes() - earlyBytes)
+                .as("growth in four minutes")
+                .isLessThan(100_000);
+        assertThat(homes.cluster.status(0).reasons()).anyMatch(reason -> reason.contains("t need more heap"));
+        assertThatThrownBy(() -> sendOne(homes))
+                .hasMessageContaining("task t is far behind, and its input fills the disk of n3");
+
+        long resumedAt = homes.now();
+        restartAll(homes, 1 << 30);
+        homes.run(30);
+        assertThat(sendOne(homes).count(Verdict.SAVED)).isOne();
+        assertThat(homes.status("t").results().values().stream()
+                        .mapToLong(Long::longValue)
+                        .sum())
+                .isGreaterThan(resumedAt - homes.status("t").first());
     }
 
-    /** Ingest is to go on beside a stopped task, which it cannot do for long on a disk that only grows. */
-    private static void requireDiskToLevelOff(boolean stopped) {
-        Homes homes =
-                new Homes(new SimulatedCluster(1, 3, new FileSizes(20_000, 3_000, new SegmentLimits(1_000, 16, 100))));
-        for (int node = 0; stopped && node < homes.cluster.size(); node++) {
+    private static Verdicts sendOne(Homes homes) {
+        StreamRoute route = homes.simulation.await(homes.cluster.gateway(0).route("readings"));
+        ReadingBatch batch = new ReadingBatch(route.schema(), 1);
+        batch.longs(0)[batch.addRow()] = homes.simulation.nowMs() + 1;
+        return homes.simulation.await(homes.cluster.gateway(0).ingest(route.id(), 0, batch.encode()));
+    }
+
+    private static void restartAll(Homes homes, long heapBytes) {
+        for (int node = 0; node < homes.cluster.size(); node++) {
             homes.cluster.machine(node).kill();
-            homes.cluster.machine(node).setHeapBytes(32 << 20);
+            homes.cluster.machine(node).setHeapBytes(heapBytes);
             homes.cluster.restart(node);
         }
         homes.cluster.awaitServing();
+    }
+
+    /** With a small heap, the burst stops the task. */
+    private static Homes afterABurst(boolean stopped) {
+        Homes homes =
+                new Homes(new SimulatedCluster(1, 3, new FileSizes(20_000, 3_000, new SegmentLimits(1_000, 16, 100))));
+        if (stopped) {
+            restartAll(homes, 32 << 20);
+        }
         String sql = IntStream.range(0, 8)
                 .mapToObj(step -> "MEDIAN(load + %d) AS m%d".formatted(step, step))
                 .collect(Collectors.joining(", ", "SELECT home, plug, ", " FROM HOP GROUP BY window_end, home, plug"));
@@ -58,15 +106,7 @@ class StuckTaskTest {
         // The burst stays in the window that a stopped task must start from. Files go only after a minute or two.
         homes.count = 300;
         homes.run(120);
-        long earlyBytes = homes.cluster.machine(0).disk().usedBytes();
-        homes.run(240);
-
-        assertThat(homes.cluster.status(0).reasons().stream().anyMatch(reason -> reason.contains("t need more heap")))
-                .as("the task is stopped")
-                .isEqualTo(stopped);
-        assertThat(homes.cluster.machine(0).disk().usedBytes() - earlyBytes)
-                .as("growth in four minutes")
-                .isLessThan(300_000);
+        return homes;
     }
 
     private static void requireProgressOnAShortBudget(boolean stuck) {

@@ -8,8 +8,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
 
 /**
  * What one node has refused to save since it started, by stream and reason. Names come from the catalog and reasons
@@ -48,6 +50,17 @@ public final class Refusals {
 
     private final ConcurrentMap<Kind, Count> counts = new ConcurrentSkipListMap<>();
     private volatile SortedMap<Long, String> streams = new TreeMap<>(Map.of(NO_STREAM, ""));
+    private volatile Supplier<CompletableFuture<Boolean>> saver = () -> CompletableFuture.completedFuture(false);
+
+    /** Says how counts reach the disk. The future never fails. */
+    public void saveWith(Supplier<CompletableFuture<Boolean>> save) {
+        saver = save;
+    }
+
+    /** Completes once the counts so far would outlive this process. A sender is told of a refusal only then. */
+    public CompletableFuture<Boolean> saved() {
+        return saver.get();
+    }
 
     /** Takes the catalog's stream names, by id, and forgets the counts of deleted streams. */
     public void setStreams(Map<Long, String> names) {

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param draining nodes that are to hold nothing, so that they can be removed
  * @param stopped by task id
  * @param eras the latest, oldest first
+ * @param pushedBack by stream id, why it takes no readings for now
  * @param decisions the controller's most recent, oldest first
  */
 public record ClusterMap(
@@ -41,6 +42,7 @@ public record ClusterMap(
         List<StreamEntry> streams,
         List<TaskEntry> tasks,
         SortedMap<Long, TaskStop> stopped,
+        SortedMap<Long, String> pushedBack,
         CatalogHistory history,
         List<Era> eras,
         List<ClusterStatus.Decision> decisions) {
@@ -51,6 +53,7 @@ public record ClusterMap(
         history = Objects.requireNonNullElseGet(history, () -> CatalogHistory.empty(nodes.size()));
         stopped = Objects.requireNonNullElseGet(stopped, TreeMap::new);
         eras = Objects.requireNonNullElse(eras, List.of());
+        pushedBack = Objects.requireNonNullElseGet(pushedBack, TreeMap::new);
     }
 
     public Optional<StreamEntry> stream(String name) {

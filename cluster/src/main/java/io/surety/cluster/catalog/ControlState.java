@@ -58,6 +58,7 @@ public record ControlState(
                 List.of(),
                 List.of(),
                 new TreeMap<>(),
+                new TreeMap<>(),
                 CatalogHistory.empty(identity.founders().size()),
                 List.of(),
                 List.of());

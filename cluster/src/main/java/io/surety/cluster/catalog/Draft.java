@@ -30,6 +30,7 @@ public final class Draft {
     private final Map<Long, StreamEntry> streams = new TreeMap<>();
     private final Map<Long, TaskEntry> tasks = new TreeMap<>();
     private final SortedMap<Long, TaskStop> stopped;
+    private final SortedMap<Long, String> pushedBack;
     private final List<ClusterStatus.Decision> decisions;
     private final SortedMap<Long, Long> clocks;
     private final SortedMap<String, Mark> marks;
@@ -51,6 +52,7 @@ public final class Draft {
         map.streams().forEach(stream -> streams.put(stream.id(), stream));
         map.tasks().forEach(task -> tasks.put(task.id(), task));
         stopped = new TreeMap<>(map.stopped());
+        pushedBack = new TreeMap<>(map.pushedBack());
         removed = new ArrayList<>(map.removed());
         decisions = new ArrayList<>(map.decisions());
         clocks = new TreeMap<>(base.clocks());
@@ -176,6 +178,11 @@ public final class Draft {
         stopped.compute(taskId, (_, _) -> stop);
     }
 
+    /** Null lets the stream take readings. */
+    public void setPushBack(long streamId, @Nullable String cause) {
+        pushedBack.compute(streamId, (_, _) -> cause);
+    }
+
     public void setOverload(Overload newOverload) {
         overload = newOverload;
     }
@@ -199,6 +206,7 @@ public final class Draft {
     }
 
     public void removeStream(long id) {
+        pushedBack.remove(id);
         streams.remove(id);
         catalogChanged();
         clocks.remove(id);
@@ -263,6 +271,7 @@ public final class Draft {
                 List.copyOf(streams.values()),
                 List.copyOf(tasks.values()),
                 new TreeMap<>(stopped),
+                new TreeMap<>(pushedBack),
                 history,
                 List.copyOf(eras),
                 List.copyOf(decisions));

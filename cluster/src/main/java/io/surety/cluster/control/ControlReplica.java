@@ -114,7 +114,8 @@ public final class ControlReplica {
 
     /** Commits the decisions unless others were taken first. Only a node in the majority may publish. */
     public CompletableFuture<Boolean> decide(List<ControlMachine.Decision> decisions) {
-        if (controller != null && controller.isRedefining()) {
+        if (controller != null
+                && (controller.isRedefining() || controller.deletions().holdBack(decisions))) {
             return Async.unavailable("a stream or task is being changed");
         }
         return links.peers().hasMajority()
@@ -168,11 +169,21 @@ public final class ControlReplica {
         office.serve(
                 ControlCalls.DELETE_TASK,
                 order -> controller()
-                        .once(order.request(), draft -> UserEdits.deleteTask(draft, order.name(), order.request())));
+                        .deletions()
+                        .ofTask(
+                                order.name(),
+                                () -> controller()
+                                        .once(
+                                                order.request(),
+                                                draft -> UserEdits.deleteTask(draft, order.name(), order.request()))));
         office.serve(
                 ControlCalls.DELETE_STREAM,
                 order -> controller()
-                        .once(order.request(), draft -> UserEdits.deleteStream(draft, order.name(), order.request())));
+                        .deletions()
+                        .ofStream(() -> controller()
+                                .once(
+                                        order.request(),
+                                        draft -> UserEdits.deleteStream(draft, order.name(), order.request()))));
         office.serve(
                 ControlCalls.SET_CLOCK,
                 order -> controller()

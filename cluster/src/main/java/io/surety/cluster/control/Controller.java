@@ -48,6 +48,7 @@ final class Controller {
     private final Edits edits;
     private final Adoptions adoptions;
     private final Recorder recorder;
+    private final Deletions deletions;
     private final Map<String, Long> downSinceMs = new TreeMap<>();
     private final Steward steward = new Steward();
     private final TaskStops stops = new TaskStops();
@@ -55,6 +56,7 @@ final class Controller {
     private final SharedCommits joins;
     private final SharedCommits barriers;
     private @Nullable Survey survey;
+    private long surveys;
     private long marksVersion;
 
     /** The version that the last change of a definition was drafted for. */
@@ -70,6 +72,7 @@ final class Controller {
         this.edits = new Edits(replica, links.platform());
         this.adoptions = new Adoptions(links, replica);
         this.recorder = new Recorder(links, replica);
+        this.deletions = new Deletions(links, replica, recorder, this::takeSurvey);
         this.joins = new SharedCommits(loop, this::editMembers);
         this.barriers = new SharedCommits(loop, this::edit);
         this.splitter = new Splitter(links, loop);
@@ -99,6 +102,10 @@ final class Controller {
     /** A result that was decided now would follow a change in the log, however late, and yet keep to the old terms. */
     boolean isRedefining() {
         return replica.state().version() < redefinedAt;
+    }
+
+    Deletions deletions() {
+        return deletions;
     }
 
     /** Commits a change, and completes with its version. */
@@ -249,28 +256,30 @@ final class Controller {
             return;
         }
         long dueMs = links.platform().clock().monotonicMs() + SURVEY_PERIOD_MS;
-        loop.when(
-                Survey.take(
-                        links,
-                        replica.state().map(),
-                        Strain.nearsCeiling(
-                                replica.state().map(),
-                                replica.machine(),
-                                links.clock().nowMs())),
-                taken -> {
-                    survey = taken;
-                    recorder.surveyed(taken.runs());
-                    Runnable again = () -> loop.schedule(
-                            Math.max(
-                                    LEAST_SURVEY_GAP_MS,
-                                    dueMs - links.platform().clock().monotonicMs()),
-                            this::survey);
-                    Async.when(
-                            loop,
-                            Async.call(loop, () -> edits.add(this::draft, draft -> actOn(taken, draft))),
-                            _ -> again.run(),
-                            _ -> again.run());
-                });
+        loop.when(takeSurvey(), taken -> {
+            survey = taken;
+            Runnable again = () -> loop.schedule(
+                    Math.max(
+                            LEAST_SURVEY_GAP_MS,
+                            dueMs - links.platform().clock().monotonicMs()),
+                    this::survey);
+            Async.when(
+                    loop,
+                    Async.call(loop, () -> edits.add(this::draft, draft -> actOn(taken, draft))),
+                    _ -> again.run(),
+                    _ -> again.run());
+        });
+    }
+
+    private CompletableFuture<Survey> takeSurvey() {
+        ClusterMap map = replica.state().map();
+        long number = ++surveys;
+        boolean ceilingNear =
+                Strain.nearsCeiling(map, replica.machine(), links.clock().nowMs());
+        return Async.map(loop, Survey.take(links, map, ceilingNear), taken -> {
+            recorder.surveyed(number, taken.runs());
+            return taken;
+        });
     }
 
     private Runnable actOn(Survey taken, Draft draft) {
@@ -278,6 +287,7 @@ final class Controller {
         draft.noteAcquainted(taken.loadsSince(0).keySet());
         taken.forgetRestarted(draft.map());
         Retention.advance(draft, taken, replica.machine(), recorder);
+        DiskPressure.review(draft, taken);
         replica.held().forgetOld();
         stops.review(draft, taken.stopped(), replica.machine());
         Shortfall shortfall = Strain.of(draft, replica.machine(), replica.held());

@@ -71,6 +71,7 @@ record MapPatch(
                         .toList(),
                 tasks,
                 map.stopped(),
+                map.pushedBack(),
                 map.history(),
                 map.eras(),
                 decisions);

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** How the nodes differ from what the record has of them: their events, and their new refusals. */
 final class NodeChanges {
@@ -40,22 +41,13 @@ final class NodeChanges {
     void noteRun(String node, NodeRun run) {
         NodeState before = recorded.get(node);
         if (before == null || before.startedAtMs() != run.startedAtMs()) {
+            noteEarlierRuns(before, run.earlier());
             // The node's own clock may be wrong.
             events.add(
                     new NodeEvent(Math.min(run.startedAtMs(), nowMs), node, before == null ? "started" : "restarted"));
             before = new NodeState(run.startedAtMs(), before == null || before.answering(), 0, new TreeMap<>());
         }
-        SortedMap<Refusals.Kind, Long> totals = new TreeMap<>();
-        for (Refusals.Count count : run.refusals()) {
-            long counted = before.refused().getOrDefault(count.kind(), 0L);
-            totals.put(count.kind(), Math.max(counted, count.count()));
-            if (count.count() > counted) {
-                refused.merge(
-                        count.kind(),
-                        new Refusals.Count(count.kind(), count.count() - counted, count.detail()),
-                        (one, other) -> new Refusals.Count(one.kind(), one.count() + other.count(), one.detail()));
-            }
-        }
+        SortedMap<Refusals.Kind, Long> totals = noteRefusals(before.refused(), run.refusals());
         long lastEventAtMs = before.lastEventAtMs();
         for (NodeEvent event : run.events()) {
             if (event.atMs() > lastEventAtMs) {
@@ -67,6 +59,40 @@ final class NodeChanges {
         if (!now.equals(recorded.get(node))) {
             changed.put(node, now);
         }
+    }
+
+    /** Takes the rest of the run that the record last saw, and all of those since. An old disk has neither. */
+    private void noteEarlierRuns(@Nullable NodeState last, List<NodeRun.Ended> earlier) {
+        boolean reached = last == null;
+        for (NodeRun.Ended run : earlier) {
+            // What was taken for a deleted stream has been forgotten.
+            List<Refusals.Count> counts = run.refusals().stream()
+                    .filter(count -> count.kind().streamId() == Refusals.NO_STREAM
+                            || map.stream(count.kind().streamId()).isPresent())
+                    .toList();
+            if (reached) {
+                noteRefusals(Map.of(), counts);
+            } else if (last != null && run.startedAtMs() == last.startedAtMs()) {
+                noteRefusals(last.refused(), counts);
+                reached = true;
+            }
+        }
+    }
+
+    /** Returns a run's new totals. */
+    private SortedMap<Refusals.Kind, Long> noteRefusals(Map<Refusals.Kind, Long> taken, List<Refusals.Count> counts) {
+        SortedMap<Refusals.Kind, Long> totals = new TreeMap<>();
+        for (Refusals.Count count : counts) {
+            long counted = taken.getOrDefault(count.kind(), 0L);
+            totals.put(count.kind(), Math.max(counted, count.count()));
+            if (count.count() > counted) {
+                refused.merge(
+                        count.kind(),
+                        new Refusals.Count(count.kind(), count.count() - counted, count.detail()),
+                        (one, other) -> new Refusals.Count(one.kind(), one.count() + other.count(), one.detail()));
+            }
+        }
+        return totals;
     }
 
     void noteAnswering(String node, boolean answering, long sinceMs) {

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 
 /**
  * The controller's part in keeping the {@link History}. It reads results after they are decided, so none waits for it, and
@@ -44,6 +46,12 @@ final class Recorder {
     private final Map<String, Long> silentSinceMs = new TreeMap<>();
     private final Map<Long, Long> unreadableSinceMs = new TreeMap<>();
     private Map<String, NodeRun> runs = Map.of();
+    private List<CompletableFuture<Boolean>> awaitingCount = new ArrayList<>();
+    /** Only the newest look that was scheduled takes place. */
+    private long looks;
+
+    private long newestSurvey;
+    private boolean committing;
     private boolean tookOverRecorded;
     private boolean countsDue;
     private boolean stopped;
@@ -54,17 +62,30 @@ final class Recorder {
     }
 
     void start() {
-        replica.loop().schedule(LOOK_PERIOD_MS, this::look);
+        lookIn(LOOK_PERIOD_MS);
     }
 
     void stop() {
         stopped = true;
     }
 
-    /** Each survey brings the nodes' refusals, and sets off a count of results too. */
-    void surveyed(Map<String, NodeRun> surveyed) {
-        runs = surveyed;
+    /** Each survey brings the nodes' refusals, and sets off a count of results too. One that was overtaken is of no use. */
+    void surveyed(long number, Map<String, NodeRun> surveyed) {
+        if (number > newestSurvey) {
+            newestSurvey = number;
+            runs = surveyed;
+        }
         countsDue = true;
+    }
+
+    /** Counts at once. Completes, never with a failure, when a count that began after this call has been tried. */
+    CompletableFuture<Boolean> countNow() {
+        CompletableFuture<Boolean> counted = new CompletableFuture<>();
+        awaitingCount.add(counted);
+        if (!committing) {
+            lookIn(0);
+        }
+        return counted;
     }
 
     /** The slide after which a task's results must be kept until they are counted. */
@@ -105,8 +126,28 @@ final class Recorder {
         return replica.machine().history().totals(subject, ownerId);
     }
 
+    private void lookIn(long delayMs) {
+        long look = ++looks;
+        replica.loop().schedule(delayMs, () -> {
+            if (look == looks) {
+                look();
+            }
+        });
+    }
+
     private void look() {
+        List<CompletableFuture<Boolean>> awaiting = awaitingCount;
+        awaitingCount = new ArrayList<>();
+        countsDue |= !awaiting.isEmpty();
+        LongConsumer goOn = delayMs -> {
+            committing = false;
+            if (!stopped) {
+                lookIn(awaitingCount.isEmpty() ? delayMs : 0);
+            }
+            awaiting.forEach(counted -> counted.complete(true));
+        };
         if (stopped) {
+            goOn.accept(0);
             return;
         }
         long nowMs = links.clock().nowMs();
@@ -114,11 +155,11 @@ final class Recorder {
                 replica.machine().history().nodes(), replica.state().map(), nowMs);
         if (nowMs != ClusterClock.UNKNOWN && links.peers().hasMajority()) {
             replica.state().map().nodes().stream().map(NodeAddress::id).forEach(node -> lookAt(node, nodes, nowMs));
-            if ((countsDue || !nodes.events.isEmpty()) && commit(nodes, nowMs)) {
+            if ((countsDue || !nodes.events.isEmpty()) && commit(nodes, nowMs, goOn)) {
                 return;
             }
         }
-        replica.loop().schedule(LOOK_PERIOD_MS, this::look);
+        goOn.accept(LOOK_PERIOD_MS);
     }
 
     private void lookAt(String node, NodeChanges nodes, long nowMs) {
@@ -138,7 +179,7 @@ final class Recorder {
     }
 
     /** Whether there was anything to commit. If so, the next look follows the commit. */
-    private boolean commit(NodeChanges nodes, long nowMs) {
+    private boolean commit(NodeChanges nodes, long nowMs, LongConsumer goOn) {
         List<Entry.Addition> additions = new ArrayList<>(nodes.refusals());
         SortedMap<Long, Long> countedThrough = new TreeMap<>();
         countsDue = countResults(additions, countedThrough, nowMs);
@@ -154,14 +195,15 @@ final class Recorder {
         }
         Entry entry = new Entry(
                 history.version() + 1, nowMs, additions, countedThrough, nodes.changed, nodes.removed, nodes.events);
+        committing = true;
         Async.when(
                 replica.loop(),
                 replica.group().propose(ControlMachine.record(entry)),
                 taken -> {
                     tookOverRecorded |= taken;
-                    replica.loop().schedule(countsDue ? BACKLOG_PERIOD_MS : LOOK_PERIOD_MS, this::look);
+                    goOn.accept(countsDue ? BACKLOG_PERIOD_MS : LOOK_PERIOD_MS);
                 },
-                _ -> replica.loop().schedule(LOOK_PERIOD_MS, this::look));
+                _ -> goOn.accept(LOOK_PERIOD_MS));
         return true;
     }
 

@@ -40,6 +40,7 @@ final class Survey {
     private final Map<String, NodeRun> runs = new TreeMap<>();
     private final Map<Long, String> stopped = new TreeMap<>();
     private final Set<String> hung = new TreeSet<>();
+    private final Set<String> low = new TreeSet<>();
     private List<String> missing = List.of();
     private long leastHeapBytes = Long.MAX_VALUE;
     private long missingAtVersion = -1;
@@ -61,6 +62,9 @@ final class Survey {
         stopped.putAll(report.stopped());
         leastHeapBytes = Math.min(leastHeapBytes, report.heapBytes());
         busy.put(node, report.load().busy());
+        if (report.load().disk() == DiskWatch.State.LOW) {
+            low.add(node);
+        }
         if (report.load().disk() == DiskWatch.State.HUNG) {
             hung.add(node);
         } else if (report.holdings() != null) {
@@ -86,6 +90,10 @@ final class Survey {
     /** The nodes whose disks hang. They count as not having answered. */
     Set<String> hung() {
         return hung;
+    }
+
+    boolean diskIsLow(String node) {
+        return low.contains(node);
     }
 
     Map<String, NodeRun> runs() {

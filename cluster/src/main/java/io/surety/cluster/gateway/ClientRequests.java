@@ -194,6 +194,10 @@ public final class ClientRequests {
             throw new SuretyException(
                     ErrorCode.BAD_REQUEST, "stream " + stream.name() + " has no partition " + partition);
         }
+        String pushBack = control.map().pushedBack().get(stream.id());
+        if (pushBack != null) {
+            throw new SuretyException(ErrorCode.OVERLOADED, pushBack);
+        }
         return router.ingest(stream, partition, batch, waited);
     }
 

@@ -5,8 +5,11 @@ import io.surety.cluster.api.Refusals;
 import io.surety.cluster.net.Codec;
 import java.util.List;
 
-/** What a node tells the record: when it started, what it has refused since, and its own last few events. */
-public record NodeRun(long startedAtMs, List<Refusals.Count> refusals, List<NodeEvent> events) {
+/** What a node tells the record: when it started, what it has refused since, its own last few events, and its last few runs. */
+public record NodeRun(long startedAtMs, List<Refusals.Count> refusals, List<NodeEvent> events, List<Ended> earlier) {
+    /** An earlier run, with all that it refused. */
+    public record Ended(long startedAtMs, List<Refusals.Count> refusals) {}
+
     private static final Codec<List<Refusals.Count>> COUNTS = new Codec<Refusals.Count>(
                     (out, count) -> {
                         NodeState.KIND.write(out, count.kind());
@@ -15,10 +18,16 @@ public record NodeRun(long startedAtMs, List<Refusals.Count> refusals, List<Node
                     in -> new Refusals.Count(NodeState.KIND.read(in), in.getVarint(), in.getString()))
             .list();
 
+    static final Codec<List<Ended>> ENDED = new Codec<Ended>(
+                    (out, run) -> COUNTS.write(out.putSigned(run.startedAtMs), run.refusals),
+                    in -> new Ended(in.getSigned(), COUNTS.read(in)))
+            .list();
+
     public static final Codec<NodeRun> CODEC = new Codec<>(
             (out, run) -> {
                 COUNTS.write(out.putSigned(run.startedAtMs), run.refusals);
                 Entry.EVENTS.write(out, run.events);
+                ENDED.write(out, run.earlier);
             },
-            in -> new NodeRun(in.getSigned(), COUNTS.read(in), Entry.EVENTS.read(in)));
+            in -> new NodeRun(in.getSigned(), COUNTS.read(in), Entry.EVENTS.read(in), ENDED.read(in)));
 }

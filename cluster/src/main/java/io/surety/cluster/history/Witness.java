@@ -3,6 +3,7 @@ package io.surety.cluster.history;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.api.RecordReport.NodeEvent;
 import io.surety.cluster.api.Refusals;
+import io.surety.cluster.net.Async;
 import io.surety.cluster.net.ClusterClock;
 import io.surety.cluster.net.Links;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ public final class Witness {
     private final Refusals refusals;
     private final Supplier<List<NodeAddress>> members;
     private final long startedAtMs;
+    private final RefusalFile file;
     private final List<NodeEvent> events = new ArrayList<>();
     private boolean hadMajority;
     private long lostAtMs;
@@ -29,15 +31,19 @@ public final class Witness {
         this.refusals = refusals;
         this.members = members;
         this.startedAtMs = links.platform().clock().wallMs();
+        this.file = new RefusalFile(links.platform(), refusals, startedAtMs);
+        refusals.saveWith(() -> Async.call(links.platform().mainLoop(), file::save));
         links.platform().mainLoop().schedule(LOOK_PERIOD_MS, this::look);
     }
 
     public NodeRun report() {
-        return new NodeRun(startedAtMs, refusals.counts(), List.copyOf(events));
+        return new NodeRun(startedAtMs, refusals.counts(), List.copyOf(events), file.earlier());
     }
 
     private void look() {
         links.platform().mainLoop().schedule(LOOK_PERIOD_MS, this::look);
+        // Requests that fail whole do not wait for their count, since many fail because the node is overloaded.
+        var _ = file.save();
         long monotonicMs = links.platform().clock().monotonicMs();
         long nowMs = links.clock().nowMs();
         if (!links.peers().hasMajority()) {

@@ -61,10 +61,8 @@ record HeldUpBatch(Arrival arrival, long streamId, int partition, ReadingBatch r
                 .toArray();
         // Sent even if it is empty, so that a node that may not serve gives no verdict.
         return gateway.ingest(streamId, partition, readings.select(rest).encode())
-                .thenApply(judged -> {
-                    gateway.countRefused(streamId, ahead.runs());
-                    return verdicts.scatter(judged, rest).build(readings.size());
-                });
+                .thenCompose(judged -> gateway.countRefused(streamId, ahead.runs())
+                        .thenApply(_ -> verdicts.scatter(judged, rest).build(readings.size())));
     }
 
     private long[] times() {

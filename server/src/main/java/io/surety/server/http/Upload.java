@@ -110,12 +110,14 @@ final class Upload {
                             if (thrown != null) {
                                 throw Failures.explainIngest(thrown);
                             }
-                            gateway.countRefused(streamId, slice.invalid);
+                            CompletableFuture<Boolean> counted = gateway.countRefused(streamId, slice.invalid);
                             summarize(slice, answers);
-                            return slice;
+                            return counted;
                         },
                         worker)
-                .thenCompose(_ -> save(gateway, worker));
+                .thenCompose(counted -> counted.isDone()
+                        ? save(gateway, worker)
+                        : counted.thenComposeAsync(_ -> save(gateway, worker), worker));
     }
 
     private CompletableFuture<Verdicts> send(Batch batch, MeteredGateway gateway) {

@@ -102,11 +102,11 @@ public final class Merger {
         }
         boolean wasAhead = arrival.anyRowWasAhead(target.route().id(), chunk.readings());
         enqueue(target, chunk.readings(), send, prompt, wasAhead ? arrival : null);
-        return send.future.thenApply(judged -> {
+        return send.future.thenCompose(judged -> {
             Verdicts.Builder verdicts = new Verdicts.Builder().scatter(judged, chunk.rowOfReading());
-            gateway.countRefused(target.route().id(), chunk.invalid());
             chunk.invalid().forEach(run -> verdicts.add(run.first(), run.verdict(), run.detail()));
-            return verdicts.build(chunk.rows());
+            Verdicts all = verdicts.build(chunk.rows());
+            return gateway.countRefused(target.route().id(), chunk.invalid()).thenApply(_ -> all);
         });
     }
 

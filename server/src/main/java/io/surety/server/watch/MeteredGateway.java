@@ -60,17 +60,25 @@ public final class MeteredGateway implements Gateway {
                 .register(registry);
     }
 
-    /** Rows that this node refused itself, and so never reached a partition. */
-    public void countRefused(long streamId, List<Verdicts.Run> runs) {
+    /** Rows that this node refused itself, and so never reached a partition. Their sender is answered after the future. */
+    public CompletableFuture<Boolean> countRefused(long streamId, List<Verdicts.Run> runs) {
         runs.forEach(run -> readings.labelValues(run.verdict().wireName()).inc(run.size()));
         node.refusals().countReadings(streamId, runs);
+        return savedIfAnyIn(runs);
     }
 
     @Override
     public CompletableFuture<Verdicts> ingest(long streamId, int partition, byte[] batch, @Nullable Waited waited) {
         long startedNs = System.nanoTime();
         return node.ingest(streamId, partition, batch, waited)
-                .whenComplete((verdicts, _) -> count(streamId, verdicts, startedNs));
+                .whenComplete((verdicts, _) -> count(streamId, verdicts, startedNs))
+                .thenCompose(verdicts -> savedIfAnyIn(verdicts.runs()).thenApply(_ -> verdicts));
+    }
+
+    private CompletableFuture<Boolean> savedIfAnyIn(List<Verdicts.Run> runs) {
+        return runs.stream().anyMatch(run -> run.verdict().refused())
+                ? node.refusals().saved()
+                : CompletableFuture.completedFuture(true);
     }
 
     private void count(long streamId, @Nullable Verdicts verdicts, long startedNs) {
