@@ -11,7 +11,7 @@ Dropping the stuck task's summaries and finding them again later is the obvious 
 two readers hours apart would make it reload at every turn. So the limit now counts from the quickest task, and what is kept
 beyond it is charged to the heap budget: an estimated 320 bytes a slide and 112 for each quantile, or about 40 MB a day.
 
-Two limits remain. With no room in the budget the old one applies. And a new controller starts from the slowest task, so it goes
+With no room in the budget they are [let go after all](stuck-task-on-a-short-heap.md). One limit remains: a new controller starts from the slowest task, so it goes
 through that backlog once before the others get their next result.
 
 ## A new median delayed a running sum

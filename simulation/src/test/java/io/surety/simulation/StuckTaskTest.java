@@ -14,7 +14,6 @@ import io.surety.storage.SegmentLimits;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a task that cannot go on costs the rest. Each case has a twin in which the task does go on. */
 class StuckTaskTest {
@@ -27,7 +26,6 @@ class StuckTaskTest {
     }
 
     @Test
-    @ExpectedToFail("with no room to keep a shared window's summaries for the stuck task, no more are made")
     void aStuckTaskHoldsUpNoOtherOnAShortBudget() {
         requireProgressOnAShortBudget(true);
     }
@@ -123,7 +121,8 @@ class StuckTaskTest {
         HeapBudget heap = homes.cluster
                 .gateway(homes.indexOf(homes.cluster.status(0).controller()))
                 .heap();
-        heap.charge(HeapBudget.Use.REQUESTS, heap.limitBytes() * 95 / 100 - heap.usedBytes());
+        long chargedBytes = heap.limitBytes() * 95 / 100 - heap.usedBytes();
+        heap.charge(HeapBudget.Use.REQUESTS, chargedBytes);
         if (stuck) {
             homes.pause(homes.stream().valueRanges().getLast().replicas(), 12_000);
         }
@@ -131,6 +130,13 @@ class StuckTaskTest {
         homes.run(6);
 
         assertThat(homes.status("healthy").newest()).isEqualTo(START + 10_000);
+
+        homes.run(20);
+        heap.charge(HeapBudget.Use.REQUESTS, -chargedBytes);
+        assertThat(homes.status("stuck").newest()).isEqualTo(START + 10_000);
+        assertThat(homes.results("stuck", START + 10, START + 10_000))
+                .allMatch(result -> result.at("/rows/0/0").asLong() == 10 * Homes.PLUGS
+                        && result.get("slide_readings").asLong() == Homes.PLUGS);
     }
 
     private static void advanceTo(Homes homes, long second) {

@@ -5,6 +5,7 @@ import io.surety.cluster.catalog.CountsEntry;
 import io.surety.cluster.control.ControlReplica;
 import io.surety.cluster.dataflow.RangeCalls;
 import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.feed.Mark;
 import io.surety.platform.Loop;
 import io.surety.protocol.SuretyException;
 import java.util.List;
@@ -51,6 +52,12 @@ final class RangeDirectory {
     /** As of the entry that {@link #coveredBy} last gave. */
     long settledThrough() {
         return settledThrough;
+    }
+
+    /** The slide up to which the owners are known to have the counts. It is a survey behind. */
+    long safeThrough() {
+        Mark mark = control.state().markOfPart(FeedId.counts(counts.id(), 0));
+        return mark == null ? Long.MIN_VALUE : mark.safe();
     }
 
     /** Counts that have been deleted stay as they last were, until their readers stop. */

@@ -10,7 +10,6 @@ import io.surety.cluster.dataflow.NodeServices;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -77,10 +76,9 @@ final class StreamRoots {
         }
         roots.values().forEach(TaskRoot::advance);
         users.forEach((found, using) -> {
-            LongSummaryStatistics decided =
-                    using.stream().mapToLong(TaskRoot::globalsThrough).summaryStatistics();
-            Objects.requireNonNull(guards.get(found))
-                    .run(() -> found.consumedThrough(decided.getMin(), decided.getMax()));
+            List<Long> decided =
+                    using.stream().map(TaskRoot::globalsThrough).sorted().toList();
+            Objects.requireNonNull(guards.get(found)).run(() -> found.consumedThrough(decided));
         });
     }
 

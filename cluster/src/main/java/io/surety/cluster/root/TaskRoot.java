@@ -124,7 +124,7 @@ final class TaskRoot {
     }
 
     private void advanceGlobals(StreamEntry stream, TaskEntry task) {
-        long known = windows.slowest().through();
+        long known = windows.throughFrom(globalsThrough());
         long oldestResult = task.resultAfter(resultsThrough());
         if (known > globalsThrough()) {
             decideGlobals(globalsUpTo(known));

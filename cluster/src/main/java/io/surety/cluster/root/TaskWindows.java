@@ -27,7 +27,15 @@ record TaskWindows(QueryPlan plan, Map<GlobalWindow, WindowSeries> series) {
 
     WindowSeries slowest() {
         return series.values().stream()
-                .min(Comparator.comparingLong(WindowSeries::through))
+                .min(Comparator.comparingLong(WindowSeries::newest))
+                .orElseThrow();
+    }
+
+    /** How far all of them are known past a slide that the task has decided. */
+    long throughFrom(long decided) {
+        return series.values().stream()
+                .mapToLong(window -> window.throughFrom(decided))
+                .min()
                 .orElseThrow();
     }
 

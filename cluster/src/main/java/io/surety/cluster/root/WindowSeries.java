@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class WindowSeries {
     private static final int MAX_SUMMARIES_AHEAD = 8_192;
+    private static final int KEPT_WHEN_SHORT = 1_024;
+    private static final long LEAST_TURN_MS = 1_000;
     private static final long SUMMARY_BYTES = 320;
     private static final long QUANTILE_BYTES = 112;
     private static final long RANK_PATIENCE_MS = 40;
@@ -46,18 +48,20 @@ final class WindowSeries {
     private final WindowEstimator estimator;
     private final WatchedValues watched = new WatchedValues();
 
-    /** Each holds from its slide until the next one's. */
-    private final NavigableMap<Long, WindowSummary> summaries = new TreeMap<>();
+    private final KnownSummaries known = new KnownSummaries();
 
     private List<CompletableFuture<Answer<RangeCalls.Totals>>> asked = List.of();
-    private long through = Long.MIN_VALUE;
-    private long consumed = Long.MIN_VALUE;
+    private List<Long> positions = List.of(Long.MIN_VALUE);
+    // Whether it is the turn of a task whose summaries were let go, and until when.
+    private boolean goingBack;
+    private long wentBackAtMs;
+    private long backUntilMs;
     private long chargedBytes;
     private long progressedAtMs;
     private boolean busy;
     private boolean stopped;
 
-    private record Batch(long through, NavigableMap<Long, WindowSummary> summaries) {}
+    private record Batch(long after, long through, NavigableMap<Long, WindowSummary> summaries) {}
 
     WindowSeries(
             NodeServices services,
@@ -77,10 +81,12 @@ final class WindowSeries {
 
     /** The window at an undecided slide, as far as it can be seen. Its owners cannot look back at one that is known. */
     CompletableFuture<WindowEstimator.Estimate> estimate(StreamEntry stream, long slide) {
-        WindowSummary known = slide <= through && summaries.floorKey(slide) != null ? at(slide) : null;
-        return known == null
+        if (known.has(slide)) {
+            return CompletableFuture.completedFuture(WindowEstimator.Estimate.of(slide, at(slide)));
+        }
+        return known.endOfGapAt(slide - 1) == null
                 ? estimator.estimate(stream, slide)
-                : CompletableFuture.completedFuture(WindowEstimator.Estimate.of(slide, known));
+                : CompletableFuture.completedFuture(new WindowEstimator.Estimate(slide, false, 0, 0, new TreeMap<>()));
     }
 
     WatchedValues watched() {
@@ -91,39 +97,56 @@ final class WindowSeries {
         return progressedAtMs;
     }
 
-    long through() {
-        return through;
+    long newest() {
+        return known.newest();
+    }
+
+    /** How far a task can go that has decided a slide. */
+    long throughFrom(long decided) {
+        return known.throughFrom(decided);
     }
 
     WindowSummary at(long slide) {
-        return Objects.requireNonNull(summaries.floorEntry(slide)).getValue();
+        return known.at(slide);
     }
 
     /** The next slide whose summary may differ, or Long.MAX_VALUE. */
     long changeAfter(long slide) {
-        return Objects.requireNonNullElse(summaries.higherKey(slide), Long.MAX_VALUE);
+        return known.changeAfter(slide);
     }
 
-    /** Forgets what every task has decided, up to {@code slide}, and looks further ahead if there is room. */
-    void consumedThrough(long slide, long byQuickest) {
-        Long oldestNeeded = summaries.floorKey(slide + 1);
-        if (oldestNeeded != null) {
-            summaries.headMap(oldestNeeded).clear();
+    /**
+     * Takes the last slide that each task has decided, in rising order, and looks further if there is room. A task that is
+     * stuck on another window has its summaries kept while the others go on, or if heap is short, found again later.
+     */
+    void consumedThrough(List<Long> decided) {
+        positions = decided;
+        known.forgetThrough(positions.getFirst());
+        if (known.size() >= MAX_SUMMARIES_AHEAD && !heap().admits(0, Integer.MIN_VALUE)) {
+            known.thin(positions, KEPT_WHEN_SHORT);
         }
-        consumed = slide;
-        charge(stopped ? 0 : Math.max(0, summaries.size() - MAX_SUMMARIES_AHEAD));
-        if (!busy && hasRoom(byQuickest)) {
+        charge(stopped ? 0 : Math.max(0, known.size() - MAX_SUMMARIES_AHEAD));
+        if (!busy && (hasRoom() || positionAtGap() != null)) {
             busy = true;
-            Async.insist(loop, () -> !stopped, this::nextBatch, batch -> {
-                summaries.putAll(batch.summaries);
-                through = batch.through;
-                Milestone.RANKED.passed(services, seconds, through);
-                estimator.noteExact(through, at(through));
-                progressedAtMs = services.links().clock().nowMs();
-                busy = false;
-                onProgress.run();
-            });
+            Async.insist(loop, () -> !stopped, this::nextBatch, this::take);
         }
+    }
+
+    private void take(Batch batch) {
+        long nowMs = services.links().clock().nowMs();
+        if (batch.through > known.newest()) {
+            Milestone.RANKED.passed(services, seconds, batch.through);
+            estimator.noteExact(
+                    batch.through,
+                    Objects.requireNonNull(batch.summaries.lastEntry()).getValue());
+        } else if (backUntilMs == Long.MAX_VALUE) {
+            // The owners have one tree, and may have taken long to move it, so a turn lasts at least as long again.
+            backUntilMs = nowMs + Math.max(LEAST_TURN_MS, nowMs - wentBackAtMs);
+        }
+        known.add(batch.after, batch.through, batch.summaries);
+        progressedAtMs = nowMs;
+        busy = false;
+        onProgress.run();
     }
 
     String waitingFor() {
@@ -148,11 +171,34 @@ final class WindowSeries {
         charge(0);
     }
 
-    /** A task that is stuck on another window has its summaries kept for it while the others go on, heap permitting. */
-    private boolean hasRoom(long consumedByQuickest) {
-        return summaries.size() < MAX_SUMMARIES_AHEAD
-                || (summaries.tailMap(consumedByQuickest).size() < MAX_SUMMARIES_AHEAD
-                        && heap().admits(0, Integer.MIN_VALUE));
+    private boolean hasRoom() {
+        return known.size() < MAX_SUMMARIES_AHEAD || known.sizeFrom(positions.getLast()) < MAX_SUMMARIES_AHEAD;
+    }
+
+    /** That of the slowest task whose next summary was let go. */
+    private @Nullable Long positionAtGap() {
+        return positions.stream()
+                .filter(position -> known.endOfGapAt(position) != null)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** The slide to go on from. Tasks that are at a gap take turns with those that wait for new slides. */
+    private long nextStart() {
+        Long atGap = positionAtGap();
+        boolean othersWait = atGap != null && hasRoom() && directory.safeThrough() > known.newest();
+        if (atGap == null
+                || (othersWait && (!goingBack || services.links().clock().nowMs() >= backUntilMs))) {
+            goingBack = false;
+            // Slides that every task has answered by estimate are not looked up again.
+            return Math.max(known.newest(), positions.getFirst());
+        }
+        if (!goingBack) {
+            goingBack = true;
+            wentBackAtMs = services.links().clock().nowMs();
+            backUntilMs = Long.MAX_VALUE;
+        }
+        return atGap;
     }
 
     private void charge(int kept) {
@@ -166,8 +212,8 @@ final class WindowSeries {
     }
 
     private CompletableFuture<Batch> nextBatch() {
-        // Slides that every task has answered by estimate are not looked up again.
-        through = Math.max(through, consumed);
+        long after = nextStart();
+        long limit = Objects.requireNonNullElse(known.endOfGapAt(after), Long.MAX_VALUE);
         List<RangeCalls.Window> ranges = directory.windows(seconds);
         asked = ranges.stream()
                 .map(range -> services.links()
@@ -176,21 +222,21 @@ final class WindowSeries {
                                 services.control().replicas(range.ring()),
                                 0,
                                 RangeCalls.TOTALS,
-                                new RangeCalls.TotalsRequest(range, through)))
+                                new RangeCalls.TotalsRequest(range, after)))
                 .toList();
-        return Async.then(loop, Async.all(loop, asked), answers -> findQuantiles(ranges, answers));
+        return Async.then(loop, Async.all(loop, asked), answers -> findQuantiles(after, limit, ranges, answers));
     }
 
     private CompletableFuture<Batch> findQuantiles(
-            List<RangeCalls.Window> ranges, List<Answer<RangeCalls.Totals>> answers) {
+            long after, long limit, List<RangeCalls.Window> ranges, List<Answer<RangeCalls.Totals>> answers) {
         CountsEntry counts = directory.coveredBy(ranges);
-        long end = directory.settledThrough();
+        long end = Math.min(limit, directory.settledThrough());
         for (Answer<RangeCalls.Totals> answer : answers) {
             requireSameBoundaries(counts, answer);
             end = Math.min(end, answer.value().windows().through());
         }
-        if (end <= through) {
-            throw SuretyException.unavailable("the boundaries of slide " + (through + 1) + " are not settled");
+        if (end <= after) {
+            throw SuretyException.unavailable("the boundaries of slide " + (after + 1) + " are not settled");
         }
         SortedMap<Long, @Nullable WindowTotal[]> changes = new TreeMap<>();
         for (int range = 0; range < ranges.size(); range++) {
@@ -201,7 +247,7 @@ final class WindowSeries {
             }
         }
         Milestone.TOTALLED.passed(services, seconds, end);
-        Batch batch = new Batch(end, new TreeMap<>());
+        Batch batch = new Batch(after, end, new TreeMap<>());
         List<RankSearch> searches = new ArrayList<>();
         WindowTotal[] totals = new WindowTotal[ranges.size()];
         changes.forEach((slide, changed) -> {
