@@ -110,14 +110,14 @@ final class Upload {
                             if (thrown != null) {
                                 throw Failures.explainIngest(thrown);
                             }
-                            CompletableFuture<Boolean> counted = gateway.countRefused(streamId, slice.invalid);
                             summarize(slice, answers);
-                            return counted;
+                            return slice;
                         },
                         worker)
-                .thenCompose(counted -> counted.isDone()
+                .thenCompose(_ -> slice.invalid.isEmpty()
                         ? save(gateway, worker)
-                        : counted.thenComposeAsync(_ -> save(gateway, worker), worker));
+                        : gateway.countRefused(streamId, slice.invalid)
+                                .thenComposeAsync(_ -> save(gateway, worker), worker));
     }
 
     private CompletableFuture<Verdicts> send(Batch batch, MeteredGateway gateway) {
