@@ -5,12 +5,15 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.block.BlockStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
 
 /** The counts of the newest closed slides: those that make the usual one, and all that another partition may hold. Replicated. */
 final class ClosedCounts {
     /** Of the closed ones, since another partition may keep them open for a loan. */
     private static final int SLIDES_THAT_LEND = 3;
+
+    /** Fewer can come one after another by luck. */
+    private static final int READINGS_OF_A_FLEET = 20;
 
     private static final long NOT_BEGUN = Long.MAX_VALUE;
 
@@ -18,12 +21,16 @@ final class ClosedCounts {
     private final Cutoffs cutoffs;
     private final IntArrayList counts = new IntArrayList();
 
-    /** The slide of the first reading. It is seldom whole, and those before it say nothing of the fleet. */
+    /** The slide of the first live reading. It is seldom whole, and those before it say nothing of the fleet. */
     private long begunAt = NOT_BEGUN;
 
-    /** Of the last 60 slides, and of those of them that follow the first reading. They differ only in the first minute. */
+    /** Whether keys have kept coming back since, with few lulls. In the first seconds of a burst, or of a fleet that reports seldom, each comes once. */
+    private boolean keysRepeat;
+
+    /** Of the last 60 slides, of those of them since a backfill went live, and of those since the fleet began. In time all agree. */
     private UsualCount ofAll = UsualCount.NONE;
 
+    private UsualCount ofLive = UsualCount.NONE;
     private UsualCount ofFleet = UsualCount.NONE;
 
     ClosedCounts(BlockStore store, Cutoffs cutoffs) {
@@ -31,17 +38,19 @@ final class ClosedCounts {
         this.cutoffs = cutoffs;
     }
 
+    /** What silences are measured against. That takes a whole minute, or a fleet that has shown itself. */
     UsualCount usual() {
-        return cutoffs.oldRules() ? ofAll : ofFleet;
+        return keysRepeat ? ofFleet : counts.size() >= UsualCount.SECONDS ? ofAll : UsualCount.NONE;
+    }
+
+    int median() {
+        return Math.max(ofAll.median(), Math.max(ofLive.median(), ofFleet.median()));
     }
 
     /** The fewest readings with which a second is not short on its own. */
     long leastReadings(double below) {
-        return Math.max(ofAll.leastReadings(below), usual().leastReadings(below));
-    }
-
-    boolean expectsNone() {
-        return ofAll.median() == 0 && usual().median() == 0;
+        return Math.max(
+                ofAll.leastReadings(below), Math.max(ofLive.leastReadings(below), ofFleet.leastReadings(below)));
     }
 
     /** The slides past this one are open, or their counts are known. */
@@ -56,35 +65,36 @@ final class ClosedCounts {
 
     /** Call it just before the store closes these slides. */
     void closing(long through) {
+        begunAt = cutoffs.liveFrom() == Long.MAX_VALUE ? NOT_BEGUN : begunAt;
         long keptAfter = keptAfter(through);
         for (long slide = Math.max(keptAfter, store.closedThrough()) + 1; slide <= through; slide++) {
             counts.add(store.rowsIn(slide));
+            if (slide >= cutoffs.liveFrom() && store.rowsIn(slide) > 0) {
+                begunAt = Math.min(begunAt, slide);
+            }
         }
         counts.removeElements(0, (int) Math.max(0, counts.size() - (through - keptAfter)));
         if (cutoffs.oldRules()) {
-            countAll();
-        } else if (store.closedThrough() < cutoffs.liveFrom()
-                && newest(UsualCount.SECONDS).intStream().allMatch(count -> count == 0)) {
-            // A backfill ended long before the present, so the fleet has yet to begin.
-            begunAt = NOT_BEGUN;
-        } else if (begunAt == NOT_BEGUN && store.oldestOpen() <= through) {
-            begunAt = store.oldestOpen();
+            followOldRules();
+        } else {
+            keysRepeat = isFleet(since(begunAt, through));
         }
         measure(through);
     }
 
     void write(ByteWriter out) {
         Formats.writeList(out, counts, count -> out.putVarint(count));
-        out.putLong(begunAt);
+        out.putLong(begunAt).putBoolean(keysRepeat);
     }
 
     void restore(ByteReader in, int version, long closedThrough) {
         counts.clear();
         counts.addAll(Formats.readList(in, _ -> in.getCount(Integer.MAX_VALUE)));
         if (version < Formats.SILENCES) {
-            countAll();
+            followOldRules();
         } else {
             begunAt = in.getLong();
+            keysRepeat = in.getBoolean();
         }
         measure(closedThrough);
     }
@@ -102,18 +112,33 @@ final class ClosedCounts {
         return through - (cutoffs.declaresOutage() ? UsualCount.SECONDS : SLIDES_THAT_LEND);
     }
 
-    private void countAll() {
+    private boolean isFleet(int[] some) {
+        long readings = Arrays.stream(some).asLongStream().sum();
+        long lulls = Arrays.stream(some)
+                .filter(count -> 2L * count * some.length < readings)
+                .count();
+        return readings >= Math.max(READINGS_OF_A_FLEET, 3L * store.keys().size() / 2) && 4 * lulls <= some.length;
+    }
+
+    private void followOldRules() {
         begunAt = counts.isEmpty() ? NOT_BEGUN : Long.MIN_VALUE;
+        keysRepeat = false;
     }
 
     private void measure(long closedThrough) {
-        long after = Math.clamp(begunAt, closedThrough - UsualCount.SECONDS, closedThrough);
-        int[] all = newest(UsualCount.SECONDS).toIntArray();
-        ofAll = all.length < UsualCount.SECONDS_FOR_A_DEVIATION ? UsualCount.NONE : UsualCount.of(all);
-        ofFleet = UsualCount.of(newest((int) (closedThrough - after)).toIntArray());
+        ofAll = ifEnough(since(Long.MIN_VALUE, closedThrough));
+        ofLive = ifEnough(since(cutoffs.liveFrom(), closedThrough));
+        ofFleet = keysRepeat ? UsualCount.of(since(begunAt, closedThrough)) : UsualCount.NONE;
     }
 
-    private IntList newest(int most) {
-        return counts.subList(Math.max(0, counts.size() - most), counts.size());
+    private static UsualCount ifEnough(int[] some) {
+        return some.length < UsualCount.SECONDS_FOR_A_DEVIATION ? UsualCount.NONE : UsualCount.of(some);
+    }
+
+    /** Those of the last 60 that are past a slide. */
+    private int[] since(long slide, long closedThrough) {
+        long wanted = closedThrough - Math.clamp(slide, closedThrough - UsualCount.SECONDS, closedThrough);
+        return counts.subList((int) Math.max(0, counts.size() - wanted), counts.size())
+                .toIntArray();
     }
 }

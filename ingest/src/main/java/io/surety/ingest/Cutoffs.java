@@ -14,8 +14,7 @@ final class Cutoffs {
     private List<Terms> terms = List.of();
     private boolean wallClock;
 
-    /** The slide in which the clock became the wall's. It is Long.MIN_VALUE if an entry of an older format made it so. */
-    private long liveFrom = Long.MAX_VALUE;
+    private long liveFrom = Long.MIN_VALUE;
 
     private long lateThrough;
     private long forgottenThrough = Long.MIN_VALUE;
@@ -51,7 +50,7 @@ final class Cutoffs {
         return newest != null && newest.outage() != null;
     }
 
-    /** The slide in which the stream went live, or Long.MAX_VALUE. */
+    /** The slide in which a manual clock became the wall's: Long.MAX_VALUE until then, and Long.MIN_VALUE if it never was manual. */
     long liveFrom() {
         return liveFrom;
     }
@@ -60,11 +59,11 @@ final class Cutoffs {
     void follow(int version, List<Terms> known, boolean wall, long clockMs, long closedThrough) {
         oldRules = version < Formats.SETTLED_TERMS;
         refusals.forgetThrough(closedThrough);
+        if (!oldRules && !wallClock) {
+            liveFrom = !wall ? Long.MAX_VALUE : liveFrom == Long.MAX_VALUE ? StreamSchema.slideOf(clockMs) : liveFrom;
+        }
         if (!Terms.isNewer(known, terms) && (wallClock || !wall)) {
             return;
-        }
-        if (wall && !wallClock) {
-            liveFrom = oldRules ? Long.MIN_VALUE : StreamSchema.slideOf(clockMs);
         }
         Timetable before = timetable;
         adopt(known, wallClock || wall);
@@ -152,7 +151,7 @@ final class Cutoffs {
         aheadRaisedAtMs = in.getSigned();
         shorterAheadMs = in.getVarint();
         newestLate = version < Formats.SETTLED_TERMS ? Long.MIN_VALUE : in.getSigned();
-        liveFrom = version >= Formats.SILENCES ? in.getLong() : wallClock ? Long.MIN_VALUE : Long.MAX_VALUE;
+        liveFrom = version >= Formats.SILENCES ? in.getLong() : Long.MIN_VALUE;
         refusals.restore(in, version);
     }
 

@@ -71,8 +71,10 @@ final class Holds {
                         first,
                         dueThrough,
                         store.rowsIn(first),
-                        closed.usual().median(),
-                        leastReadings(first, outage),
+                        closed.median(),
+                        Math.max(
+                                closed.leastReadings(outage.below()),
+                                silences.keepsOpen(first, outage) ? store.rowsIn(first) + 1 : 0),
                         first * 1000 + outage.latenessMs());
     }
 
@@ -86,11 +88,12 @@ final class Holds {
             noteGain(next, store.rowsIn(next), clockMs);
         }
         silences.examine(next, due, clockMs);
+        noteGains(next, Math.min(silences.awaitedThrough(next), dueThrough), clockMs);
         if (clockMs < releaseAtMs()) {
             return next - 1;
         }
         // Empty seconds cannot raise a usual count of none, so a long run of them goes at once.
-        return closed.expectsNone() && store.rowsIn(next) == 0 ? Math.min(due, store.oldestOpen() - 1) : next;
+        return closed.median() == 0 && store.rowsIn(next) == 0 ? Math.min(due, store.oldestOpen() - 1) : next;
     }
 
     /** When the next slide may close, once it is due, if no more readings come. */
@@ -100,11 +103,13 @@ final class Holds {
         if (outage == null || next <= cutoffs.lateThrough()) {
             return Long.MIN_VALUE;
         }
-        if (isShort(next, store.rowsIn(next))) {
+        if (isShort(store.rowsIn(next)) || silences.keepsOpen(next, outage)) {
             return next * 1000 + outage.latenessMs();
         }
-        Waiting known = waiting.get(next);
-        return known == null ? Long.MIN_VALUE : known.quietAtMs;
+        return waiting.subMap(next, true, silences.awaitedThrough(next), true).values().stream()
+                .mapToLong(Waiting::quietAtMs)
+                .max()
+                .orElse(Long.MIN_VALUE);
     }
 
     /** Notes the slides that have come due and stay open. Call it before they take another reading. */
@@ -118,13 +123,13 @@ final class Holds {
                     dueThrough,
                     through,
                     (readings, slide) -> waiting.putIfAbsent(
-                            slide, new Waiting(isShort(slide, readings.size()), readings.size(), Long.MIN_VALUE)));
+                            slide, new Waiting(isShort(readings.size()), readings.size(), Long.MIN_VALUE)));
             dueThrough = through;
         }
     }
 
     void noteGains(long clockMs) {
-        store.forEachOpen(Long.MIN_VALUE, dueThrough, (readings, slide) -> noteGain(slide, readings.size(), clockMs));
+        noteGains(Long.MIN_VALUE, dueThrough, clockMs);
     }
 
     /** Call it just before the store closes these slides. */
@@ -165,6 +170,10 @@ final class Holds {
         }
     }
 
+    private void noteGains(long after, long through, long clockMs) {
+        store.forEachOpen(after, through, (readings, slide) -> noteGain(slide, readings.size(), clockMs));
+    }
+
     private void noteGain(long slide, int readings, long clockMs) {
         Waiting known = waiting.get(slide);
         if (known == null ? readings > 0 : known.readings < readings && wasShort(slide, known)) {
@@ -180,15 +189,14 @@ final class Holds {
     /** A silence may be found only after its first slides have come due. */
     private boolean wasShort(long slide, Waiting known) {
         Outage outage = cutoffs.timing().outage();
-        return known.wasShort || (outage != null && known.readings < silences.leastReadings(slide, outage));
+        return known.wasShort
+                || (outage != null
+                        && silences.covers(slide)
+                        && closed.usual().isPartial(known.readings, outage.below()));
     }
 
-    private boolean isShort(long slide, int readings) {
+    private boolean isShort(int readings) {
         Outage outage = cutoffs.timing().outage();
-        return outage != null && readings < leastReadings(slide, outage);
-    }
-
-    private long leastReadings(long slide, Outage outage) {
-        return Math.max(closed.leastReadings(outage.below()), silences.leastReadings(slide, outage));
+        return outage != null && readings < closed.leastReadings(outage.below());
     }
 }

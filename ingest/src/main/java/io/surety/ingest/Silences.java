@@ -5,6 +5,7 @@ import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.block.BlockStore;
+import java.util.stream.LongStream;
 
 /**
  * Finds runs of nearly empty seconds. In a small or young partition chance can explain any one second, but not several in
@@ -32,9 +33,35 @@ final class Silences {
         this.closed = closed;
     }
 
-    /** The fewest readings with which a silence lets a slide close. */
-    long leastReadings(long slide, Outage outage) {
-        return slide <= silentThrough || slide == suspect ? closed.usual().leastAfterSilence(outage.below()) : 0;
+    boolean covers(long slide) {
+        return slide <= silentThrough || slide == suspect;
+    }
+
+    /** Whether a slide lacks its backlog, or the slides that follow show that it may. */
+    boolean keepsOpen(long slide, Outage outage) {
+        if (slide > silentThrough) {
+            return slide == suspect;
+        }
+        UsualCount usual = closed.usual();
+        int readings = store.rowsIn(slide);
+        if (!usual.isPartial(readings, outage.below())) {
+            return false;
+        }
+        long first = usual.isLow(readings, outage.below()) ? slide : slide + 1;
+        long last = first + usual.silenceSeconds() - 1;
+        return readings < usual.leastAfterSilence(outage.below())
+                || (last <= Math.min(silentThrough, tenure.through())
+                        && LongStream.rangeClosed(first, last)
+                                .allMatch(each -> usual.isLow(store.rowsIn(each), outage.below())));
+    }
+
+    /** The slides up to this one must stop gaining before a slide closes, since its own readings may be the next to come. */
+    long awaitedThrough(long slide) {
+        Outage outage = cutoffs.timing().outage();
+        UsualCount usual = closed.usual();
+        return outage != null && slide <= silentThrough && usual.isPartial(store.rowsIn(slide), outage.below())
+                ? Math.min(silentThrough, slide + usual.silenceSeconds())
+                : slide;
     }
 
     /** Call it before deciding on the oldest open slide. A silence mostly begins within a second, so the next one may show it. */
@@ -46,7 +73,7 @@ final class Silences {
         }
         UsualCount usual = closed.usual();
         int readings = store.rowsIn(slide);
-        if (readings < usual.leastAfterSilence(outage.below())) {
+        if (usual.isPartial(readings, outage.below())) {
             long first = usual.isLow(readings, outage.below()) ? slide : slide + 1;
             long last = lastInSight(due, clockMs);
             long end = followRun(first, due, last, outage);

@@ -9,10 +9,11 @@ import java.util.stream.IntStream;
  * @param chance how far below its mean a healthy second may fall
  * @param surelyShort no healthy second holds less than this, however much they vary
  * @param least the lowest count
+ * @param steady whether all the counts are equal
  * @param longestGap the most empty seconds in a row
  */
-record UsualCount(int median, double chance, double surelyShort, int least, int longestGap) {
-    static final UsualCount NONE = new UsualCount(0, 0, 0, 0, 0);
+record UsualCount(int median, double chance, double surelyShort, int least, boolean steady, int longestGap) {
+    static final UsualCount NONE = new UsualCount(0, 0, 0, 0, false, 0);
 
     static final int SECONDS = 60;
     static final int SECONDS_FOR_A_DEVIATION = 10;
@@ -44,12 +45,14 @@ record UsualCount(int median, double chance, double surelyShort, int least, int 
         Arrays.sort(sorted);
         int median = sorted[(sorted.length - 1) / 2];
         double roots = LEAST_ROOTS * Math.sqrt(median);
+        boolean steady = sorted[0] == sorted[sorted.length - 1];
         if (counts.length < SECONDS_FOR_A_DEVIATION) {
             double range = counts.length < SECONDS_FOR_A_RANGE ? median : sorted[sorted.length - 1] - sorted[0];
-            return new UsualCount(median, Math.max(roots, DEVIATIONS * range), 0, sorted[0], longestGap(counts));
+            return new UsualCount(
+                    median, Math.max(roots, DEVIATIONS * range), 0, sorted[0], steady, longestGap(counts));
         }
         double chance = Math.max(roots, DEVIATIONS * deviation(counts));
-        return new UsualCount(median, chance, sorted[0] / 2.0 - roots, sorted[0], longestGap(counts));
+        return new UsualCount(median, chance, sorted[0] / 2.0 - roots, sorted[0], steady, longestGap(counts));
     }
 
     /** The fewest readings with which a second is not short. */
@@ -72,9 +75,14 @@ record UsualCount(int median, double chance, double surelyShort, int least, int 
         return lowSeconds > 2L * longestGap;
     }
 
-    /** The fewest readings with which a second of a silence has its backlog. */
+    /** Whether a second may be the one in which a silence began. One healthy second in 61 is the least so far. */
+    boolean isPartial(int readings, double below) {
+        return readings < Math.min(below * median, Math.max(1, least));
+    }
+
+    /** What each second of a silence must reach. That is known only of a fleet that never varies, and needed only if it is small. */
     long leastAfterSilence(double below) {
-        return Math.min((long) Math.ceil(below * median), Math.max(1, least));
+        return steady && leastReadings(below) == 0 ? (long) Math.ceil(below * median) : 0;
     }
 
     private static int longestGap(int[] counts) {

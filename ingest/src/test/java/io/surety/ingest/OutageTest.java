@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -199,6 +200,51 @@ class OutageTest {
         Replay.check(stream, 0);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {6, 10, 30, 500})
+    void aNoisyFleetCatchesUpOnceItsBacklogIsIn(int plugs) {
+        Random random = new Random(plugs);
+        IntUnaryOperator count = _ -> random.ints(plugs, 0, 2).sum();
+        for (int silence = 0; silence < 10; silence++) {
+            run(65, count);
+            long first = slide();
+            run(25, _ -> 0);
+            for (long slide = slide() - 1; slide >= first; slide--) {
+                ReadingBatch batch = readings(slide, 0, count.applyAsInt(0));
+                assertThat(stream.send(batch)).isEqualTo(Verdicts.allSaved(batch.size()));
+            }
+            run(7, count);
+            assertClosesOnTime();
+        }
+        Replay.check(stream, 0);
+    }
+
+    /** Each gateway sends its plugs' readings twice a minute. The first few seconds all have some, by luck or as a burst. */
+    @ParameterizedTest
+    @CsvSource({"1, 3", "10, 4", "500, 5", "500, 12"})
+    void aFleetThatReportsSeldomIsNotHeldAsItBegins(int plugs, int gateways) {
+        run(40, _ -> 0);
+        for (int second = 0; second < 120; second++) {
+            int gateway = second % 30;
+            if (gateway < gateways) {
+                stream.send(readings(slide(), gateway * plugs, (gateway + 1) * plugs));
+            }
+            run(1, _ -> 0);
+            assertClosesOnTime();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {300, 30_000})
+    void aBackfillThatIsCoarserThanTheLiveFleetDoesNotHideItsSilence(int backfilledPlugs) {
+        var _ = backfill(second -> second % 20 == 0 ? backfilledPlugs : 0);
+        stream.host.simulation().runFor(70_300);
+        stream.wall = true;
+        run(20, _ -> 300);
+        assertSavesBacklogOf(300);
+        Replay.check(stream, 0);
+    }
+
     @Test
     void aMissedSecondOfASlowSenderWaitsOnlyForTheNext() {
         for (int second = 0; second < 80; second++) {
@@ -211,7 +257,7 @@ class OutageTest {
 
     @Test
     void aStreamThatGoesLiveSavesTheBacklogThatFollowsItsBackfill() {
-        long first = backfill();
+        long first = backfill(_ -> PLUGS_A_SECOND);
         stream.host.simulation().runFor(100_000);
         stream.wall = true;
         run(10, _ -> 0);
@@ -221,7 +267,7 @@ class OutageTest {
 
     @Test
     void aStreamThatGoesLiveLongAfterItsBackfillBeginsAfresh() {
-        var _ = backfill();
+        var _ = backfill(_ -> PLUGS_A_SECOND);
         stream.host.simulation().runFor(1_000_000);
         stream.wall = true;
         run(10, _ -> 0);
@@ -232,11 +278,11 @@ class OutageTest {
     }
 
     /** Returns the slide after the last. */
-    private long backfill() {
+    private long backfill(IntUnaryOperator count) {
         stream = new TestStream(1, PLUGS, 1);
         stream.limits.add(new Terms(Long.MIN_VALUE, 0, HOLDING));
         for (int second = 0; second < 70; second++) {
-            stream.send(readings(slide(), 0, PLUGS_A_SECOND));
+            stream.send(readings(slide(), 0, count.applyAsInt(second)));
             stream.advance(1_000);
         }
         return slide();
@@ -378,8 +424,8 @@ class OutageTest {
     }
 
     private void assertClosesOnTime() {
-        assertThat(partition().closedThrough()).isEqualTo(PLUGS.closedThrough(stream.clockMs()));
         assertThat(partition().hold()).isNull();
+        assertThat(partition().closedThrough()).isEqualTo(PLUGS.closedThrough(stream.clockMs()));
     }
 
     private Partition partition() {
