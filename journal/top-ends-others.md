@@ -8,6 +8,8 @@
 
 **Fix.** Only those who want the same rows fail. The others leave the view, and load another. Failing only the one reader would have made a thousand like it each load a view in turn.
 
+A test of this fix showed that two subscribers to changes do not want the same rows, if one of them still needs its first, whole line.
+
 **Cost.** The others still wait for that load, each time that the call is made.
 
-**Test.** `LargeLinesTest.aLineThatDoesNotFitEndsNoSubscriberOfOtherRows` failed before.
+**Test.** `LargeLinesTest.aLineThatDoesNotFitEndsNoSubscriberOfOtherRows` and `aFirstLineThatDoesNotFitEndsNoSubscriberWhoNeedsOnlyChanges` failed before.

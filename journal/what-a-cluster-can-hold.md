@@ -24,7 +24,8 @@ How a range's cost divides between itself and its partitions is a guess. With 1,
 I first allowed a catalog 4 MiB. Near that, 72 tasks with long `IN` lists kept the nodes' health flapping on a busy machine, mostly in hashing the plans' filters at each change of state. So it is 2 MiB.
 
 **Drains.** The first fix checked only manifests, so a drain could leave the rest with more than the limits allow. It is now refused by the same sums, with one node fewer.
-`CapacityTest.aDrainThatWouldLeaveTheOthersTooManyPartitionsIsRefused` failed before. A `remove` is not checked: its node is gone already, and leaving parts with two copies would be worse.
+`CapacityTest.aDrainThatWouldLeaveTheOthersTooManyPartitionsIsRefused` failed before. That check first took its limit from the smallest heap of all, so an independent test could not drain a small node. Only the nodes that stay count now (`aSmallNodeCanBeDrainedAndThenSetsNoLimit`).
+A `remove` is not checked: its node is gone already, and leaving parts with two copies would be worse.
 
 **Cost.** Some manifests that were accepted, and may have run on large machines, are now refused. What is stored already runs on.
 

@@ -90,6 +90,21 @@ class CapacityTest {
     }
 
     @Test
+    void aSmallNodeCanBeDrainedAndThenSetsNoLimit() {
+        apply(streams(1, 400));
+        int small = cluster.addNode();
+        cluster.awaitServing();
+        cluster.machine(small).kill();
+        cluster.machine(small).setHeapBytes(192 << 20);
+        cluster.restart(small);
+        cluster.awaitServing();
+        cluster.simulation().runFor(5_000);
+
+        cluster.simulation().await(cluster.gateway(0).drainNode(cluster.id(small), true));
+        apply(streams(1, 401));
+    }
+
+    @Test
     void aPlanThatDoublesAtEachStepIsRefused() {
         assertRefused(streams(1, 2) + tasks(0, 40, doubling(60)), "a query's plan may take 1 MiB");
     }

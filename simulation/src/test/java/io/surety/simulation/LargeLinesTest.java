@@ -1,6 +1,7 @@
 package io.surety.simulation;
 
 import static io.surety.cluster.api.ResultQuery.Rows.ALL;
+import static io.surety.cluster.api.ResultQuery.Rows.CHANGES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.cluster.api.Gateway;
@@ -25,14 +26,19 @@ class LargeLinesTest {
             .collect(Collectors.joining(", ", "SELECT home, plug, ", " FROM HOP GROUP BY window_end, home, plug"));
 
     private final Homes homes = new Homes(3, 3);
+    private long beforeAnyRows;
+    /** The first result that has every row. */
     private long first;
 
     @BeforeEach
     void fillTheWindow() {
         homes.windowSeconds = 600;
         homes.apply("", Homes.task("t", WIDE, ""));
-        first = homes.send(homes.simulation.nowMs() + 1_000, 0, 4_000, homes.loads);
-        homes.run(20);
+        beforeAnyRows = homes.now() + 1;
+        for (int second = 1; second <= 8; second++) {
+            first = homes.send(homes.simulation.nowMs() + second * 1_000L, second * 500L, 500, homes.loads);
+        }
+        homes.run(28);
     }
 
     /** Other views take their turns in between, and would each find the budget empty. */
@@ -81,13 +87,38 @@ class LargeLinesTest {
         homes.cluster.restart(0);
         homes.cluster.awaitServing();
         long slide = homes.now() + 2;
-        CompletableFuture<byte[]> oneHome = lineOf(Homes.query(slide + 2, slide + 2, ALL, "7"));
+        CompletableFuture<byte[]> oneHome = lineOf(Homes.query(slide + 2, slide + 2, ALL, "700"));
         homes.run(1);
         CompletableFuture<byte[]> all = lineAt(slide);
         homes.run(10);
 
         assertThat(all.exceptionNow()).hasMessageContaining("too little heap");
         assertThat(oneHome).isCompleted();
+    }
+
+    @Test
+    void aFirstLineThatDoesNotFitEndsNoSubscriberWhoNeedsOnlyChanges() {
+        homes.cluster.machine(0).kill();
+        homes.cluster.machine(0).setHeapBytes(32 << 20);
+        homes.cluster.restart(0);
+        homes.cluster.awaitServing();
+        // It began while there were no rows, and then got them a few at a time.
+        Subscription established = homes.simulation.await(
+                gateway().subscribe("t", Homes.query(beforeAnyRows, Long.MAX_VALUE >> 30, CHANGES)));
+        List<CompletableFuture<byte[]>> replies = new ArrayList<>();
+        follow(established, replies);
+        homes.run(3);
+        int before = replies.size();
+        CompletableFuture<byte[]> newcomer = lineOf(Homes.query(homes.now(), homes.now(), CHANGES));
+        homes.run(10);
+
+        assertThat(newcomer.exceptionNow()).hasMessageContaining("too little heap");
+        assertThat(replies).hasSizeGreaterThan(before + 5).noneMatch(CompletableFuture::isCompletedExceptionally);
+    }
+
+    private void follow(Subscription subscription, List<CompletableFuture<byte[]>> replies) {
+        replies.add(subscription.next());
+        var _ = replies.getLast().thenRun(() -> homes.simulation.schedule(0, () -> follow(subscription, replies)));
     }
 
     private List<Long> chargesUntil(BooleanSupplier done) {

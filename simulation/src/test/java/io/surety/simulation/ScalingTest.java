@@ -10,7 +10,10 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -223,6 +226,35 @@ class ScalingTest {
                 300,
                 () -> live.placements().stream()
                         .noneMatch(replicas -> replicas.contains("n7") && !replicas.contains(target)));
+    }
+
+    @Test
+    void aDrainEndsThoughAMovesNewNodeDiesWithAnotherReplica() {
+        LiveCluster live = new LiveCluster(6, 7);
+        live.start(STRICT);
+        List<List<String>> before = live.placements();
+        drain(live, 5);
+        Matcher move =
+                Pattern.compile("began to move partition (\\d+) .* to (\\w+)").matcher("");
+        BooleanSupplier began = () -> live.status().decisions().stream()
+                .anyMatch(decision -> move.reset(decision.action()).matches()
+                        && !move.group(2).equals("n1"));
+        for (int step = 0; !began.getAsBoolean(); step++) {
+            assertThat(step).isLessThan(1_000);
+            live.simulation.runFor(50);
+        }
+        int part = Integer.parseInt(move.group(1));
+        String victim = before.get(part).stream()
+                .filter(node -> !List.of("n1", "n2", "n3", "n6").contains(node))
+                .findFirst()
+                .orElseThrow();
+        Stream.of(victim, move.group(2))
+                .forEach(node -> live.cluster.machine(indexOf(live, node)).kill());
+
+        live.runUntil(
+                "that partition is on three nodes that stay",
+                400,
+                () -> Collections.disjoint(live.placements().get(part), List.of(victim, "n6")));
     }
 
     /** Returns the first part whose replicas change, while its old copy is still there. */

@@ -44,7 +44,7 @@ final class Capacity {
         Manifest after = before.with(manifest);
         CatalogSize.requireCounts(after.streams().size(), after.tasks().size());
         List<NodeAddress> nodes = Placer.nodesFor(draft);
-        excess(shareOf(map, before, nodes), shareOf(map, after, nodes), draft.leastHeapBytes())
+        excess(shareOf(map, before, nodes), shareOf(map, after, nodes), draft.leastHeapBytes(nodes))
                 .ifPresent(excess -> {
                     throw new SuretyException(
                             ErrorCode.INVALID_MANIFEST,
@@ -59,7 +59,7 @@ final class Capacity {
         List<NodeAddress> nodes = Placer.nodesFor(draft);
         List<NodeAddress> others =
                 nodes.stream().filter(other -> !other.id().equals(node)).toList();
-        excess(shareOf(map, catalog, nodes), shareOf(map, catalog, others), draft.leastHeapBytes())
+        excess(shareOf(map, catalog, nodes), shareOf(map, catalog, others), draft.leastHeapBytes(others))
                 .ifPresent(excess -> {
                     throw new SuretyException(
                             ErrorCode.CONFLICT,

@@ -37,7 +37,7 @@ public final class Draft {
     private final List<String> draining;
     private final List<Era> eras;
     private List<String> unreachable = List.of();
-    private long leastHeapBytes = Long.MAX_VALUE;
+    private Map<String, Long> heapBytes = Map.of();
     private Overload overload;
     private Placement control;
     private CatalogHistory history;
@@ -192,13 +192,16 @@ public final class Draft {
         unreachable = nodeIds;
     }
 
-    /** The smallest heap of any node. Like the unreachable nodes, it is not committed. */
-    public void setLeastHeapBytes(long bytes) {
-        leastHeapBytes = bytes;
+    /** The heaps of the nodes that have reported one. Like the unreachable nodes, they are not committed. */
+    public void setHeapBytes(Map<String, Long> byNode) {
+        heapBytes = byNode;
     }
 
-    long leastHeapBytes() {
-        return leastHeapBytes;
+    long leastHeapBytes(List<NodeAddress> nodes) {
+        return nodes.stream()
+                .mapToLong(node -> heapBytes.getOrDefault(node.id(), Long.MAX_VALUE))
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     public List<String> unreachable() {

@@ -216,8 +216,8 @@ final class Controller {
             throw SuretyException.unavailable("too few nodes agree on the time");
         }
         Draft draft = draftAt(nowMs);
-        draft.setLeastHeapBytes(
-                Math.min(links.platform().heapBytes(), survey == null ? Long.MAX_VALUE : survey.leastHeapBytes()));
+        draft.setHeapBytes(
+                survey == null ? Map.of(links.self(), links.platform().heapBytes()) : survey.heapBytes());
         draft.setUnreachable(replica.state().map().nodes().stream()
                 .map(NodeAddress::id)
                 .filter(node -> !links.peers().reachable(node))

@@ -42,7 +42,7 @@ final class Survey {
     private final Set<String> hung = new TreeSet<>();
     private final Set<String> low = new TreeSet<>();
     private List<String> missing = List.of();
-    private long leastHeapBytes = Long.MAX_VALUE;
+    private final Map<String, Long> heapBytes = new HashMap<>();
     private long missingAtVersion = -1;
 
     private Survey(ClusterMap map, Map<String, NodeReport> reports) {
@@ -60,7 +60,7 @@ final class Survey {
     private void note(String node, NodeReport report) {
         runs.put(node, report.run());
         stopped.putAll(report.stopped());
-        leastHeapBytes = Math.min(leastHeapBytes, report.heapBytes());
+        heapBytes.put(node, report.heapBytes());
         busy.put(node, report.load().busy());
         if (report.load().disk() == DiskWatch.State.LOW) {
             low.add(node);
@@ -105,8 +105,8 @@ final class Survey {
         return stopped;
     }
 
-    long leastHeapBytes() {
-        return leastHeapBytes;
+    Map<String, Long> heapBytes() {
+        return heapBytes;
     }
 
     /** The longest of a stream's partitions. */

@@ -1,5 +1,6 @@
 package io.surety.cluster.planning;
 
+import io.surety.cluster.catalog.NodeEdits;
 import io.surety.cluster.catalog.Part;
 import io.surety.cluster.load.DiskWatch;
 import io.surety.cluster.load.NodeLoad;
@@ -8,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,15 @@ public record Loads(SortedMap<String, NodeLoad> nodes, Map<String, Double> busyB
                         .allMatch(replica -> replica != null
                                 && replica.voters().size() == replicas.size()
                                 && replica.voters().containsAll(replicas));
+    }
+
+    /** Whether two of the part's replicas answer, and neither counts on a node's vote. */
+    boolean doesWithout(Part part, String node) {
+        List<NodeLoad.Replica> answering = part.placement().replicas().stream()
+                .flatMap(host -> Stream.ofNullable(replica(part, host)))
+                .toList();
+        return answering.size() >= NodeEdits.FEWEST_COPIES
+                && answering.stream().noneMatch(replica -> replica.voters().contains(node));
     }
 
     NodeLoad.@Nullable Replica replica(Part part, String node) {

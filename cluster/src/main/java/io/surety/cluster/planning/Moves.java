@@ -56,11 +56,20 @@ final class Moves {
                 .findFirst();
         // A third copy matters more than a drain, which can take that copy on afterwards.
         boolean rebuilds = loads.absent().contains(move.from());
-        if (!move.retiring() && (loads.absent().contains(move.to()) || (layout.draining(move.to()) && !rebuilds))) {
+        if (placement.replicas().stream().anyMatch(loads.absent()::contains)
+                && loads.absent().contains(move.extra())
+                && loads.doesWithout(part, move.extra())) {
+            // A copy retires only once all replicas are whole, which a lost one never will be.
             layout.place(
                     part,
-                    // A copy retires only once all replicas are whole, which a lost one never will be.
-                    rebuilds ? placement.moveTo(placement.replicas()) : placement.retire(move.to(), move.from()),
+                    placement.moveTo(placement.replicas()),
+                    "gave up the copy of " + part.title() + " on " + move.extra(),
+                    layout.whyAbsent(move.extra()));
+        } else if (!move.retiring()
+                && (loads.absent().contains(move.to()) || (layout.draining(move.to()) && !rebuilds))) {
+            layout.place(
+                    part,
+                    placement.retire(move.to(), move.from()),
                     "gave up moving " + part.title() + " to " + move.to(),
                     layout.draining(move.to()) ? "it is draining" : layout.whyAbsent(move.to()));
         } else if (lost.isPresent() && loads.answered(move.extra())) {

@@ -73,7 +73,9 @@ final class Reader {
     }
 
     boolean wantsSameRowsAs(Reader other) {
-        return query.key().equals(other.query.key()) && query.rows() == other.query.rows();
+        return query.key().equals(other.query.key())
+                && query.rows() == other.query.rows()
+                && buildsOnLastSent() == other.buildsOnLastSent();
     }
 
     /** Whether it can change views only between two that have published the same result. */
