@@ -7,9 +7,6 @@ The simulation charges a fixed CPU time for each step of a partition or value ra
 
 | test | what it shows | likely cause |
 | --- | --- | --- |
-| `CrowdingTest.aHighPriorityIsOnTimeAmongEightyLowOnes` | Beside 80 tasks of priority 0, one of priority 10 is `delayed`. It waited for the counts of a value range. | `PartLoop` orders only operators' slices by priority. All other steps, of any task, go first and in order of arrival. |
-| `CrowdingTest.savingGoesOnAtTwiceCapacity` | A partition saves all of 400 batches a second. Of 1,000 a second, it saves 600 in 20 s, and none in the last five. Over 18,000 of the 20,000 fail with "no longer leads". | Senders are not pushed back by the length of a worker's queue, and a leader that is behind probably takes itself for stalled and resigns. We did not read its reason. |
-| `CrowdingTest.nodesAddedInAnOverloadRefuseNoReading` | Three overloaded nodes refuse nothing. Add three, and 592 readings that were sent on time are refused. This is with 30 ms for a step; with 8, 14 or 20 ms none were. | Moves take CPU from ingest, and none is kept for them. |
 | `StuckTaskTest.aStuckTaskHoldsUpNoOtherOnAShortBudget` | With the controller's heap budget 95% full, a stuck task stops a healthy one at slide 8,192 of 10,000. | `WindowSeries.hasRoom`, as [told before](tasks-that-share-a-window.md). |
 | `StuckTaskTest.theDiskOfAStoppedTaskLevelsOff` | While a task is stopped for lack of heap, a disk grows by 440 kB in four minutes, though the window, `remember` and `retain` are all 10 s. | The task is promised every slide, so its input is kept, with no limit. |
 
@@ -23,4 +20,4 @@ Charging the budget by hand did not leave a task stopped, so the test gives the 
   The simulation charges nothing for loading and rendering rows at a gateway, which is where we suppose that the time goes.
 - **Overload with a [combining tree](combining-tree.md).** With a fan-in of 4, the two tests of `OverloadTest` that match that account now pass. We did not look for the reason.
 
-Not tried: a cold start, 500 partitions, splits with long windows, trickling senders, large bodies that starve a quiet stream, and a stopped task's effect on `/health`.
+Not tried: a cold start, 500 partitions, splits with long windows, trickling senders, and a stopped task's effect on `/health`.

@@ -1,5 +1,6 @@
 """How tasks give way when CPU is short, and come back."""
 
+import itertools
 import math
 from collections.abc import Iterator
 
@@ -38,16 +39,18 @@ def only_a_declared_overload_degrades(evidence: Evidence) -> Iterator[str]:
 
 
 def lowest_priority_gives_way_first(evidence: Evidence) -> Iterator[str]:
-    """One slide may be out of order: that in which the lower task catches up."""
+    """No result is degraded or late by overload unless every lower priority's is too, or was at the slide before."""
     steps = [one_replica(BACKGROUND.name), one_replica(TOLERANT.name), fallback(TOLERANT.name)]
     firsts = [min(_times(evidence, step), default=math.inf) for step in steps]
     if firsts != sorted(firsts):
         yield f"the steps came out of order: {dict(zip(steps, firsts, strict=True))}"
-    lower = _by_slide(evidence, BACKGROUND.name)
-    inverted = {each.slide for each in held(evidence) if each.slide in lower and lower[each.slide].as_declared}
-    for slide in sorted(inverted):
-        if slide - 1 in inverted:
-            yield f"{TOLERANT.name} is still degraded at {slide}, with {BACKGROUND.name} exact and on time"
+    for higher, lower in itertools.permutations(SWARM_TASKS.values(), 2):
+        if lower.priority < higher.priority and higher.shape == lower.shape:
+            lowers = _by_slide(evidence, lower.name)
+            for slide, result in _by_slide(evidence, higher.name).items():
+                gave_way = not result.as_declared and result.quality.get("cause", "").startswith("overload")
+                if gave_way and all(each in lowers and lowers[each].as_declared for each in (slide - 1, slide)):
+                    yield f"{result} gave way, though {lower.name} had not: {result.quality}"
 
 
 def nothing_flaps(evidence: Evidence) -> Iterator[str]:

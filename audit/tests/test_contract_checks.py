@@ -89,6 +89,9 @@ DOCTORED: dict[str, dict[str, dict[str, list[Event]]]] = {
     "lowest_priority_gives_way_first": {
         "steps": {"steps": [decision(T - number, step) for number, step in enumerate(STEPS)]},
         "results": {"background": [following("background")]},
+        "one result": {"tolerant": [following("tolerant", HELD, SHORT[:1])], "background": [following("background")]},
+        "the lower one follows": {"background": [following("background", LATE, SHORT[1:])]},
+        "late, not degraded": {"tolerant": [following("tolerant", LATE)], "background": [following("background")]},
     },
     "nothing_flaps": {
         "at once": {"more": [decision(T + 6, STEPS[2])]},
@@ -120,7 +123,7 @@ class OverloadChecksTest(unittest.TestCase):
     def test_a_clean_record_passes(self) -> None:
         self.assertEqual(breaches(overload_record()), set())
 
-    def test_the_slide_in_which_the_lower_task_catches_up_may_be_out_of_order(self) -> None:
+    def test_a_lower_task_that_has_waited_first_may_catch_up_first(self) -> None:
         self.assertEqual(breaches(overload_record(background=[following("background", LATE, SHORT[:1])])), set())
 
     def test_a_step_may_be_taken_again_after_waits_that_double(self) -> None:

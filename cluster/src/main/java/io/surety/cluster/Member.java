@@ -22,6 +22,7 @@ import io.surety.cluster.history.Witness;
 import io.surety.cluster.hosting.ReplicaHealth;
 import io.surety.cluster.hosting.Replicas;
 import io.surety.cluster.load.BackgroundPace;
+import io.surety.cluster.load.LoadMeter;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Formation;
 import io.surety.cluster.net.Links;
@@ -75,6 +76,7 @@ final class Member {
                 feeds,
                 fanIn,
                 pace,
+                new LoadMeter(platform, pace),
                 new PartitionHeap(links, control),
                 new OperatorHeap(platform),
                 new Guards(platform));
@@ -178,7 +180,7 @@ final class Member {
             services.links().consensus().deleteUnopened();
             services.links()
                     .platform()
-                    .logLoop()
+                    .controlLoop()
                     .execute(() -> services.feeds()
                             .deleteAllBut(services.control().map().feeds().stream()
                                     .filter(feed -> services.control()
@@ -198,6 +200,8 @@ final class Member {
         if (wanted && controlReplica == null && services.control().mayHostControl()) {
             controlReplica = new ControlReplica(
                     services.links(),
+                    // Deciding is brief and on every result's path, so it must not queue behind the operators.
+                    services.meter().ordered(services.links().platform().controlLoop()),
                     formation.identity(),
                     services.feeds(),
                     replica -> new Roots(services, replica, replanner));

@@ -17,6 +17,7 @@ import io.surety.server.access.Access;
 import io.surety.server.binary.BinaryConnection;
 import io.surety.server.http.Endpoints;
 import io.surety.server.http.HttpPort;
+import io.surety.server.http.Parsers;
 import io.surety.server.mqtt.MqttPort;
 import io.surety.server.request.MemoryBudget;
 import io.surety.server.request.Merger;
@@ -46,7 +47,8 @@ final class Ports {
     private final MeteredGateway gateway = new MeteredGateway(specimen.gateway, registry);
     private final Merger merger = new Merger(gateway, executor);
     private final MemoryBudget budget = new MemoryBudget(new HeapBudget(1 << 30), 64 << 20);
-    private final Endpoints endpoints = new Endpoints(gateway, merger, registry, executor, executor);
+    private final Endpoints endpoints =
+            new Endpoints(gateway, merger, registry, new Parsers(executor, executor), executor);
     private final HttpPort http =
             new HttpPort(endpoints, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Access.OPEN, budget);
     private final MqttPort mqtt = new MqttPort(gateway, merger, executor, Access.OPEN, budget);

@@ -18,6 +18,32 @@ public interface Loop extends Executor {
     /** Called on this loop. */
     Buffers buffers();
 
+    /** How long ago its thread last finished a task, or Long.MAX_VALUE if that is not known. Safe on any loop. */
+    default long sinceLastTaskMs() {
+        return Long.MAX_VALUE;
+    }
+
+    /** This loop, but with each task handed to a runner. */
+    default Loop wrapping(Consumer<Runnable> runner) {
+        Loop inner = this;
+        return new Loop() {
+            @Override
+            public void execute(Runnable task) {
+                inner.execute(() -> runner.accept(task));
+            }
+
+            @Override
+            public Timer schedule(long delayMs, Runnable task) {
+                return inner.schedule(delayMs, () -> runner.accept(task));
+            }
+
+            @Override
+            public Buffers buffers() {
+                return inner.buffers();
+            }
+        };
+    }
+
     /** Continues on this loop. Unlike a future's own callbacks, these cannot swallow an exception. */
     @SuppressWarnings("FutureReturnValueIgnored") // The callback only hands over to the loop.
     default <T extends @Nullable Object> void when(

@@ -20,6 +20,9 @@ public interface Platform {
     /** A loop of its own for the write-ahead log, so that operators never delay an acknowledgement. */
     Loop logLoop();
 
+    /** A loop of its own for the control state and the roots, so that many tasks do not make the log's disk seem slow. */
+    Loop controlLoop();
+
     /** A loop of its own for the controller's plans, since every result waits for its commits. */
     Loop controllerLoop();
 

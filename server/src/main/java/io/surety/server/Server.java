@@ -11,6 +11,7 @@ import io.surety.server.access.Access;
 import io.surety.server.binary.BinaryConnection;
 import io.surety.server.http.Endpoints;
 import io.surety.server.http.HttpPort;
+import io.surety.server.http.Parsers;
 import io.surety.server.mqtt.MqttPort;
 import io.surety.server.request.MemoryBudget;
 import io.surety.server.request.Merger;
@@ -52,6 +53,8 @@ public final class Server implements AutoCloseable {
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("keep", true));
     private final ExecutorService parsers =
             Executors.newFixedThreadPool(Math.min(CORES, 4), new DefaultThreadFactory("http-parse", true));
+    private final ExecutorService largeParsers =
+            Executors.newFixedThreadPool(Math.min(CORES, 4), new DefaultThreadFactory("http-parse-large", true));
     private final ScheduledExecutorService statusLog =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("status-log", true));
     private final ExecutorService compiler =
@@ -91,7 +94,8 @@ public final class Server implements AutoCloseable {
         InetSocketAddress httpAddress = new InetSocketAddress(bindHost, httpPort);
         Server server = new Server();
         Merger merger = new Merger(gateway, server.merging);
-        Endpoints endpoints = new Endpoints(gateway, merger, registry, server.parsers, server.compiler);
+        Endpoints endpoints = new Endpoints(
+                gateway, merger, registry, new Parsers(server.parsers, server.largeParsers), server.compiler);
         ClientFiles files = ClientFiles.ofThisProcess();
         HttpPort http = new HttpPort(endpoints, httpAddress, access, new MemoryBudget(node.heap(), httpBytes));
         MemoryBudget binaryBudget = new MemoryBudget(node.heap(), binaryBytes);
@@ -145,6 +149,7 @@ public final class Server implements AutoCloseable {
         merging.shutdownNow();
         keeping.shutdownNow();
         parsers.shutdownNow();
+        largeParsers.shutdownNow();
         compiler.shutdownNow();
         statusLog.shutdownNow();
     }

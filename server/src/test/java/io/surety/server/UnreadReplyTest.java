@@ -13,6 +13,7 @@ import io.surety.platform.HeapBudget;
 import io.surety.server.access.Access;
 import io.surety.server.http.Endpoints;
 import io.surety.server.http.HttpPort;
+import io.surety.server.http.Parsers;
 import io.surety.server.request.MemoryBudget;
 import io.surety.server.request.Merger;
 import io.surety.server.watch.MeteredGateway;
@@ -36,7 +37,11 @@ class UnreadReplyTest {
         PrometheusRegistry registry = new PrometheusRegistry();
         MeteredGateway gateway = new MeteredGateway(node, registry);
         Endpoints endpoints = new Endpoints(
-                gateway, new Merger(gateway, channel.eventLoop()), registry, Runnable::run, Runnable::run);
+                gateway,
+                new Merger(gateway, channel.eventLoop()),
+                registry,
+                new Parsers(Runnable::run, Runnable::run),
+                Runnable::run);
         new HttpPort(endpoints, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Access.OPEN, budget)
                 .serve(channel.pipeline());
         channel.writeInbound(Unpooled.copiedBuffer("GET " + path + " HTTP/1.1\r\n\r\n", UTF_8));

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Times the tasks of each node's main and log loops in real CPU, which the simulation gives no cost. */
+/** Times the tasks of each node's main and control loops in real CPU, which the simulation gives no cost. */
 final class CpuMeter {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final int SHOWN = 4;
@@ -26,7 +26,7 @@ final class CpuMeter {
     /** The same platform, with those loops timed. */
     Platform watch(String node, Platform platform) {
         Loop main = timed(node + " main", platform.mainLoop());
-        Loop log = timed(node + " log", platform.logLoop());
+        Loop control = timed(node + " control", platform.controlLoop());
         Network network = new Network() {
             @Override
             public void send(String address, Lane lane, byte[] message) {
@@ -43,7 +43,7 @@ final class CpuMeter {
                 new Class<?>[] {Platform.class},
                 (_, method, args) -> switch (method.getName()) {
                     case "mainLoop" -> main;
-                    case "logLoop" -> log;
+                    case "controlLoop" -> control;
                     case "network" -> network;
                     default -> method.invoke(platform, args);
                 });

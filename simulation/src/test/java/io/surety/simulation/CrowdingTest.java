@@ -2,6 +2,7 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.cluster.api.ClusterStatus;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.Verdict;
@@ -9,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What must go on while other work takes all the CPU. Each case has a twin, on the same machines, with no crowd. */
 class CrowdingTest {
@@ -19,9 +19,56 @@ class CrowdingTest {
     }
 
     @Test
-    @ExpectedToFail("only slices of operators are ordered by priority, and every task's other steps go before them")
     void aHighPriorityIsOnTimeAmongEightyLowOnes() {
         requireHighPriorityOnTimeAmong(80);
+    }
+
+    /** The lower one is on time only because it may take five minutes, and it gets no CPU meanwhile. */
+    @Test
+    void aLowerPriorityWithALongCeilingKeepsNoTaskFromItsFallback() {
+        Homes homes = new Homes(1, 3);
+        String sql = "WITH p AS (SELECT window_end, home, MEDIAN(load) AS m FROM HOP GROUP BY window_end, home),"
+                + " f AS (SELECT window_end, MEDIAN(load) AS fleet FROM HOP GROUP BY window_end)"
+                + " SELECT home, m > fleet AS above FROM p JOIN f USING (window_end)";
+        homes.apply(
+                "",
+                Homes.task("high", sql, ", priority: 1, fallback: {rank_error: 0.1}"),
+                Homes.task("low", sql, "").replace("ceiling: 4s", "ceiling: 300s"));
+        homes.keepSending();
+        homes.run(15);
+        setCosts(homes.cluster, 600_000, 0);
+        homes.run(40);
+
+        assertThat(homes.cluster.status(0).decisions())
+                .extracting(ClusterStatus.Decision::action)
+                .containsSubsequence("left low to one replica of each partition", "moved high to its fallback");
+    }
+
+    @Test
+    void aReplicaWhoseTaskIsStarvedIsNotTakenForStuck() {
+        LiveCluster live = new LiveCluster(1, 3);
+        live.start("high priority: 1", "low priority: 0");
+        setCosts(live.cluster, 600_000, 0);
+        live.runUntil("low gives way", 30, () -> !live.actions("left low").isEmpty());
+        for (int second = 0; second < 30; second++) {
+            live.run(1);
+            assertThat(live.status().reasons()).noneMatch(reason -> reason.contains("loading the window of low"));
+        }
+    }
+
+    /** Each partition waits for over half a second, but the workers never stop finishing steps. */
+    @Test
+    void aBusyWorkerIsNotTakenForAStalledOne() {
+        Homes homes = new Homes(1, 3);
+        homes.apply(", partitions: 120", Homes.task("t", "SELECT COUNT(*) AS n FROM HOP GROUP BY window_end", ""));
+        homes.run(10);
+        List<String> before = leadersOf(homes);
+        homes.cluster.machine(1).setLightTaskCostUs(20_000);
+        homes.simulation.runFor(1_500);
+        homes.cluster.machine(1).setLightTaskCostUs(0);
+        homes.simulation.runFor(500);
+
+        assertThat(leadersOf(homes)).isEqualTo(before);
     }
 
     @Test
@@ -30,7 +77,6 @@ class CrowdingTest {
     }
 
     @Test
-    @ExpectedToFail("senders are not pushed back, and a partition whose worker falls behind keeps losing its leader")
     void savingGoesOnAtTwiceCapacity() {
         assertThat(savedASecondAfterAWhile(1_000)).isGreaterThanOrEqualTo(100);
     }
@@ -41,7 +87,6 @@ class CrowdingTest {
     }
 
     @Test
-    @ExpectedToFail("moves take CPU from ingest, and none is kept in reserve for them")
     void nodesAddedInAnOverloadRefuseNoReading() {
         assertThat(refusedInAnOverload(3)).isZero();
     }
@@ -103,6 +148,12 @@ class CrowdingTest {
         live.simulation.runFor(35_000);
         live.simulation.requireNoHalt();
         return live.refused();
+    }
+
+    private static List<String> leadersOf(Homes homes) {
+        return homes.stream().partitions().stream()
+                .map(ClusterStatus.PartitionStatus::leader)
+                .toList();
     }
 
     private static void setCosts(SimulatedCluster cluster, int sliceUs, int otherStepUs) {

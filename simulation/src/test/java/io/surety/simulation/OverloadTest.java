@@ -12,7 +12,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Three tasks on machines whose operators are made to cost more than they can afford. */
 class OverloadTest {
-    private static final int TOO_SLOW_US = 60_000;
+    private static final int TOO_SLOW_US = 75_000;
 
     private final LiveCluster live = new LiveCluster(1, 3);
 
@@ -31,7 +31,7 @@ class OverloadTest {
         setCost(TOO_SLOW_US);
         live.run(20);
         // Still too much for three nodes, but not for an old node whose two remaining partitions share a worker.
-        setCost(TOO_SLOW_US * 2 / 3);
+        setCost(40_000);
         live.runUntil(
                 "the overload ends",
                 240,

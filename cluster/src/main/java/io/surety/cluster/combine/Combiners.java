@@ -4,6 +4,7 @@ import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.dataflow.PartitionCalls;
 import io.surety.cluster.feed.Feed;
 import io.surety.cluster.load.LoadMeter;
+import io.surety.cluster.load.Work;
 import io.surety.cluster.net.Async;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
@@ -30,13 +31,17 @@ public final class Combiners {
     private final class Combiner {
         final String closedWorker = nextWorker();
         final String openWorker = nextWorker();
-        final Loop closedLoop = meter.loopOf(closedWorker, List.of());
-        final Loop openLoop = meter.loopOf(openWorker, List.of());
+        final Work work;
+        final Loop closedLoop;
+        final Loop openLoop;
         final ClosedCombiner closed;
         final OpenCombiner open;
         long askedAtMs;
 
         Combiner(CountsScope scope) {
+            work = new Work.Counts(scope.countsId());
+            closedLoop = meter.loopOf(closedWorker, List.of()).forWork(work);
+            openLoop = meter.loopOf(openWorker, List.of()).forWork(work);
             closed = new ClosedCombiner(services, closedLoop, scope);
             open = new OpenCombiner(services, openLoop, scope);
         }
@@ -54,7 +59,7 @@ public final class Combiners {
         services.links().rpc().serve(CombinerCalls.OPEN_COUNTS, about -> {
             PartitionCalls.CountsRequest request = about.request().counts();
             Combiner combiner = combinerOf(about.keys(), request);
-            return meter.isTooBusyForEstimates(combiner.openWorker)
+            return meter.isTooBusyForEstimates(combiner.openWorker, combiner.work)
                     ? Async.unavailable("this combiner is too busy for an estimate")
                     : Async.call(
                             combiner.openLoop,

@@ -8,10 +8,11 @@ import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.FeedStore;
 import io.surety.cluster.history.Entry;
 import io.surety.cluster.history.History;
+import io.surety.cluster.load.Work;
+import io.surety.cluster.load.WorkerLoop;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Codec;
 import io.surety.consensus.ReplicatedMachine;
-import io.surety.platform.Loop;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.Span;
@@ -41,7 +42,7 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
     private static final int RECORD = 2;
     static final Codec<ControlState.Update> UPDATE_CODEC = Codec.json(ControlState.Update.class);
 
-    private final Loop loop;
+    private final WorkerLoop loop;
     private final FeedStore store;
     private final Runnable onStateChange;
     private final Map<String, Decided> decided = new TreeMap<>();
@@ -60,7 +61,7 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
 
         Decided(FeedId id, long through) {
             this.through = through;
-            this.feed = store.open(id, loop, this);
+            this.feed = store.open(id, loop.forWork(new Work.Task(id.owner())), loop.upkeep(), this);
         }
 
         @Override
@@ -72,7 +73,7 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
     /** Slides that a task's root proposes for one of its feeds. */
     public record Decision(FeedId feed, Span span) {}
 
-    ControlMachine(ControlState founding, Loop loop, FeedStore store, Runnable onStateChange) {
+    ControlMachine(ControlState founding, WorkerLoop loop, FeedStore store, Runnable onStateChange) {
         this.state = founding;
         this.loop = loop;
         this.store = store;

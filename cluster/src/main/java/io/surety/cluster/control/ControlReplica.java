@@ -11,6 +11,7 @@ import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.FeedStore;
 import io.surety.cluster.history.History;
+import io.surety.cluster.load.WorkerLoop;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Identity;
 import io.surety.cluster.net.Leaders;
@@ -18,7 +19,6 @@ import io.surety.cluster.net.Links;
 import io.surety.cluster.net.Waiters;
 import io.surety.consensus.Group;
 import io.surety.consensus.GroupSpec;
-import io.surety.platform.Loop;
 import io.surety.protocol.SuretyException;
 import java.util.List;
 import java.util.Objects;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** This node's replica of the control group. While it leads, it runs a {@link Controller}. Used on its own loop. */
 public final class ControlReplica {
     private final Links links;
-    private final Loop loop;
+    private final WorkerLoop loop;
     private final Waiters watchers;
     private final HeldSlides held;
     private final ControlMachine machine;
@@ -55,10 +55,13 @@ public final class ControlReplica {
 
     /** Called on the main loop. */
     public ControlReplica(
-            Links links, Identity identity, FeedStore store, Function<ControlReplica, TaskRoots> rootsFactory) {
+            Links links,
+            WorkerLoop loop,
+            Identity identity,
+            FeedStore store,
+            Function<ControlReplica, TaskRoots> rootsFactory) {
         this.links = links;
-        // Deciding is brief and on every result's path, so it must not queue behind the operators.
-        this.loop = links.platform().logLoop();
+        this.loop = loop;
         this.rootsFactory = rootsFactory;
         this.watchers = new Waiters(loop);
         this.held = new HeldSlides(links.platform().clock());
@@ -86,7 +89,7 @@ public final class ControlReplica {
         serve(links.leaders().open(ControlCalls.GROUP, group, loop));
     }
 
-    public Loop loop() {
+    public WorkerLoop loop() {
         return loop;
     }
 
@@ -142,7 +145,7 @@ public final class ControlReplica {
     public void delete() {
         links.leaders().close(ControlCalls.GROUP);
         group.delete();
-        loop.execute(() -> {
+        loop.executeBeforeAll(() -> {
             deleted = true;
             leaderChanged();
             machine.deleteFeeds();

@@ -21,10 +21,12 @@ final class Edits {
     private static final int MAX_WAITING = 4_096;
 
     /**
-     * From this many nodes, a plan and a map's bytes take tens of milliseconds, and hundreds in a cold JVM. The replica's
-     * loop also writes the log, and a leader whose log stalls hands over. So that work goes to another loop.
+     * From this many nodes or feeds, a plan and a map's bytes take tens of milliseconds, and hundreds in a cold JVM. The replica's
+     * loop also decides results, and a leader whose loop stalls hands over. So that work goes to another loop.
      */
     private static final int NODES_TO_WORK_ASIDE = 24;
+
+    private static final int FEEDS_TO_WORK_ASIDE = 200;
 
     /** A change, made on the replica's loop. It returns the rest of its work, which must use nothing else of that loop's. */
     interface Change {
@@ -112,7 +114,9 @@ final class Edits {
         try {
             Draft draft = edit.base.get();
             Runnable rest = drafting(() -> edit.change.begin(draft));
-            Loop where = base.map().nodes().size() < NODES_TO_WORK_ASIDE ? loop : platform.controllerLoop();
+            boolean small = base.map().nodes().size() < NODES_TO_WORK_ASIDE
+                    && draft.map().feeds().size() < FEEDS_TO_WORK_ASIDE;
+            Loop where = small ? loop : platform.controllerLoop();
             return Async.call(
                     where,
                     () -> drafting(() -> {

@@ -52,20 +52,33 @@ public final class Strain {
     static Shortfall of(Draft draft, ControlMachine machine, HeldSlides held) {
         ClusterMap map = draft.map();
         long nowMs = draft.clusterTimeMs();
-        int lowest = lowestPriorityServed(map, machine, nowMs);
+        List<TaskEntry> served = served(map, machine, nowMs);
         return new Shortfall(
                 tasksWithin(STRAINED_MARGIN, map, machine, held, nowMs),
                 tasksWithin(LATE_MARGIN, map, machine, held, nowMs),
-                liveTasks(map).filter(task -> task.priority() <= lowest).toList());
+                liveTasks(map).filter(task -> isNextToGiveWay(task, served)).toList());
     }
 
-    /** Whether a task was moved to its fallback, and every task of lower priority is still giving way. */
+    /** Whether a task was moved to its fallback, and no task of lower priority shows that it has CPU enough again. */
     public static boolean keepsToFallback(ClusterMap map, ControlMachine machine, TaskEntry task, long nowMs) {
-        return map.overload().degrades(task.id()) && task.priority() <= lowestPriorityServed(map, machine, nowMs);
+        return map.overload().degrades(task.id()) && isNextToGiveWay(task, served(map, machine, nowMs));
     }
 
-    /** The lowest priority of a task that has not given way. One with no keyed operators has nothing to give. */
-    private static int lowestPriorityServed(ClusterMap map, ControlMachine machine, long nowMs) {
+    /**
+     * A lower priority of the same stream runs on the same workers, and only when this task has nothing to do there. So if
+     * that is on time by terms at least as tight, this task can be too. Any other lower one is in nobody's way by being on time.
+     */
+    private static boolean isNextToGiveWay(TaskEntry task, List<TaskEntry> served) {
+        return served.stream()
+                .noneMatch(other -> other.priority() < task.priority()
+                        && other.streamId() == task.streamId()
+                        && other.plan().slideSeconds() <= task.plan().slideSeconds()
+                        && other.definition().contract().ceilingMs()
+                                <= task.definition().contract().ceilingMs());
+    }
+
+    /** The tasks that have not given way. One with no keyed operators has nothing to give. */
+    private static List<TaskEntry> served(ClusterMap map, ControlMachine machine, long nowMs) {
         return liveTasks(map)
                 .filter(task -> task.first() != null && task.plan().keyed() != null)
                 .filter(task -> !map.overload().degrades(task.id()))
@@ -73,9 +86,7 @@ public final class Strain {
                     double margin = task.definition().contract().fallback() == null ? 0 : LATE_MARGIN;
                     return !isWithin(margin, map, task, machine, nowMs - BEHIND_MS);
                 })
-                .mapToInt(TaskEntry::priority)
-                .min()
-                .orElse(Integer.MAX_VALUE);
+                .toList();
     }
 
     private static Stream<TaskEntry> liveTasks(ClusterMap map) {

@@ -1,7 +1,6 @@
 package io.surety.cluster.dataflow;
 
 import io.surety.cluster.net.Defects;
-import io.surety.platform.Buffers;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
 import io.surety.protocol.SuretyException;
@@ -106,22 +105,7 @@ public final class Guards {
 
         /** The same loop, with each of its tasks under this guard. */
         public Loop over(Loop loop) {
-            return new Loop() {
-                @Override
-                public void execute(Runnable task) {
-                    loop.execute(() -> run(task));
-                }
-
-                @Override
-                public Timer schedule(long delayMs, Runnable task) {
-                    return loop.schedule(delayMs, () -> run(task));
-                }
-
-                @Override
-                public Buffers buffers() {
-                    return loop.buffers();
-                }
-            };
+            return loop.wrapping(this::run);
         }
 
         private Fault stop(RuntimeException defect) {

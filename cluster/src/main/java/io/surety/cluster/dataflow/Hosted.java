@@ -2,12 +2,18 @@ package io.surety.cluster.dataflow;
 
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.load.Weight;
+import io.surety.cluster.load.Work;
 import io.surety.platform.Loop;
 import java.util.List;
 
 /** A replica of one part of the dataflow on this node. Its methods run on its loop. */
 public interface Hosted {
     Loop loop();
+
+    /** The way to its loop for a step that only some tasks need. */
+    default Loop loopFor(Work work) {
+        return loop();
+    }
 
     /** Brings it in line with a new control state. */
     void update(ControlState state);

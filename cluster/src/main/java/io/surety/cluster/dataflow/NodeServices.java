@@ -3,6 +3,7 @@ package io.surety.cluster.dataflow;
 import io.surety.cluster.control.ControlView;
 import io.surety.cluster.feed.FeedStore;
 import io.surety.cluster.load.BackgroundPace;
+import io.surety.cluster.load.LoadMeter;
 import io.surety.cluster.net.Links;
 
 /** What every operator on a node works with. */
@@ -12,6 +13,7 @@ public record NodeServices(
         FeedStore feeds,
         FanIn fanIn,
         BackgroundPace pace,
+        LoadMeter meter,
         PartitionHeap partitionHeap,
         OperatorHeap operatorHeap,
         Guards guards) {}

@@ -1,6 +1,7 @@
 package io.surety.cluster.dataflow;
 
 import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.load.Work;
 import io.surety.cluster.net.Codec;
 import io.surety.cluster.net.Method;
 import io.surety.operators.counts.RangeWindow;
@@ -18,6 +19,10 @@ import java.util.function.LongUnaryOperator;
 public final class RangeCalls {
     /** A window over one range's ring. */
     public record Window(FeedId ring, long seconds, boolean ranks) {
+        public Work work() {
+            return new Work.Window(ring.owner(), seconds, ranks);
+        }
+
         ByteWriter write(ByteWriter out) {
             return ring.write(out).putVarint(seconds).putBoolean(ranks);
         }

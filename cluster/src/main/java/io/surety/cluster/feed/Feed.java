@@ -45,6 +45,7 @@ public final class Feed {
 
     private final FeedId id;
     private final Loop loop;
+    private final Loop upkeep;
     private final Owner owner;
     private final FeedStore store;
     private final Waiters waiters;
@@ -61,9 +62,10 @@ public final class Feed {
     private boolean growing = true;
     private boolean deleted;
 
-    Feed(FeedId id, Loop loop, Owner owner, FeedStore store) {
+    Feed(FeedId id, Loop loop, Loop upkeep, Owner owner, FeedStore store) {
         this.id = id;
         this.loop = loop;
+        this.upkeep = upkeep;
         this.owner = owner;
         this.store = store;
         this.waiters = new Waiters(loop);
@@ -80,7 +82,7 @@ public final class Feed {
             throw new IllegalStateException(id + " was deleted");
         }
         if (log == null) {
-            log = store.openLog(id, loop);
+            log = store.openLog(id, upkeep);
             Mark mark = store.mark(id);
             if (id.isDerived() && mark != null) {
                 inheritedThrough = Math.min(mark.safe(), store.sharedThrough(id));
@@ -240,6 +242,10 @@ public final class Feed {
         return loop;
     }
 
+    Loop upkeep() {
+        return upkeep;
+    }
+
     /** Forces the copy, and says how far it then reaches without a gap from the safe mark. */
     CompletableFuture<Holding> secure() {
         Mark mark = store.mark(id);
@@ -268,7 +274,7 @@ public final class Feed {
     /** A failed force halts the node, even if nobody is waiting for the answer any more. */
     private <T> CompletableFuture<T> onceForced(T answer) {
         CompletableFuture<T> forced = new CompletableFuture<>();
-        loop.when(log().force(), _ -> forced.complete(answer));
+        upkeep.when(log().force(), _ -> forced.complete(answer));
         return forced;
     }
 
@@ -291,7 +297,7 @@ public final class Feed {
         long through = Math.min(log().holeEnd(after), dueThrough());
         if (through > after) {
             repairing = true;
-            Async.when(loop, store.reader().copy(id, List.of(), after, through, false), this::fill, refusal -> {
+            Async.when(upkeep, store.reader().copy(id, List.of(), after, through, false), this::fill, refusal -> {
                 repairing = false;
                 loss.unfilled(after);
                 LOG.debug("no peer could supply {} after slide {}: {}", id, after, refusal.detail());

@@ -30,6 +30,8 @@ public final class FeedStore {
     /** An asker turns to another replica soon after this, so a later reply would be wasted. */
     private static final long MAX_COPY_BACKLOG_MS = 1_000;
 
+    private static final long LIVE_SLIDES = 16;
+
     private final Links links;
     private final BackgroundPace pace;
     private final Platform platform;
@@ -55,7 +57,7 @@ public final class FeedStore {
                         Skip.STOCK,
                         question -> directory.taskWasDeleted(question.feed())
                                 ? CompletableFuture.completedFuture(Skip.Stock.DELETED)
-                                : onFeed(question.feed(), feed -> feed.stock(question.after())));
+                                : onFeed(question.feed(), Feed::loop, feed -> feed.stock(question.after())));
         platform.mainLoop().schedule(MAINTENANCE_PERIOD_MS, this::maintain);
     }
 
@@ -65,7 +67,12 @@ public final class FeedStore {
 
     /** Opens this node's copy. From then on it is used only on the given loop. */
     public Feed open(FeedId id, Loop loop, Feed.Owner owner) {
-        Feed feed = new Feed(id, loop, owner, this);
+        return open(id, loop, loop, owner);
+    }
+
+    /** The same with a second way to that loop, for the work that no reader waits for: forcing, trimming and copying. */
+    public Feed open(FeedId id, Loop loop, Loop upkeep, Feed.Owner owner) {
+        Feed feed = new Feed(id, loop, upkeep, owner, this);
         feeds.put(id.toString(), feed);
         return feed;
     }
@@ -123,7 +130,18 @@ public final class FeedStore {
     }
 
     private CompletableFuture<Span> read(FeedReader.Request request) {
-        return onFeed(request.feed(), feed -> feed.read(request.after(), request.through()));
+        return onFeed(
+                request.feed(),
+                isHistory(request) ? Feed::upkeep : Feed::loop,
+                feed -> feed.read(request.after(), request.through()));
+    }
+
+    /** There can be a thousand readers of old results, and live ones must not queue behind them. */
+    private boolean isHistory(FeedReader.Request request) {
+        Mark mark = directory.mark(request.feed());
+        return request.feed().kind() != FeedId.Kind.BLOCKS
+                && mark != null
+                && request.after() + LIVE_SLIDES < mark.safe();
     }
 
     private CompletableFuture<Copying.Start> copyFirst(Copying.First first) {
@@ -132,14 +150,20 @@ public final class FeedStore {
         }
         FeedReader.Request slides = first.slides();
         return paced(
-                onFeed(slides.feed(), feed -> feed.whenPast(slides.after(), _ -> Copying.first(feed.log(), slides))),
+                onFeed(
+                        slides.feed(),
+                        feed -> loopForCopy(feed, first.awaited()),
+                        feed -> feed.whenPast(slides.after(), _ -> Copying.first(feed.log(), slides))),
                 first.awaited(),
                 start -> Copying.bytesIn(start.span()));
     }
 
     private CompletableFuture<byte[]> copyRest(Copying.Rest rest) {
         return paced(
-                onFeed(rest.feed(), feed -> feed.whenPast(rest.slide() - 1, _ -> Copying.rest(feed.log(), rest))),
+                onFeed(
+                        rest.feed(),
+                        feed -> loopForCopy(feed, rest.awaited()),
+                        feed -> feed.whenPast(rest.slide() - 1, _ -> Copying.rest(feed.log(), rest))),
                 rest.awaited(),
                 piece -> piece.length);
     }
@@ -154,18 +178,24 @@ public final class FeedStore {
                         value -> Async.after(loop, pace.restAfterCopying(bytes.applyAsLong(value)), value));
     }
 
-    private <T> CompletableFuture<T> onFeed(FeedId id, Function<Feed, CompletableFuture<T>> step) {
+    /** Commits may wait for blocks. A derived feed's own loop may be held up for as long as an overload lasts. */
+    private static Loop loopForCopy(Feed feed, boolean awaited) {
+        return awaited && !feed.id().isDerived() ? feed.loop() : feed.upkeep();
+    }
+
+    private <T> CompletableFuture<T> onFeed(
+            FeedId id, Function<Feed, Loop> loop, Function<Feed, CompletableFuture<T>> step) {
         Feed feed = feeds.get(id.toString());
         return feed == null
                 ? Async.unavailable(id + " is not on this node")
-                : Async.call(feed.loop(), () -> step.apply(feed));
+                : Async.call(loop.apply(feed), () -> step.apply(feed));
     }
 
     /** Forces the feeds, and says what this node holds. */
     public CompletableFuture<List<Holding>> secure() {
         List<CompletableFuture<Optional<Holding>>> parts = new ArrayList<>();
         for (Feed feed : new TreeMap<>(feeds).values()) {
-            parts.add(Async.orElse(Async.call(feed.loop(), feed::secure).thenApply(Optional::of), Optional.empty()));
+            parts.add(Async.orElse(Async.call(feed.upkeep(), feed::secure).thenApply(Optional::of), Optional.empty()));
         }
         return Async.all(platform.mainLoop(), parts)
                 .thenApply(
@@ -175,7 +205,7 @@ public final class FeedStore {
     private void maintain() {
         new TreeMap<>(feeds).forEach((name, feed) -> {
             if (awaitingMaintenance.add(name)) {
-                feed.loop().execute(() -> {
+                feed.upkeep().execute(() -> {
                     awaitingMaintenance.remove(name);
                     feed.maintain();
                 });

@@ -6,6 +6,7 @@ import io.surety.cluster.dataflow.PartitionCalls;
 import io.surety.cluster.dataflow.RangeCalls;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.load.LoadMeter;
+import io.surety.cluster.load.Work;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Rpc;
 import io.surety.cluster.partition.PartitionHost;
@@ -13,6 +14,7 @@ import io.surety.cluster.range.RangeHost;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Hands other nodes' calls to the replica that they name, on its loop. Used on the main loop. */
 final class ReplicaCalls {
@@ -27,55 +29,73 @@ final class ReplicaCalls {
     void serve(Rpc rpc) {
         rpc.serve(
                 PartitionCalls.COUNTS,
-                request -> on(request.blocks(), PartitionHost.class, host -> host.counts(request)));
+                request -> on(request.blocks(), countsOf(request), PartitionHost.class, host -> host.counts(request)));
         rpc.serve(
                 PartitionCalls.EXTRACT,
-                request -> on(request.blocks(), PartitionHost.class, host -> host.extract(request)));
-        rpc.serve(PartitionOrders.TRAFFIC, blocks -> on(blocks, PartitionHost.class, PartitionHost::traffic));
+                request -> on(request.blocks(), null, PartitionHost.class, host -> host.extract(request)));
+        rpc.serve(PartitionOrders.TRAFFIC, blocks -> on(blocks, null, PartitionHost.class, PartitionHost::traffic));
         rpc.serve(
                 PartitionCalls.OPEN_COUNTS,
-                request ->
-                        forEstimate(request.counts().blocks(), PartitionHost.class, host -> host.openCounts(request)));
-        rpc.serve(
-                PartitionCalls.ROWS_REACHED,
-                request -> on(request.blocks(), PartitionHost.class, host -> host.rowsReached(request)));
-        rpc.serve(
-                PartitionCalls.NEXT_ROWS,
-                request -> on(request.blocks(), PartitionHost.class, host -> host.nextRows(request)));
+                request -> forEstimate(
+                        request.counts().blocks(),
+                        countsOf(request.counts()),
+                        PartitionHost.class,
+                        host -> host.openCounts(request)));
+        rpc.serve(PartitionCalls.ROWS_REACHED, request -> onRows(request, host -> host.rowsReached(request)));
+        rpc.serve(PartitionCalls.NEXT_ROWS, request -> onRows(request, host -> host.nextRows(request)));
         rpc.serve(
                 RangeCalls.OVERLAY,
                 request -> forEstimate(
                         request.window().ring(),
+                        request.window().work(),
                         RangeHost.class,
                         host -> host.overlay(request.window(), request.slide())));
-        rpc.serve(
-                RangeCalls.OVERLAY_RANK,
-                request -> on(request.window().ring(), RangeHost.class, host -> host.overlayRanks(request)));
+        rpc.serve(RangeCalls.OVERLAY_RANK, request -> onWindow(request.window(), host -> host.overlayRanks(request)));
         rpc.serve(
                 RangeCalls.TOTALS,
-                request -> on(
-                        request.window().ring(),
-                        RangeHost.class,
-                        host -> host.totals(request.window(), request.slide())));
-        rpc.serve(
-                RangeCalls.RANKS, request -> on(request.window().ring(), RangeHost.class, host -> host.ranks(request)));
+                request -> onWindow(request.window(), host -> host.totals(request.window(), request.slide())));
+        rpc.serve(RangeCalls.RANKS, request -> onWindow(request.window(), host -> host.ranks(request)));
         rpc.serve(
                 RangeCalls.LOAD,
-                ring -> on(ring, RangeHost.class, host -> CompletableFuture.completedFuture(host.load())));
+                ring -> on(ring, null, RangeHost.class, host -> CompletableFuture.completedFuture(host.load())));
+    }
+
+    private static Work countsOf(PartitionCalls.CountsRequest request) {
+        return new Work.Counts(request.countsId());
+    }
+
+    private <T> CompletableFuture<T> onRows(
+            PartitionCalls.RowsRequest request, Function<PartitionHost, CompletableFuture<T>> step) {
+        return on(request.blocks(), new Work.Task(request.taskId()), PartitionHost.class, step);
+    }
+
+    private <T> CompletableFuture<T> onWindow(
+            RangeCalls.Window window, Function<RangeHost, CompletableFuture<T>> step) {
+        return on(window.ring(), window.work(), RangeHost.class, step);
     }
 
     private <H extends Hosted, T> CompletableFuture<T> forEstimate(
-            FeedId id, Class<H> type, Function<H, CompletableFuture<T>> step) {
-        return hosted.containsKey(id.toString()) && meter.isTooBusyForEstimates(id.toString())
+            FeedId id, Work work, Class<H> type, Function<H, CompletableFuture<T>> step) {
+        return hosted.containsKey(id.toString()) && meter.isTooBusyForEstimates(id.toString(), work)
                 ? Async.unavailable(id + " is too busy for an estimate")
-                : on(id, type, step);
+                : on(id, work, type, step);
     }
 
+    /** With no {@code work}, the step is one of the replica's own. */
     private <H extends Hosted, T> CompletableFuture<T> on(
-            FeedId id, Class<H> type, Function<H, CompletableFuture<T>> step) {
-        Hosted host = hosted.get(id.toString());
-        return host == null
-                ? Async.unavailable(id + " is not on this node")
-                : Async.call(host.loop(), () -> step.apply(type.cast(host)));
+            FeedId id, @Nullable Work work, Class<H> type, Function<H, CompletableFuture<T>> step) {
+        String name = id.toString();
+        Hosted host = hosted.get(name);
+        if (host == null) {
+            return notHere(id);
+        }
+        // The replica's deletion may overtake a step that waits at a task's priority.
+        return Async.call(
+                work == null ? host.loop() : host.loopFor(work),
+                () -> host.equals(hosted.get(name)) ? step.apply(type.cast(host)) : notHere(id));
+    }
+
+    private static <T> CompletableFuture<T> notHere(FeedId id) {
+        return Async.unavailable(id + " is not on this node");
     }
 }

@@ -3,10 +3,12 @@ package io.surety.cluster.hosting;
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.CountsEntry;
+import io.surety.cluster.catalog.GlobalWindow;
 import io.surety.cluster.catalog.KeptEntry;
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.Placement;
 import io.surety.cluster.catalog.StreamEntry;
+import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.combine.Combiners;
 import io.surety.cluster.dataflow.Hosted;
 import io.surety.cluster.dataflow.NodeServices;
@@ -14,24 +16,29 @@ import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.kept.KeptHost;
 import io.surety.cluster.load.LoadMeter;
 import io.surety.cluster.load.PartLoop;
+import io.surety.cluster.load.Priorities;
+import io.surety.cluster.load.Work;
 import io.surety.cluster.partition.PartitionHost;
 import io.surety.cluster.range.RangeHost;
 import io.surety.consensus.GroupSpec;
+import io.surety.query.plan.Measure;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and deletes this node's replicas as the controller places them. Used on the main loop. */
 public final class Replicas {
     private final NodeServices services;
-    private final Map<String, Hosted> hosted = new TreeMap<>();
+    private final Map<String, Hosted> hosted = new ConcurrentSkipListMap<>();
     private final Set<String> inTransit = new HashSet<>();
+    private final Map<String, PartLoop> unstarted = new HashMap<>();
     private final LoadMeter meter;
     private final Combiners combiners;
     private final ReplicaHealth health;
@@ -41,7 +48,7 @@ public final class Replicas {
 
     public Replicas(NodeServices services) {
         this.services = services;
-        this.meter = new LoadMeter(services.links().platform(), services.pace());
+        this.meter = services.meter();
         this.combiners = new Combiners(services, meter);
         this.health = new ReplicaHealth(services, meter, hosted, inTransit);
         this.closes = new CloseTimer(services.links(), services.pace());
@@ -51,15 +58,47 @@ public final class Replicas {
     public void update(ControlState state) {
         if (state.map().version() != placedVersion) {
             placedVersion = state.map().version();
+            meter.setPriorities(prioritiesOf(state.map()));
             place(state.map());
             combiners.mapChanged();
             closes.follow(state.map());
         }
-        hosted.values().forEach(host -> host.loop().execute(() -> host.update(state)));
+        hosted.forEach((name, host) -> {
+            Runnable update = () -> host.update(state);
+            PartLoop fresh = unstarted.remove(name);
+            if (fresh != null) {
+                // Nothing may touch its files before this, nor before the deletion of its last stay here.
+                fresh.executeBeforeAll(update);
+            } else {
+                host.loop().execute(update);
+            }
+        });
     }
 
     public ReplicaHealth health() {
         return health;
+    }
+
+    private static Priorities prioritiesOf(ClusterMap map) {
+        Map<Work, Integer> byWork = new HashMap<>();
+        for (StreamEntry stream : map.streams()) {
+            Map<Measure, Long> countsIds = new HashMap<>();
+            stream.counts().forEach(counts -> countsIds.put(counts.measure(), counts.id()));
+            for (TaskEntry task : map.tasksOf(stream.id())) {
+                byWork.put(new Work.Task(task.id()), task.priority());
+                for (GlobalWindow window : GlobalWindow.allOf(task.plan())) {
+                    Long id = countsIds.get(window.measure());
+                    if (id != null) {
+                        byWork.merge(new Work.Counts(id), task.priority(), Math::max);
+                        byWork.merge(
+                                new Work.Window(id, window.seconds(), window.isRankedBy(task)),
+                                task.priority(),
+                                Math::max);
+                    }
+                }
+            }
+        }
+        return new Priorities(byWork);
     }
 
     private void place(ClusterMap map) {
@@ -135,7 +174,9 @@ public final class Replicas {
             List<String> alike = hosted.keySet().stream()
                     .filter(other -> other.startsWith(id.family() + "-"))
                     .toList();
-            hosted.put(name, start.apply(meter.loopOf(name, alike)));
+            PartLoop loop = meter.loopOf(name, alike);
+            hosted.put(name, start.apply(loop));
+            unstarted.put(name, loop);
         }
     }
 }

@@ -5,6 +5,7 @@ import io.surety.platform.Platform;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,7 +29,9 @@ public final class LoadMeter {
     private final BackgroundPace pace;
     private final List<Worker> workers = new ArrayList<>();
     private final Map<String, PartLoop> loops = new TreeMap<>();
+    private final Map<Loop, WorkerLoop> otherLoops = new HashMap<>();
     private final Map<Long, Long> nanosByTask = new ConcurrentHashMap<>();
+    private volatile Priorities priorities = Priorities.NONE;
     private long readAtMs;
     private long processNanos;
     private @Nullable Usage last;
@@ -41,6 +44,10 @@ public final class LoadMeter {
         this.platform = platform;
         this.readAtMs = platform.clock().monotonicMs();
         this.processNanos = platform.cpu().processNanos();
+    }
+
+    public void setPriorities(Priorities newer) {
+        priorities = newer;
     }
 
     public boolean hasHosted(String part) {
@@ -62,13 +69,17 @@ public final class LoadMeter {
         return loops.computeIfAbsent(part, _ -> new PartLoop(platform, worker, nanosByTask, pace));
     }
 
+    /** Orders the steps of a loop that hosts no partition or range. It does not count as a busy worker. */
+    public WorkerLoop ordered(Loop loop) {
+        return otherLoops.computeIfAbsent(loop, _ -> new WorkerLoop(newWorker(loop), platform));
+    }
+
     /**
      * Estimates are asked for again and again while results are late, so queueing them at a worker that is behind would
      * feed an overload. A part's worker is watched only from the first such call.
      */
-    public boolean isTooBusyForEstimates(String part) {
-        Worker worker = Objects.requireNonNull(loops.get(part)).worker();
-        return worker.lagMs(platform.clock().monotonicMs()) > MAX_LAG_FOR_ESTIMATES_MS;
+    public boolean isTooBusyForEstimates(String part, Work work) {
+        return Objects.requireNonNull(loops.get(part)).lagMs(work) > MAX_LAG_FOR_ESTIMATES_MS;
     }
 
     public Usage read() {
@@ -100,7 +111,11 @@ public final class LoadMeter {
                 return worker;
             }
         }
-        workers.add(new Worker(loop));
+        workers.add(newWorker(loop));
         return workers.getLast();
+    }
+
+    private Worker newWorker(Loop loop) {
+        return new Worker(loop, platform.clock(), () -> priorities);
     }
 }

@@ -1,7 +1,9 @@
 package io.surety.cluster.load;
 
-/** Orders the slices of tasks that have the same priority. */
+/** Orders the steps of tasks that have the same priority, the most urgent first. */
 public enum Urgency {
+    /** Anything but a slice of keyed operators: a request, a reply, or counts. */
+    PROMPT,
     /** The next result waits for it. */
     AWAITED,
     /** Another replica makes the same rows, and is asked first. */

@@ -1,77 +1,147 @@
 package io.surety.cluster.load;
 
+import io.surety.platform.Clock;
 import io.surety.platform.Loop;
 import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /**
- * A worker loop's queue of operator slices. Only one slice is ever queued on the loop, so ingest waits for one at most,
- * and the slice of the highest priority goes first. Used on that loop.
+ * Decides what a worker loop does next. Only one turn is ever queued on the loop, so no step waits for a backlog of less
+ * urgent ones. Ingest, tasks and upkeep share the time by start-time fair queueing: a step puts its kind off by its duration
+ * times a price, and the kind that is due first goes next. Any loop may submit.
  */
 final class Worker {
-    /** Loading history gets one turn in this many while live work of its priority or higher waits. */
-    private static final int TURNS_PER_LOADING_TURN = 4;
+    // While all three have work, ingest gets 80% of the time, tasks 13% and upkeep 7%.
+    private static final int TASK_PRICE = 6;
+    private static final int UPKEEP_PRICE = 12;
+
+    private static final long NEVER = Long.MAX_VALUE;
 
     private final Loop loop;
-    private final NavigableMap<Long, Deque<Runnable>> live = new TreeMap<>();
-    private final NavigableMap<Long, Deque<Runnable>> loading = new TreeMap<>();
+    private final Clock clock;
+    private final Supplier<Priorities> priorities;
+    private final Queue<Runnable> arrivals = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean turnQueued = new AtomicBoolean();
     private final AtomicLong busyMs = new AtomicLong();
-    private boolean queued;
-    private int turn;
-    private volatile boolean probing;
-    private long probedAtMs;
+    private final Map<Integer, Long> probedAtMsByPriority = new ConcurrentHashMap<>();
+    private volatile long steppedAtMs;
 
-    Worker(Loop loop) {
+    // Owned by the loop.
+    private final PartSteps parts = new PartSteps();
+    private final TaskSteps tasks = new TaskSteps();
+    private final Queue<Step> upkeep = new ArrayDeque<>();
+    private long now;
+    private long partsDue;
+    private long upkeepDue;
+    private int barriers;
+
+    Worker(Loop loop, Clock clock, Supplier<Priorities> priorities) {
         this.loop = loop;
+        this.clock = clock;
+        this.priorities = priorities;
+        this.steppedAtMs = clock.monotonicMs();
     }
 
     Loop loop() {
         return loop;
     }
 
-    /** The time that it has spent in tasks, waiting for a core or the disk included. Safe on any loop. */
+    /** The time that it has spent in steps, waiting for a core or the disk included. */
     AtomicLong busyMs() {
         return busyMs;
     }
 
-    /** How long the loop has left a probe waiting. Sends one if none waits. Called on the main loop. */
-    long lagMs(long nowMs) {
-        if (!probing) {
-            probing = true;
-            probedAtMs = nowMs;
-            loop.execute(() -> probing = false);
-        }
-        return nowMs - probedAtMs;
+    long sinceLastStepMs() {
+        return clock.monotonicMs() - steppedAtMs;
     }
 
-    void submit(int priority, Urgency urgency, Runnable slice) {
-        (urgency == Urgency.LOADING ? loading : live)
-                .computeIfAbsent(2L * priority + (urgency == Urgency.AWAITED ? 1 : 0), _ -> new ArrayDeque<>())
-                .add(slice);
+    /** How long it has left a probe of this work's priority waiting. Sends one if none waits. */
+    long lagMs(Work work) {
+        int priority = priorities.get().of(work);
+        long nowMs = clock.monotonicMs();
+        Long probedAtMs = probedAtMsByPriority.putIfAbsent(priority, nowMs);
+        if (probedAtMs != null) {
+            return nowMs - probedAtMs;
+        }
+        submit(work, Urgency.PROMPT, () -> {
+            probedAtMsByPriority.remove(priority);
+            return 0;
+        });
+        return 0;
+    }
+
+    void submit(PartSteps.Lane lane, Step step) {
+        arrive(() -> parts.add(lane, step));
+    }
+
+    /** No task's step and no upkeep runs before this one has. */
+    void submitBarrier(PartSteps.Lane lane, Step step) {
+        arrive(() -> {
+            barriers++;
+            parts.add(lane, () -> {
+                barriers--;
+                return step.run();
+            });
+        });
+    }
+
+    void submit(Work work, Urgency urgency, Step step) {
+        arrive(() -> tasks.add(work, urgency, clock.monotonicMs(), step));
+    }
+
+    void submitUpkeep(Step step) {
+        arrive(() -> upkeep.add(step));
+    }
+
+    private void arrive(Runnable enqueue) {
+        arrivals.add(enqueue);
         queueTurn();
     }
 
     private void queueTurn() {
-        if (!queued && !(live.isEmpty() && loading.isEmpty())) {
-            queued = true;
+        if (turnQueued.compareAndSet(false, true)) {
             loop.execute(this::takeTurn);
         }
     }
 
     private void takeTurn() {
-        turn = (turn + 1) % TURNS_PER_LOADING_TURN;
-        boolean loads = !loading.isEmpty() && (live.isEmpty() || turn == 0 || loading.lastKey() > live.lastKey());
-        NavigableMap<Long, Deque<Runnable>> queues = loads ? loading : live;
-        Deque<Runnable> highest = queues.lastEntry().getValue();
-        Runnable slice = highest.remove();
-        if (highest.isEmpty()) {
-            queues.pollLastEntry();
+        tasks.follow(priorities.get());
+        for (Runnable enqueue = arrivals.poll(); enqueue != null; enqueue = arrivals.poll()) {
+            enqueue.run();
         }
-        slice.run();
-        queued = false;
-        queueTurn();
+        Step overdue = tasks.takeOverdue(clock.monotonicMs());
+        if (overdue != null) {
+            upkeep.add(overdue);
+        }
+        runNext();
+        steppedAtMs = clock.monotonicMs();
+        turnQueued.set(false);
+        if (!(arrivals.isEmpty() && parts.isEmpty() && tasks.isEmpty() && upkeep.isEmpty())) {
+            queueTurn();
+        }
+    }
+
+    private void runNext() {
+        long partsAt = parts.isEmpty() ? NEVER : Math.max(now, partsDue);
+        long tasksAt = tasks.isEmpty() || barriers > 0 ? NEVER : tasks.due(now);
+        long upkeepAt = upkeep.isEmpty() || barriers > 0 ? NEVER : Math.max(now, upkeepDue);
+        long firstAt = Math.min(partsAt, Math.min(tasksAt, upkeepAt));
+        if (firstAt == NEVER) {
+            return;
+        }
+        now = firstAt;
+        if (now == partsAt) {
+            partsDue = now + parts.runNext();
+        } else if (now == tasksAt) {
+            tasks.runNext(now, TASK_PRICE);
+        } else {
+            upkeepDue = now + UPKEEP_PRICE * upkeep.remove().run();
+        }
     }
 }

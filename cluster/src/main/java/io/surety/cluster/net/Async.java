@@ -146,8 +146,9 @@ public final class Async {
         future.whenComplete((_, _) -> action.run());
     }
 
+    /** Runs a step here and now, and gives its outcome to the result. */
     @SuppressWarnings("FutureReturnValueIgnored") // The outcome goes to the result.
-    private static <T extends @Nullable Object> void run(
+    public static <T extends @Nullable Object> void run(
             Supplier<CompletableFuture<T>> step, CompletableFuture<T> result) {
         attempt(
                 result,

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -76,9 +77,17 @@ public final class Leaders {
 
         /** The handler runs on the replica's loop. */
         public <Q, A> void serve(Method<Q, A> method, Function<Q, CompletableFuture<A>> handler) {
+            serve(method, step -> Async.call(loop, step), handler);
+        }
+
+        /** The same, but requests get to the loop through a queue, which may refuse them. */
+        public <Q, A> void serve(
+                Method<Q, A> method,
+                Function<Supplier<CompletableFuture<byte[]>>, CompletableFuture<byte[]>> queue,
+                Function<Q, CompletableFuture<A>> handler) {
             handlers.put(
                     method.name(),
-                    request -> Async.call(loop, () -> method.encoded(handler).apply(request)));
+                    request -> queue.apply(() -> method.encoded(handler).apply(request)));
         }
     }
 

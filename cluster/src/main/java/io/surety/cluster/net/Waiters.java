@@ -23,7 +23,12 @@ public final class Waiters {
         BooleanSupplier attempt = () -> tryAnswer(answer, result);
         if (!attempt.getAsBoolean()) {
             waiting.add(attempt);
-            loop.when(Async.within(loop, timeoutMs, what, result), _ -> {}, _ -> waiting.remove(attempt));
+            // Only a request that was not answered needs a step of its own.
+            var _ = Async.within(loop, timeoutMs, what, result).whenComplete((_, failure) -> {
+                if (failure != null) {
+                    loop.execute(() -> waiting.remove(attempt));
+                }
+            });
         }
         return result;
     }

@@ -4,10 +4,12 @@ import io.surety.cluster.catalog.CountsEntry;
 import io.surety.cluster.dataflow.Guards;
 import io.surety.cluster.dataflow.PartitionCalls;
 import io.surety.cluster.feed.Feed;
+import io.surety.cluster.net.Async;
 import io.surety.ingest.Partition;
 import io.surety.operators.counts.SlideCounts;
 import io.surety.operators.counts.ValueRange;
 import io.surety.platform.HeapBudget;
+import io.surety.platform.Loop;
 import io.surety.protocol.SuretyException;
 import io.surety.storage.Span;
 import io.surety.storage.block.Block;
@@ -21,6 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a partition's blocks into value counts for the range owners. Each block is counted once for all of them. */
@@ -62,8 +65,12 @@ final class BlockCounter {
         this.blocks = blocks;
     }
 
-    CompletableFuture<Span> counts(CountsEntry counts, ValueRange range, long after) {
-        return whenClosedPast(after, through -> count(counts, range, after, through));
+    /** Called on {@code loop}. A close only ends the wait, or it would count for every task before anything else could run. */
+    CompletableFuture<Span> counts(Loop loop, CountsEntry counts, ValueRange range, long after) {
+        Supplier<CompletableFuture<Span>> answer =
+                () -> whenClosedPast(after, through -> count(counts, range, after, through));
+        CompletableFuture<Long> closed = whenClosedPast(after, through -> through);
+        return closed.isDone() ? answer.get() : Async.then(loop, closed, _ -> answer.get());
     }
 
     long cachedBytes() {

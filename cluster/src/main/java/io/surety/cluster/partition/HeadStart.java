@@ -1,9 +1,13 @@
 package io.surety.cluster.partition;
 
+import io.surety.cluster.catalog.CountsEntry;
+import io.surety.cluster.load.PartLoop;
+import io.surety.cluster.load.Work;
 import io.surety.cluster.net.ClusterClock;
 import io.surety.ingest.Partition;
 import io.surety.platform.Loop;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Seals and counts a slide shortly before its close, which takes that work off the result's path. It does so only if no
@@ -12,13 +16,13 @@ import org.jspecify.annotations.Nullable;
 final class HeadStart {
     private static final long LEAD_MS = 200;
 
-    private final Loop loop;
+    private final PartLoop loop;
     private final ClusterContext context;
     private final Partition partition;
     private final BlockCounter counter;
-    private Loop.@Nullable Timer timer;
+    private final List<Loop.Timer> timers = new ArrayList<>();
 
-    HeadStart(Loop loop, ClusterContext context, Partition partition, BlockCounter counter) {
+    HeadStart(PartLoop loop, ClusterContext context, Partition partition, BlockCounter counter) {
         this.loop = loop;
         this.context = context;
         this.partition = partition;
@@ -33,17 +37,18 @@ final class HeadStart {
         long nowMs = context.clockMs();
         long atMs = partition.closesAtMs(slide) - LEAD_MS;
         if (context.wallClock() && readings > 0 && nowMs != ClusterClock.UNKNOWN && nowMs < atMs) {
-            timer = loop.schedule(atMs - nowMs, () -> {
-                if (partition.readingsIn(slide) == readings) {
-                    context.stream().counts().forEach(counts -> counter.countAhead(counts, slide));
-                }
-            });
+            for (CountsEntry counts : context.stream().counts()) {
+                timers.add(loop.forWork(new Work.Counts(counts.id())).schedule(atMs - nowMs, () -> {
+                    if (partition.readingsIn(slide) == readings) {
+                        counter.countAhead(counts, slide);
+                    }
+                }));
+            }
         }
     }
 
     void stop() {
-        if (timer != null) {
-            timer.cancel();
-        }
+        timers.forEach(Loop.Timer::cancel);
+        timers.clear();
     }
 }

@@ -12,9 +12,11 @@ import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.dataflow.PartitionCalls;
 import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.load.BatchQueue;
 import io.surety.cluster.load.DiskWatch;
 import io.surety.cluster.load.PartLoop;
 import io.surety.cluster.load.Weight;
+import io.surety.cluster.load.Work;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Leaders;
 import io.surety.cluster.net.Links;
@@ -73,7 +75,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
                 stream,
                 index,
                 this::writtenThrough);
-        this.blocks = services.feeds().open(FeedId.blocks(stream.id(), index), loop, this);
+        this.blocks = services.feeds().open(FeedId.blocks(stream.id(), index), loop, loop.upkeep(), this);
         PartitionSpec spec = new PartitionSpec(
                 stream.firstSchema(),
                 index,
@@ -94,7 +96,8 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         this.handover = new Handover(services, loop, stream.id(), entry, partition);
         loop.execute(this::shrinkIfIdle);
         Leaders.Office office = links.leaders().open(groupName, partition.group(), loop);
-        office.serve(PartitionCalls.INGEST, send -> {
+        BatchQueue batches = new BatchQueue(groupName, loop, links.platform().clock());
+        office.serve(PartitionCalls.INGEST, batches::call, send -> {
             DiskWatch.requireRoom(partition.group().status());
             String loss = loss();
             if (loss != null) {
@@ -115,6 +118,11 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
     @Override
     public Loop loop() {
         return loop;
+    }
+
+    @Override
+    public Loop loopFor(Work work) {
+        return loop.forWork(work);
     }
 
     @Override
@@ -151,7 +159,11 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
     }
 
     public CompletableFuture<Span> counts(PartitionCalls.CountsRequest request) {
-        return counter.counts(countsEntry(request.countsId()), request.range(), request.after());
+        return counter.counts(
+                loopFor(new Work.Counts(request.countsId())),
+                countsEntry(request.countsId()),
+                request.range(),
+                request.after());
     }
 
     public CompletableFuture<List<PartitionCalls.Piece>> openCounts(PartitionCalls.OpenRequest request) {

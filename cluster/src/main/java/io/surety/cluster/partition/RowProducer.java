@@ -16,6 +16,7 @@ import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.Mark;
 import io.surety.cluster.load.PartLoop;
 import io.surety.cluster.load.Urgency;
+import io.surety.cluster.load.Work;
 import io.surety.cluster.net.Async;
 import io.surety.ingest.Partition;
 import io.surety.operators.Globals;
@@ -43,6 +44,8 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
 
     private final NodeServices services;
     private final PartLoop loop;
+    private final Work work;
+    private final Loop taskLoop;
     private final Partition partition;
     private final long origin;
     private final TaskEntry task;
@@ -56,7 +59,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
     private OperatorHeap.Part heap;
     private PartitionEntry entry;
     private final RowCopier copier;
-    private int priority;
+    private volatile boolean lightened;
     private boolean restoring;
     private Run run;
     private Guards.Guard guard;
@@ -96,6 +99,8 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
             TaskEntry task) {
         this.services = services;
         this.loop = loop;
+        this.work = new Work.Task(task.id());
+        this.taskLoop = loop.forWork(work);
         this.partition = partition;
         this.origin = stream.originOf(entry);
         this.entry = entry;
@@ -104,14 +109,19 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         this.heap = joinHeap();
         this.guard = newGuard();
         this.windowSeconds = Objects.requireNonNull(task.plan().keyed()).longestWindowSeconds();
-        this.rows = services.feeds().open(FeedId.rows(task.id(), entry.number()), loop, this);
+        // A replica that is slow to answer its copiers passes for stuck, and they would all compute again.
+        Loop rowsLoop = loop.forWorkWhile(work, () -> !lightened);
+        this.rows = services.feeds().open(FeedId.rows(task.id(), entry.number()), rowsLoop, loop.upkeep(), this);
         this.run = new Run(resumePoint());
-        this.preview = new BasePreview(loop);
+        this.preview = new BasePreview(taskLoop);
         this.reports = new RowReports(rows, partition, task, start);
         this.slices = new Slices(this::queue, this::work);
-        this.copier = new RowCopier(services, loop, rows.id(), this);
+        this.copier = new RowCopier(services, rowsLoop, rows.id(), this);
         this.checkpoints = new CheckpointFile(
-                services.links().platform(), loop, rows.sideFile("operators"), windowSeconds / CHECKPOINTS_PER_WINDOW);
+                services.links().platform(),
+                loop.upkeep(),
+                rows.sideFile("operators"),
+                windowSeconds / CHECKPOINTS_PER_WINDOW);
         checkpoints.dropIfPast(rows.inheritedThrough(), KeyedOperators::slideOf);
         byte[] checkpoint = checkpoints.read();
         if (checkpoint != null) {
@@ -122,7 +132,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
     void update(PartitionEntry newer, ClusterMap map) {
         boolean promoted = entry.pending() && !newer.pending();
         entry = newer;
-        priority = map.task(task.id()).orElse(task).definition().contract().priority();
+        int priority = map.task(task.id()).orElse(task).definition().contract().priority();
         if (promoted) {
             heap.leave();
             heap = joinHeap();
@@ -134,8 +144,9 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
             run.ignoresCheckpoint = true;
         }
         heap.describe("the groups of " + task.name(), entry.pending() ? Integer.MIN_VALUE : priority);
-        restoring = !map.overload().lightens(task.id()) && (copier.copying() || (restoring && !run.caughtUp));
-        copier.update(map.overload().lightens(task.id()) && !finished(), entry.placement());
+        lightened = map.overload().lightens(task.id());
+        restoring = !lightened && (copier.copying() || (restoring && !run.caughtUp));
+        copier.update(lightened && !finished(), entry.placement());
         if (copier.copying()) {
             startRun(Math.max(run.position, resumePoint()));
         }
@@ -262,7 +273,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
             return;
         }
         Urgency urgency = spare || !run.caughtUp ? Urgency.LOADING : standsBy() ? Urgency.STANDBY : Urgency.AWAITED;
-        loop.executeSlice(task.id(), spare ? Integer.MIN_VALUE : priority, urgency, slice);
+        loop.executeSlice(task.id(), spare ? new Work.Spare() : work, urgency, slice);
     }
 
     /** A long rest is taken in parts, since it shrinks when the node has room again. */
@@ -427,7 +438,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         long after = globalsNeededAfter(current);
         long through = current.operators == null ? after + 1 : Long.MAX_VALUE;
         Async.insist(
-                loop,
+                taskLoop,
                 () -> !deleted && run == current && !finished(),
                 () -> services.fanIn()
                         .decisions()

@@ -11,7 +11,9 @@ import io.surety.cluster.dataflow.RangeCalls;
 import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.Mark;
+import io.surety.cluster.load.PartLoop;
 import io.surety.cluster.load.Weight;
+import io.surety.cluster.load.Work;
 import io.surety.platform.Loop;
 import io.surety.protocol.SuretyException;
 import io.surety.storage.Span;
@@ -23,13 +25,16 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One owner of a value range: its ring of per-slide counts, and a prefix-count tree for each window over it. */
 public final class RangeHost implements Hosted, Feed.Owner {
     private final NodeServices services;
-    private final MeteredLoop loop;
+    private final PartLoop shared;
+    private final CpuAccount cpu;
+    private final Loop loop;
     private final long streamId;
     private final long countsId;
     private final long start;
@@ -41,20 +46,29 @@ public final class RangeHost implements Hosted, Feed.Owner {
     private volatile Weight weight = Weight.NONE;
 
     /** Called on the main loop. */
-    public RangeHost(NodeServices services, Loop shared, StreamEntry stream, CountsEntry counts, int range) {
+    public RangeHost(NodeServices services, PartLoop shared, StreamEntry stream, CountsEntry counts, int range) {
         this.services = services;
-        this.loop = new MeteredLoop(shared, services.links().platform().clock());
+        this.shared = shared;
+        this.cpu = new CpuAccount(services.links().platform().clock());
+        this.loop = cpu.over(shared);
+        Loop countsLoop = loopFor(new Work.Counts(counts.id()));
         this.streamId = stream.id();
         this.countsId = counts.id();
         this.start = counts.start();
-        this.ring = services.feeds().open(FeedId.counts(counts.id(), range), loop, this);
-        this.collector = new CountsCollector(services, loop, stream, counts, ring, this::ringGrew);
-        this.open = new OpenCounts(services, loop, stream, counts, range);
+        this.ring =
+                services.feeds().open(FeedId.counts(counts.id(), range), countsLoop, cpu.over(shared.upkeep()), this);
+        this.collector = new CountsCollector(services, countsLoop, stream, counts, ring, this::ringGrew);
+        this.open = new OpenCounts(services, countsLoop, stream, counts, range);
     }
 
     @Override
     public Loop loop() {
         return loop;
+    }
+
+    @Override
+    public Loop loopFor(Work work) {
+        return cpu.over(shared.forWork(work));
     }
 
     @Override
@@ -114,7 +128,7 @@ public final class RangeHost implements Hosted, Feed.Owner {
                 collector.position(),
                 collector.recentCosts(RangeCalls.Load.SLIDES),
                 collector.recentCosts(1),
-                loop.cpuNs());
+                cpu.cpuNs());
     }
 
     public CompletableFuture<RangeCalls.Overlay> overlay(RangeCalls.Window window, long slide) {
@@ -133,10 +147,17 @@ public final class RangeHost implements Hosted, Feed.Owner {
     private WindowReplica newWindow(RangeCalls.Window id) {
         String checkpoint = ring.sideFile((id.ranks() ? "tree-" : "total-") + id.seconds());
         new WindowCheckpoints(services.links().platform(), loop, checkpoint).dropIfPast(ring.inheritedThrough());
+        // Its node is not caught up until it has loaded, so no priority may put that off for good.
+        AtomicBoolean loaded = new AtomicBoolean();
+        Loop windowLoop = cpu.over(shared.forWorkWhile(id.work(), loaded::get)).wrapping(step -> {
+            step.run();
+            WindowReplica replica = windows.get(id);
+            loaded.set(replica == null || replica.waitingFor() == null);
+        });
         return new WindowReplica(
                 (guard, mayHoldBytes) -> new WindowOperator(
                         services.links().platform(),
-                        guard.over(loop),
+                        guard.over(windowLoop),
                         new Ring(ring.id(), ring.log(), start, collector::position),
                         checkpoint,
                         floor,

@@ -5,6 +5,7 @@ import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.dataflow.GatherCalls;
 import io.surety.cluster.dataflow.Guards;
 import io.surety.cluster.dataflow.NodeServices;
+import io.surety.cluster.load.Work;
 import io.surety.cluster.net.Async;
 import io.surety.platform.Loop;
 import java.util.List;
@@ -91,7 +92,9 @@ public final class Gathers {
 
     /** Loops are taken from the other end than subscribers take them, so that a task's two copies run side by side. */
     private Guarded start(TaskEntry task) {
-        Loop loop = services.links().platform().subscriberLoop(--started & Integer.MAX_VALUE);
+        Loop loop = services.meter()
+                .ordered(services.links().platform().subscriberLoop(--started & Integer.MAX_VALUE))
+                .forWork(new Work.Task(task.id()));
         Guards.Guard guard = services.guards().guard(task.id(), "the merged rows of " + task.name());
         return new Guarded(new TaskGather(services, guard.over(loop), task), guard, loop);
     }

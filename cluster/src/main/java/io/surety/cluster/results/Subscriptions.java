@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** This node's subscribers. They all end when it is cut off. Used on the main loop. */
 public final class Subscriptions {
     private static final int MAX_SUBSCRIBERS = 1_024;
+    private static final long LOOK_PERIOD_MS = 500;
     private static final long LAST_WINDOW_END =
             Instant.parse("+10000-01-01T00:00:00Z").getEpochSecond();
 
@@ -47,6 +48,23 @@ public final class Subscriptions {
                 List.copyOf(open).forEach(subscription -> subscription.end(peers.cutOffError()));
             }
         });
+        endStarved(Set.of());
+    }
+
+    /** Another node may have time for what higher priorities keep this one from writing. One look may catch a pause's end. */
+    private void endStarved(Set<TaskViews> starvedBefore) {
+        Set<TaskViews> starved = open.stream()
+                .map(ResultSubscription::views)
+                .distinct()
+                .filter(TaskViews::isStarved)
+                .collect(Collectors.toSet());
+        for (ResultSubscription subscription : List.copyOf(open)) {
+            if (starved.contains(subscription.views()) && starvedBefore.contains(subscription.views())) {
+                subscription.end(SuretyException.unavailable("node "
+                        + services.links().self() + " has no time to write these results; go on at another node"));
+            }
+        }
+        loop.schedule(LOOK_PERIOD_MS, () -> endStarved(starved));
     }
 
     public CompletableFuture<Subscription> start(TaskEntry task, ResultQuery query) {
@@ -125,7 +143,9 @@ public final class Subscriptions {
                 new Kind(task.id(), readsRows, query.share()),
                 _ -> new TaskViews(
                         services,
-                        services.links().platform().subscriberLoop(started++ & Integer.MAX_VALUE),
+                        services.meter()
+                                .ordered(services.links().platform().subscriberLoop(started++ & Integer.MAX_VALUE)),
+                        task.id(),
                         query.share(),
                         readsRows));
     }

@@ -3,6 +3,8 @@ package io.surety.cluster.results;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.dataflow.NodeServices;
+import io.surety.cluster.load.Work;
+import io.surety.cluster.load.WorkerLoop;
 import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.HashRange;
@@ -10,6 +12,7 @@ import io.surety.protocol.SuretyException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * This node's views of one share of a task's rows. Live subscribers all read one. Those who are elsewhere in the history
@@ -19,17 +22,24 @@ final class TaskViews {
     /** A subscriber joins a view that is at most this many results behind it, which is quicker than loading one. */
     private static final int NEAR_RESULTS = 16;
 
+    private static final long STARVED_MS = 2_000;
+
+    /** A loop that is in one long step, such as a large first line, may be working for this very task. */
+    private static final long LONG_STEP_MS = 500;
+
     private final NodeServices services;
-    private final Loop loop;
+    private final WorkerLoop loop;
+    private final Work work;
     private final HashRange share;
     private final boolean readsRows;
     private final UnsentLines unsent;
     private final List<SharedView> views = new ArrayList<>();
     private int taskPriority;
 
-    TaskViews(NodeServices services, Loop loop, HashRange share, boolean readsRows) {
+    TaskViews(NodeServices services, WorkerLoop loop, long taskId, HashRange share, boolean readsRows) {
         this.services = services;
         this.loop = loop;
+        this.work = new Work.Task(taskId);
         this.share = share;
         this.readsRows = readsRows;
         this.unsent = new UnsentLines(services.links().platform(), loop);
@@ -37,6 +47,21 @@ final class TaskViews {
 
     Loop loop() {
         return loop;
+    }
+
+    /** The way to the loop for one view. While that is back in the history, it goes after the views that are live. */
+    Loop loopFor(BooleanSupplier live) {
+        return loop.forWorkWhile(work, live);
+    }
+
+    /** Whether the loop has long been too busy with other work for this task's live results. Safe on any loop. */
+    boolean isStarved() {
+        return loop.lagMs(work) > STARVED_MS && loop.sinceLastTaskMs() < LONG_STEP_MS;
+    }
+
+    /** Whether a view that makes this result next is one that live subscribers would join. */
+    static boolean isLive(long target, ControlState.StartedTask task) {
+        return isNear(target, Long.MAX_VALUE, task);
     }
 
     UnsentLines unsent() {
@@ -91,11 +116,15 @@ final class TaskViews {
         return Math.max(Integer.MIN_VALUE + 1, taskPriority) - 1;
     }
 
-    /** Whoever waits for a later result is as near as the newest. */
     private static boolean suits(SharedView view, long wanted, ControlState.StartedTask task) {
+        return view.canMake(wanted) && isNear(view.target(), wanted, task);
+    }
+
+    /** Whoever waits for a later result is as near as the newest. */
+    private static boolean isNear(long target, long wanted, ControlState.StartedTask task) {
         long nearest = Math.min(wanted, task.results().safe())
                 - NEAR_RESULTS * task.entry().plan().slideSeconds();
-        return view.canMake(wanted) && view.target() >= nearest;
+        return target >= nearest;
     }
 
     private SharedView open(TaskEntry task, long wanted) {

@@ -7,6 +7,9 @@ import io.surety.cluster.catalog.TaskEntry;
 import io.surety.cluster.control.ControlReplica;
 import io.surety.cluster.dataflow.Guards;
 import io.surety.cluster.dataflow.NodeServices;
+import io.surety.cluster.load.Work;
+import io.surety.cluster.net.Nudge;
+import io.surety.platform.Loop;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,12 +21,45 @@ import java.util.TreeMap;
 final class StreamRoots {
     private final List<Long> taskIds;
     private final boolean upgrading;
-    private final Map<Use, WindowSeries> series = new LinkedHashMap<>();
-    private final Map<WindowSeries, List<TaskRoot>> users = new LinkedHashMap<>();
-    private final Map<WindowSeries, Guards.Guard> guards = new LinkedHashMap<>();
+    private final Map<Use, Search> searches = new LinkedHashMap<>();
     private final Map<Long, TaskRoot> roots = new TreeMap<>();
 
     private record Use(GlobalWindow window, boolean ranks) {}
+
+    /** A series and the roots that use it. They wake only each other, so no task waits while all the rest look again. */
+    private static final class Search {
+        final List<TaskRoot> users = new ArrayList<>();
+        final Guards.Guard guard;
+        final WindowSeries series;
+        final Nudge wake;
+
+        Search(NodeServices services, ControlReplica control, StreamEntry stream, Use use, List<TaskEntry> tasks) {
+            CountsEntry counts = stream.countsOf(use.window.measure()).orElseThrow();
+            guard = services.guards().guard(counts.id(), "the search of a global window");
+            Loop loop =
+                    guard.over(control.loop().forWork(new Work.Window(counts.id(), use.window.seconds(), use.ranks)));
+            wake = new Nudge(loop, this::lookAhead);
+            series = new WindowSeries(
+                    services,
+                    new RangeDirectory(control, loop, stream.id(), counts, use.ranks),
+                    use.window.seconds(),
+                    use.ranks ? use.window.quantilesFor(tasks) : List.of(),
+                    this::progressed);
+        }
+
+        private void progressed() {
+            users.forEach(TaskRoot::wake);
+            wake.run();
+        }
+
+        private void lookAhead() {
+            // The tasks of a series that has stopped may be gone.
+            if (!series.isStopped()) {
+                series.consumedThrough(
+                        users.stream().map(TaskRoot::globalsThrough).sorted().toList());
+            }
+        }
+    }
 
     StreamRoots(
             NodeServices services,
@@ -34,28 +70,24 @@ final class StreamRoots {
         this.taskIds = idsOf(tasks);
         this.upgrading = StoredPlans.areOutdated(tasks);
         for (TaskEntry task : tasks) {
-            Map<GlobalWindow, WindowSeries> used = new LinkedHashMap<>();
+            Map<GlobalWindow, Search> used = new LinkedHashMap<>();
+            Map<GlobalWindow, WindowSeries> series = new LinkedHashMap<>();
             for (GlobalWindow window : GlobalWindow.allOf(task.plan())) {
-                CountsEntry counts = stream.countsOf(window.measure()).orElseThrow();
-                boolean ranks = window.isRankedBy(task);
-                used.put(window, series.computeIfAbsent(new Use(window, ranks), _ -> {
-                    Guards.Guard guard = services.guards().guard(counts.id(), "the search of a global window");
-                    WindowSeries found = new WindowSeries(
-                            services,
-                            new RangeDirectory(control, guard.over(control.loop()), stream.id(), counts, ranks),
-                            window.seconds(),
-                            ranks ? window.quantilesFor(tasks) : List.of(),
-                            this::advance);
-                    guards.put(found, guard);
-                    return found;
-                }));
+                Search search = searches.computeIfAbsent(
+                        new Use(window, window.isRankedBy(task)),
+                        use -> new Search(services, control, stream, use, tasks));
+                used.put(window, search);
+                series.put(window, search.series);
             }
             TaskRoot root = new TaskRoot(
-                    services, control, interruptions, task, new TaskWindows(task.plan(), used), this::advance);
+                    services,
+                    control,
+                    interruptions,
+                    task,
+                    new TaskWindows(task.plan(), series),
+                    () -> used.values().forEach(search -> search.wake.run()));
             roots.put(task.id(), root);
-            used.values()
-                    .forEach(found ->
-                            users.computeIfAbsent(found, _ -> new ArrayList<>()).add(root));
+            used.values().forEach(search -> search.users.add(root));
         }
     }
 
@@ -63,7 +95,7 @@ final class StreamRoots {
         return taskIds.equals(idsOf(tasks))
                 && upgrading == StoredPlans.areOutdated(tasks)
                 && roots.values().stream().noneMatch(TaskRoot::needsReplacing)
-                && guards.values().stream().noneMatch(Guards.Guard::mayRetry);
+                && searches.values().stream().noneMatch(search -> search.guard.mayRetry());
     }
 
     TaskRoot rootOf(TaskEntry task) {
@@ -74,17 +106,13 @@ final class StreamRoots {
         if (upgrading) {
             return;
         }
-        roots.values().forEach(TaskRoot::advance);
-        users.forEach((found, using) -> {
-            List<Long> decided =
-                    using.stream().map(TaskRoot::globalsThrough).sorted().toList();
-            Objects.requireNonNull(guards.get(found)).run(() -> found.consumedThrough(decided));
-        });
+        roots.values().forEach(TaskRoot::wake);
+        searches.values().forEach(search -> search.wake.run());
     }
 
     void stop() {
         roots.values().forEach(TaskRoot::stop);
-        series.values().forEach(WindowSeries::stop);
+        searches.values().forEach(search -> search.series.stop());
     }
 
     private static List<Long> idsOf(List<TaskEntry> tasks) {

@@ -11,8 +11,10 @@ import io.surety.cluster.dataflow.Guards;
 import io.surety.cluster.dataflow.Milestone;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.load.Work;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.ClusterClock;
+import io.surety.cluster.net.Nudge;
 import io.surety.operators.Globals;
 import io.surety.platform.Clock;
 import io.surety.platform.Loop;
@@ -39,6 +41,7 @@ final class TaskRoot {
     private final Interruptions interruptions;
     private final Guards.Guard guard;
     private final Loop loop;
+    private final Nudge wake;
     private final long taskId;
     private final TaskWindows windows;
     private final Runnable onDecision;
@@ -60,7 +63,8 @@ final class TaskRoot {
         this.control = control;
         this.interruptions = interruptions;
         this.guard = services.guards().guard(task.id(), "the root of " + task.name());
-        this.loop = guard.over(control.loop());
+        this.loop = guard.over(control.loop().forWork(new Work.Task(task.id())));
+        this.wake = new Nudge(loop, this::advance);
         this.taskId = task.id();
         this.windows = windows;
         this.onDecision = onDecision;
@@ -86,8 +90,13 @@ final class TaskRoot {
         return control.machine().decidedThrough(FeedId.results(taskId));
     }
 
+    /** Has it look again, in its turn by priority. */
+    void wake() {
+        wake.run();
+    }
+
     /** Proposes whatever can be decided now. */
-    void advance() {
+    private void advance() {
         guard.run(this::propose);
     }
 
@@ -259,6 +268,7 @@ final class TaskRoot {
             }
             deciding.remove(feed);
             if (!stopped) {
+                advance();
                 onDecision.run();
             }
         };

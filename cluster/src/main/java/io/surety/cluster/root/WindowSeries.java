@@ -166,6 +166,10 @@ final class WindowSeries {
         return "the value ranges to look up its quantiles";
     }
 
+    boolean isStopped() {
+        return stopped;
+    }
+
     void stop() {
         stopped = true;
         charge(0);

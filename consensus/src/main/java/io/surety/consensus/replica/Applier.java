@@ -127,11 +127,12 @@ final class Applier<R> {
 
     /**
      * The lag that a long queue does not explain. Under overload any leader is behind its followers, since clients' batches
-     * queue at it, and handing over would only have them all sent again.
+     * queue at it, and handing over would only have them all sent again. A loop that finishes other tasks is only busy.
      */
     long stuckMs() {
         long lagMs = lagMs();
-        return Math.max(0, lagMs - Math.min(2 * provenLagMs, MAX_EXCUSED_MS));
+        long busyMs = lagMs - Math.min(lagMs, machineLoop.sinceLastTaskMs());
+        return Math.max(0, lagMs - Math.min(Math.max(busyMs, 2 * provenLagMs), MAX_EXCUSED_MS));
     }
 
     /** A leader's proposals start on the machine's loop, so if that is stuck, nothing else is posted that could show it. */

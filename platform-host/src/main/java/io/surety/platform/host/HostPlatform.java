@@ -40,6 +40,7 @@ public final class HostPlatform implements Platform, AutoCloseable {
     private final HostDisk disk;
     private final HostLoop mainLoop;
     private final HostLoop logLoop;
+    private final HostLoop controlLoop;
     private final HostLoop controllerLoop;
     private final List<HostLoop> workers;
     private final List<HostLoop> subscriberLoops;
@@ -62,6 +63,7 @@ public final class HostPlatform implements Platform, AutoCloseable {
         EventLoop eventLoop = Transport.newEventLoop(threads("main"));
         this.mainLoop = new HostLoop(eventLoop, halt);
         this.logLoop = new HostLoop(new DefaultEventExecutor(threads("log")), halt);
+        this.controlLoop = new HostLoop(new DefaultEventExecutor(threads("control")), halt);
         this.controllerLoop = new HostLoop(new DefaultEventExecutor(threads("controller")), halt);
         this.workers = loopPerCore("worker");
         this.subscriberLoops = loopPerCore("results");
@@ -139,6 +141,11 @@ public final class HostPlatform implements Platform, AutoCloseable {
     }
 
     @Override
+    public Loop controlLoop() {
+        return controlLoop;
+    }
+
+    @Override
     public Loop controllerLoop() {
         return controllerLoop;
     }
@@ -168,6 +175,7 @@ public final class HostPlatform implements Platform, AutoCloseable {
     public void close() {
         mainLoop.stop();
         logLoop.stop();
+        controlLoop.stop();
         controllerLoop.stop();
         workers.forEach(HostLoop::stop);
         subscriberLoops.forEach(HostLoop::stop);

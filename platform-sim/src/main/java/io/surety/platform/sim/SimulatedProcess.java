@@ -20,7 +20,8 @@ final class SimulatedProcess implements Platform, Clock, Cpu, Network {
     private static final int LOG_LOOP = 1;
     private static final int DISK_COMPLETIONS = 2;
     private static final int CONTROLLER_LOOP = 3;
-    private static final int FIRST_WORKER = 4;
+    private static final int CONTROL_LOOP = 4;
+    private static final int FIRST_WORKER = 5;
 
     private final SimulatedMachine machine;
     private final long heapBytes;
@@ -127,11 +128,11 @@ final class SimulatedProcess implements Platform, Clock, Cpu, Network {
         return computedUs * 1_000;
     }
 
-    /** Only timed tasks cost more than a loop's few microseconds, and they hold their loop for that long. */
+    /** Only a worker's timed tasks cost more than a loop's few microseconds, and they hold their loop for that long. */
     @Override
     public long timeNanos(Runnable task, boolean heavy) {
         task.run();
-        long costUs = machine.taskCostUs(heavy);
+        long costUs = running == loops.get(CONTROL_LOOP) ? 0 : machine.taskCostUs(heavy);
         if (running != null) {
             running.occupy(costUs);
         }
@@ -162,6 +163,11 @@ final class SimulatedProcess implements Platform, Clock, Cpu, Network {
     @Override
     public SimulatedLoop workerLoop(int number) {
         return loops.get(FIRST_WORKER + Math.floorMod(number, loops.size() - FIRST_WORKER));
+    }
+
+    @Override
+    public Loop controlLoop() {
+        return loops.get(CONTROL_LOOP);
     }
 
     @Override

@@ -24,6 +24,9 @@ import org.apache.commons.io.input.BoundedInputStream;
 final class Body {
     private static final int PIECE_OVERHEAD_BYTES = 64;
 
+    private static final long LARGE_BYTES = 64 << 10;
+    private static final int USUAL_INFLATION = 4;
+
     private final List<InputStream> pieces = new ArrayList<>();
     private final MemoryBudget.Lease lease;
     private final long maxBytes;
@@ -44,12 +47,18 @@ final class Body {
         long declared = HttpUtil.getContentLength(head, 0L);
         checkSize(declared);
         lease.requireRoom(declared);
+        if (declared > LARGE_BYTES) {
+            lease.requireRoomToSpare(declared);
+        }
     }
 
     void add(ByteBuf piece) {
         if (piece.isReadable()) {
             bytes += piece.readableBytes();
             checkSize(bytes);
+            if (bytes > LARGE_BYTES) {
+                lease.requireRoomToSpare(piece.readableBytes());
+            }
             lease.take((long) piece.readableBytes() + PIECE_OVERHEAD_BYTES);
             pieces.add(new ByteArrayInputStream(ByteBufUtil.getBytes(piece)));
         }
@@ -58,6 +67,14 @@ final class Body {
     /** As it was sent, before any inflating. */
     long bytes() {
         return bytes;
+    }
+
+    long likelyTextBytes() {
+        return gzip ? USUAL_INFLATION * bytes : bytes;
+    }
+
+    boolean isLarge() {
+        return likelyTextBytes() > LARGE_BYTES;
     }
 
     /** For whatever else the request holds until it is answered. */

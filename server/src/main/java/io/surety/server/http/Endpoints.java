@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -41,9 +42,10 @@ public final class Endpoints {
     private final List<Endpoint> table;
 
     public Endpoints(
-            MeteredGateway gateway, Merger merger, PrometheusRegistry registry, Executor parsers, Executor compiler) {
+            MeteredGateway gateway, Merger merger, PrometheusRegistry registry, Parsers parsers, Executor compiler) {
         this.gateway = gateway;
-        ReadingsCall readings = new ReadingsCall(gateway, merger, parsers);
+        ReadingsCall readings = new ReadingsCall(
+                gateway, merger, parsers, new LargeBodies(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime())));
         ManifestCalls manifests = new ManifestCalls(gateway, compiler);
         ControlCalls control = new ControlCalls(gateway);
         MetricsCall metrics = new MetricsCall(gateway, registry, compiler);

@@ -24,10 +24,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /** Takes readings as text, and answers with their verdicts. */
-record ReadingsCall(MeteredGateway gateway, Merger merger, Executor parsers) {
+record ReadingsCall(MeteredGateway gateway, Merger merger, Parsers parsers, LargeBodies largeBodies) {
     static final List<String> PARAMETERS = List.of(
             "columns",
             "separator",
@@ -49,8 +49,17 @@ record ReadingsCall(MeteredGateway gateway, Merger merger, Executor parsers) {
         TextReader.Format format = format(request);
         TextOptions options = options(request);
         return gateway.route(request.name())
-                .thenComposeAsync(route -> save(request.body(), format, options, route, arrival), parsers)
+                .thenCompose(route ->
+                        inTurn(request.body(), route, () -> save(request.body(), format, options, route, arrival)))
                 .thenApply(Reply::ok);
+    }
+
+    private CompletableFuture<Summary> inTurn(Body body, StreamRoute route, Supplier<CompletableFuture<Summary>> save) {
+        Supplier<CompletableFuture<Summary>> parse =
+                () -> CompletableFuture.completedFuture(save).thenComposeAsync(Supplier::get, parsers.of(body));
+        return body.isLarge()
+                ? largeBodies.inTurn(route.id(), route.schema().latenessMs(), body.likelyTextBytes(), parse)
+                : parse.get();
     }
 
     private CompletableFuture<Summary> save(
@@ -60,7 +69,7 @@ record ReadingsCall(MeteredGateway gateway, Merger merger, Executor parsers) {
             int chunkRows = Frame.maxRows(route.schema());
             Chunk first = reader.read(chunkRows);
             if (first.rows() >= Math.min(MERGED_ROWS, chunkRows)) {
-                return new Upload(first, reader, route, body.lease(), arrival).save(gateway, parsers);
+                return new Upload(first, reader, route, body.lease(), arrival).save(gateway, parsers.of(body));
             }
             if (arrival.heldUp() && arrival.anyRowWasAhead(route.id(), first.readings())) {
                 throw Arrival.sendAgain();

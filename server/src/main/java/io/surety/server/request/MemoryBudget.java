@@ -67,6 +67,19 @@ public final class MemoryBudget {
             }
         }
 
+        /**
+         * For a large body that is arriving. While other requests hold much, it must leave a quarter of the budget for small
+         * ones, and for parsing those that have arrived.
+         */
+        public void requireRoomToSpare(long bytes) {
+            synchronized (MemoryBudget.this) {
+                long othersBytes = totalBytes - freeBytes - heldBytes;
+                if (othersBytes > totalBytes / 4 && freeBytes - bytes < totalBytes / 4) {
+                    throw exhausted();
+                }
+            }
+        }
+
         /** Counts what is already held and cannot be refused, whether or not there is room. */
         public void overdraw(long bytes) {
             synchronized (MemoryBudget.this) {

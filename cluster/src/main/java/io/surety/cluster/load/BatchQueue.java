@@ -1,0 +1,74 @@
+package io.surety.cluster.load;
+
+import io.surety.cluster.net.Async;
+import io.surety.platform.Clock;
+import io.surety.platform.Loop;
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+
+/**
+ * Senders' batches that wait for a partition's leader. Only one at a time is queued on its loop, so they never hold up the
+ * saving of those before them. One that has waited too long is refused unread, which slows its sender. Any loop may call.
+ */
+public final class BatchQueue {
+    /** Longer than a burst takes on a healthy node, and shorter than a sender's patience. */
+    private static final long LONGEST_WAIT_MS = 1_000;
+
+    private record Waiting(long sinceMs, Runnable start, CompletableFuture<?> reply) {}
+
+    private final String partition;
+    private final Loop loop;
+    private final Clock clock;
+    private final Queue<Waiting> waiting = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean turnQueued = new AtomicBoolean();
+
+    public BatchQueue(String partition, Loop loop, Clock clock) {
+        this.partition = partition;
+        this.loop = loop;
+        this.clock = clock;
+    }
+
+    /** Runs the step that takes a batch in, on the loop, when its turn comes. */
+    public <T> CompletableFuture<T> call(Supplier<CompletableFuture<T>> step) {
+        Waiting oldest = waiting.peek();
+        if (oldest != null && isOverdue(oldest)) {
+            return CompletableFuture.failedFuture(refusal());
+        }
+        CompletableFuture<T> reply = new CompletableFuture<>();
+        waiting.add(new Waiting(clock.monotonicMs(), () -> Async.run(step, reply), reply));
+        queueTurn();
+        return reply;
+    }
+
+    private void queueTurn() {
+        if (!waiting.isEmpty() && turnQueued.compareAndSet(false, true)) {
+            loop.execute(this::takeTurn);
+        }
+    }
+
+    private void takeTurn() {
+        Waiting next = waiting.poll();
+        for (; next != null && isOverdue(next); next = waiting.poll()) {
+            next.reply.completeExceptionally(refusal());
+        }
+        if (next != null) {
+            next.start.run();
+        }
+        turnQueued.set(false);
+        queueTurn();
+    }
+
+    private boolean isOverdue(Waiting batch) {
+        return clock.monotonicMs() - batch.sinceMs > LONGEST_WAIT_MS;
+    }
+
+    private SuretyException refusal() {
+        return new SuretyException(
+                ErrorCode.OVERLOADED, partition + " gets more readings than it can save; send them again");
+    }
+}

@@ -1,0 +1,54 @@
+package io.surety.cluster.load;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+
+/**
+ * The replicas' own steps that wait at a worker, which are nearly all ingest. Each replica's run in order, and replicas get
+ * equal time, so a quiet one never waits for a busy one's backlog. Used on the worker's loop.
+ */
+final class PartSteps {
+    /** One replica's steps. */
+    static final class Lane {
+        private final Queue<Step> steps = new ArrayDeque<>();
+        private long due;
+        private long number;
+    }
+
+    private final Queue<Lane> ready = new PriorityQueue<>(
+            Comparator.<Lane>comparingLong(lane -> lane.due).thenComparingLong(lane -> lane.number));
+    private long now;
+    private long readied;
+
+    void add(Lane lane, Step step) {
+        lane.steps.add(step);
+        if (lane.steps.size() == 1) {
+            makeReady(lane);
+        }
+    }
+
+    boolean isEmpty() {
+        return ready.isEmpty();
+    }
+
+    /** Returns how long the step took. */
+    long runNext() {
+        Lane lane = ready.remove();
+        now = lane.due;
+        long nanos = lane.steps.remove().run();
+        lane.due += nanos;
+        if (!lane.steps.isEmpty()) {
+            makeReady(lane);
+        }
+        return nanos;
+    }
+
+    /** A replica saves up no time while it is idle. */
+    private void makeReady(Lane lane) {
+        lane.due = Math.max(lane.due, now);
+        lane.number = readied++;
+        ready.add(lane);
+    }
+}

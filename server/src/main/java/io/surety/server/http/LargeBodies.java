@@ -1,0 +1,82 @@
+package io.surety.server.http;
+
+import io.surety.protocol.ErrorCode;
+import io.surety.protocol.SuretyException;
+import io.surety.server.request.Failures;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Lets only a few of a stream's large bodies be parsed and saved at a time, so that those are saved whole. Were all begun
+ * at once, each would lose a batch at some partition, and be sent again. One that waits until it risks being late is refused
+ * unparsed. Thread-safe.
+ */
+final class LargeBodies {
+    private static final long MOST_BYTES = 8 << 20;
+
+    /** So that a few huge bodies do not shut out the rest. */
+    private static final long MOST_BYTES_OF_ONE = MOST_BYTES / 4;
+
+    private static final long LEAST_PATIENCE_MS = 1_000;
+    private static final int LATENESS_PER_PATIENCE = 4;
+
+    private record Waiting(long bytes, long deadlineMs, CompletableFuture<Boolean> turn) {}
+
+    /** One stream's bodies. */
+    private static final class Line {
+        final Queue<Waiting> waiting = new ArrayDeque<>();
+        long begunBytes;
+    }
+
+    private final LongSupplier monotonicMs;
+    private final Map<Long, Line> lines = new HashMap<>();
+
+    LargeBodies(LongSupplier monotonicMs) {
+        this.monotonicMs = monotonicMs;
+    }
+
+    /** Begins to save a body when its turn comes. {@code save} must only hand the work to another thread. */
+    <T> CompletableFuture<T> inTurn(long streamId, long latenessMs, long bytes, Supplier<CompletableFuture<T>> save) {
+        long patienceMs = Math.max(LEAST_PATIENCE_MS, latenessMs / LATENESS_PER_PATIENCE);
+        Waiting body = new Waiting(
+                Math.min(bytes, MOST_BYTES_OF_ONE), monotonicMs.getAsLong() + patienceMs, new CompletableFuture<>());
+        CompletableFuture<T> saved = body.turn.thenCompose(_ ->
+                Failures.attempt(save).whenComplete((_, _) -> change(streamId, line -> line.begunBytes -= body.bytes)));
+        change(streamId, line -> line.waiting.add(body));
+        return saved;
+    }
+
+    /** Changes a stream's line, and then begins or refuses those at its head, outside the lock. */
+    private void change(long streamId, Consumer<Line> change) {
+        List<Runnable> calls = new ArrayList<>();
+        synchronized (this) {
+            Line line = lines.computeIfAbsent(streamId, _ -> new Line());
+            change.accept(line);
+            for (Waiting next = line.waiting.peek(); next != null; next = line.waiting.peek()) {
+                CompletableFuture<Boolean> turn = next.turn;
+                if (monotonicMs.getAsLong() > next.deadlineMs) {
+                    calls.add(() -> turn.completeExceptionally(new SuretyException(
+                            ErrorCode.OVERLOADED, "this stream gets more readings than it can save; send them again")));
+                } else if (line.begunBytes + next.bytes <= MOST_BYTES) {
+                    line.begunBytes += next.bytes;
+                    calls.add(() -> turn.complete(true));
+                } else {
+                    break;
+                }
+                line.waiting.remove();
+            }
+            if (line.begunBytes == 0) {
+                lines.remove(streamId);
+            }
+        }
+        calls.forEach(Runnable::run);
+    }
+}

@@ -1,0 +1,50 @@
+package io.surety.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.protocol.ErrorCode;
+import io.surety.server.request.Failures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class LargeBodiesTest {
+    private long nowMs;
+    private final LargeBodies bodies = new LargeBodies(() -> nowMs);
+    private final List<CompletableFuture<String>> begun = new ArrayList<>();
+
+    @Test
+    void aStreamsBodiesTakeTurnsAndHoldUpNoOtherStream() {
+        var replies = Stream.generate(() -> post(1)).limit(6).toList();
+        assertThat(begun).hasSize(4);
+        var _ = post(2);
+        assertThat(begun).hasSize(5);
+
+        begun.get(0).complete("saved");
+        begun.get(1).completeExceptionally(new IllegalStateException("failed"));
+        assertThat(replies.getFirst()).isCompletedWithValue("saved");
+        assertThat(begun).hasSize(7);
+    }
+
+    @Test
+    void aBodyThatHasWaitedTooLongIsRefusedUnparsed() {
+        var stale = Stream.generate(() -> post(1)).limit(5).toList().getLast();
+        nowMs += 3_600_000;
+        var fresh = post(1);
+        begun.getFirst().complete("saved");
+
+        assertThat(Failures.explain(stale.exceptionNow()).code()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(begun).hasSize(5);
+        begun.getLast().complete("fresh");
+        assertThat(fresh).isCompletedWithValue("fresh");
+    }
+
+    private CompletableFuture<String> post(long stream) {
+        return bodies.inTurn(stream, 5_000, 30 << 20, () -> {
+            begun.add(new CompletableFuture<>());
+            return begun.getLast();
+        });
+    }
+}
