@@ -8,7 +8,7 @@
 
 **Cause.** `future` is the one refusal that lapses, and the letter and the offset are two writes.
 
-**Fix.** Before it writes such a letter, the sink commits the record's own offset, with a note in the metadata that lists the refused records. Whoever reads the partition next sends none of those,
+**Fix** (`61b39921`). Before it writes such a letter, the sink commits the record's own offset, with a note in the metadata that lists the refused records. Whoever reads the partition next sends none of those,
 and writes their letters again. The commit also fails for a task that has lost the partition, so that one writes no letter.
 
 Connect neither gives metadata back nor says when a commit is done, so the task takes Connect's consumer from its context by reflection. It must also return the note at each of Connect's own commits, which would wipe it.
@@ -19,6 +19,7 @@ The first attempt only asked for a commit right after the letter, which left a g
 | --- | --- |
 | Commit first | A crash then loses the letter, and with it the reading. |
 | Read the letters back after a restart | A task is not told Kafka's address or credentials. |
+| A consumer of its own, or an interceptor that learns the address | It needs more settings from the user, and a broker takes a running group's commits only from its members. |
 | Judge by the record's Kafka timestamp, which a replay repeats | Producers set that. A wrong one, or a manual clock, would have good readings refused. |
 | Hold the reading until its time comes | One dated next year would hold its partition's offset for a year. |
 

@@ -7,7 +7,7 @@ Only the first was saved, and the PUBACK was 0x00. Sent alone, the second was sa
 
 **Cause.** Mappings were chosen for each object, but `MessageReader` fell back to the stream's own format only for a whole message.
 
-**Fix.** On a stream's own topic, each object or array item that no mapping takes is a row in the stream's own format, and so gets a verdict.
+**Fix** (`dee02dbb`). On a stream's own topic, each object or array item that no mapping takes is a row in the stream's own format, and so gets a verdict.
 The same mistake dropped JSON on `streams/NAME/csv`, and items that are no objects. Those are now `invalid`.
 
 Writing the leftover objects out for the usual reader was considered. It would have parsed them twice, and half a surrogate pair does not survive the trip.

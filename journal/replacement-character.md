@@ -6,7 +6,10 @@
 
 **Cause.** The decoder put that character for bytes that it could not read, and it was refused so that `Küche` and `Köche` in Latin-1 would not become one key.
 
-**Fix.** The decoder now puts half a surrogate pair, which no text can hold and which is refused anyway. Rows that are copied to a file of rejections get U+FFFD back.
+**Fix** (`0ad8cc58`). The decoder now puts half a surrogate pair, which no text can hold and which is refused anyway.
+
+At first a file of refused rows got U+FFFD back. An independent test loaded that file again, and the two rooms were saved as one key. Such a field is now left empty there, with its text in `refused_text`.
+`TextReaderTest.aCopyOfSuchARowCannotBeLoadedUnderAnotherKey` failed before.
 
 Dropping the check everywhere would have merged keys where other code does the decoding: in a topic's level, an address, a command line, or a Kafka converter that makes strings.
 There the character may still mean lost bytes, and is still refused.

@@ -7,7 +7,7 @@ A acknowledged it and saved nothing: 20 of 40 counted. One node did the same to 
 
 **Cause.** A node forgot a packet id only if it saw it freed. A client can free one on any connection, to any node.
 
-**Fix.** A message is known again only on its client's very next connection. Each node notes when each client last connected, and one that gets a DUP for a mapping with `time: arrival` asks all the others.
+**Fix** (`ab68ca4a`). A message is known again only on its client's very next connection. Each node notes when each client last connected, and one that gets a DUP for a mapping with `time: arrival` asks all the others.
 They answer with ages, so no two clocks are compared. If one does not answer, or has restarted since, the message is new. Clean Start frees the ids that have had a PUBREC.
 
 | option | why not |
@@ -22,3 +22,16 @@ They answer with ages, so no two clocks are compared. If one does not answer, or
 Such a message waits for a round trip to every node, or about 2 s if one is down. Connections take up to 1/64 of the heap, and one hash each.
 
 **Tests.** In `MappedFaultsTest`, `aPacketIdThatMayHaveBeenFreedHidesNoNewReading` and `norDoesOneThatACleanStartHasFreed` failed before. `OtherServersTest` covers the asking. The tester's two runs count 40 of 40.
+
+## What a second test found
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| After a `remove`, 20 of 40 acknowledged readings counted. | Only present members were asked, and the one that saw the id freed had left. | Nothing from before a departure is known again. |
+| A client that marks its whole backlog DUP had 20 of 100 counted. | The first node's answer was used again, for an id that had been freed on the present connection. | A connection remembers the ids that it has freed. |
+| With a pause of 0.3 s, 20 readings counted 40 times. | The first node answered "nothing", and then read the packet. | A question marks the client's older connection, which then saves nothing more. |
+| In a mass reconnect, 80,000 counted 120,849 times. | A limit of 64 questions, for which messages polled, kept them waiting until they were disconnected. | Questions go in batches. |
+
+A connection that drops before it has carried the resend still makes it count twice. It looks the same as one on which the client dropped a PUBREL that it owed, and used the id again.
+
+Four tests in `MappedFaultsTest` failed before, from `norDoesOneThatANodeWhichHasLeftMayHaveSeenFreed` on.

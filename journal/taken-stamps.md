@@ -10,7 +10,7 @@
 
 **Cause.** A collision was noticed only from its verdict. After an attempt with no reply, the other message's reading looks like this one's own copy.
 
-**Fix.** `Stamps` gives out the times, and never gives one key and sequence the same millisecond twice. A message whose time lies ahead waits for it, so a burst keeps its order.
+**Fix** (`ab68ca4a`). `Stamps` gives out the times, and never gives one key and sequence the same millisecond twice. A message whose time lies ahead waits for it, so a burst keeps its order.
 It holds the last 32,768 keys, and gives out no time before those, which is the clear end that an earlier attempt at such a set lacked.
 
 A table of each key's last stamp would have been smaller. But a message that had waited would then have been dated after one that came later.
@@ -23,4 +23,4 @@ A mark of the message in the reading would need a new format of log, snapshot an
 **Cost.** A lookup under one lock for each stamped message, and about 4 MB of heap. Not measured.
 
 **Tests.** In `MappedFaultsTest`, `equalReadingsOfOneMillisecondAllCountThoughTheirAttemptsFail` and `soDoesOneWhoseMessageRepeatsAnotherKey` failed before.
-`soDoesOneWhoseFirstAttemptGotNoReply` is expected to fail. The testers' runs now count 6,000 of 6,000, and 565 of 565.
+`aRowThatWaitsForANewStampOutlivesItsConnection` was added afterwards. `soDoesOneWhoseFirstAttemptGotNoReply` is expected to fail. The testers' runs now count 6,000 of 6,000, and 565 of 565.

@@ -51,8 +51,8 @@ public final class Node implements Gateway {
         this.messenger = new Messenger(platform, settings.address());
         this.formation = new Formation(platform, messenger, settings.seeds());
         this.settings = settings;
-        this.questions =
-                new ServerQuestions(platform, () -> formation.identity().nodes());
+        this.questions = new ServerQuestions(platform);
+        formation.onChange(identity -> questions.setMembers(identity.nodes()));
     }
 
     /** Starts a node on a platform. It runs until the platform stops; stopping is always a crash. */

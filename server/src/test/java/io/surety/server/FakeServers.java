@@ -14,6 +14,8 @@ final class FakeServers {
     final AtomicLong nowMs = new AtomicLong();
     final AtomicInteger questions = new AtomicInteger();
     volatile boolean oneIsDown;
+    volatile long lastDepartureMs = Long.MIN_VALUE;
+    volatile CompletableFuture<Void> beforeAnswers = CompletableFuture.completedFuture(null);
     private final List<UnaryOperator<byte[]>> servers = new CopyOnWriteArrayList<>();
 
     OtherServers add(UnaryOperator<byte[]> self) {
@@ -28,7 +30,12 @@ final class FakeServers {
                                 .map(server -> server.apply(question))
                                 .toList());
                 questions.incrementAndGet();
-                return answers;
+                return beforeAnswers.thenCompose(_ -> answers);
+            }
+
+            @Override
+            public long lastDepartureMs() {
+                return lastDepartureMs;
             }
 
             @Override

@@ -403,6 +403,64 @@ class MappedFaultsTest {
     }
 
     @Test
+    void norDoesOneThatANodeWhichHasLeftMayHaveSeenFreed() throws IOException {
+        publishWithNoRelease();
+        gateway.servers.lastDepartureMs = gateway.servers.nowMs.addAndGet(10);
+        assertThat(countAfterDup(connect(server))).isEqualTo(2);
+    }
+
+    @Test
+    void norDoesOneThatWasFreedOnThisConnection() throws IOException {
+        publishWithNoRelease();
+        MqttClient again = connect(other);
+        again.sendHex("62020001");
+        assertThat(again.read().fixedHeader().messageType()).isEqualTo(MqttMessageType.PUBCOMP);
+        assertThat(countAfterDup(again)).isEqualTo(2);
+    }
+
+    @Test
+    void aFirstSendThatIsReadAfterItsResendIsNotSaved() throws IOException {
+        assertThat(countAfterDup(connect(other))).isOne();
+        gateway.horizonMs = 30_000;
+        client.publish(1, EXACTLY_ONCE, "meter", "1,1".getBytes(UTF_8));
+        assertThat(client.read().fixedHeader().messageType()).isEqualTo(MqttMessageType.DISCONNECT);
+        assertThat(gateway.saved).hasSize(1);
+    }
+
+    @Test
+    void resendsThatWaitTogetherShareAQuestion() throws IOException {
+        CompletableFuture<Void> slow = new CompletableFuture<>();
+        gateway.servers.beforeAnswers = slow;
+        for (int packet = 1; packet <= 20; packet++) {
+            client.publishAgain(packet, AT_LEAST_ONCE, "meter", packet + ",1");
+        }
+        // The second follows the steps that the first was read with.
+        ping(client);
+        ping(client);
+        slow.complete(null);
+        for (int packet = 1; packet <= 20; packet++) {
+            assertSaved(client);
+        }
+        assertThat(gateway.servers.questions).hasValueLessThan(20);
+    }
+
+    @Test
+    void aRowThatWaitsForANewStampOutlivesItsConnection() throws IOException {
+        gateway.saved.put(List.of(7_000L, 1L), 1_000L);
+        CompletableFuture<Void> judging = new CompletableFuture<>();
+        gateway.beforeIngest = () -> judging;
+        client.publish(1, "meter", "1,1");
+        ping(client);
+        MqttClient again = connect(server);
+        assertThat(client.readDisconnect()).isEqualTo(MqttReasonCodes.Disconnect.SESSION_TAKEN_OVER);
+        again.publishAgain(1, AT_LEAST_ONCE, "meter", "1,1");
+        ping(again);
+        judging.complete(null);
+        assertSaved(again);
+        assertThat(gateway.saved).hasSize(2);
+    }
+
+    @Test
     void aResendOnTheSameConnectionNeedsNoOtherNode() throws IOException {
         publishWithNoRelease();
         gateway.servers.oneIsDown = true;

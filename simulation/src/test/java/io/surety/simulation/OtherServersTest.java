@@ -34,4 +34,18 @@ class OtherServersTest {
         assertThat(answersTo(asker)).isEmpty();
         cluster.simulation().requireNoHalt();
     }
+
+    @Test
+    void aMemberThatLeavesIsNoticed() {
+        int fourth = cluster.addNode();
+        cluster.awaitServing();
+        OtherServers asker = serverAt(0);
+        assertThat(asker.lastDepartureMs()).isEqualTo(Long.MIN_VALUE);
+        long beforeMs = asker.nowMs();
+        cluster.machine(fourth).kill();
+        cluster.simulation().runFor(10_000);
+        cluster.simulation().await(cluster.gateway(0).removeNode(cluster.id(fourth)));
+        cluster.simulation().runFor(2_000);
+        assertThat(asker.lastDepartureMs()).isGreaterThan(beforeMs);
+    }
 }

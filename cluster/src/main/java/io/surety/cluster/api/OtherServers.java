@@ -8,6 +8,9 @@ public interface OtherServers {
     /** Fails within seconds unless every other member answers. */
     CompletableFuture<List<byte[]>> askAll(byte[] question);
 
+    /** When this node last learnt that a member has left, whose answer is missing from then on. Or Long.MIN_VALUE. */
+    long lastDepartureMs();
+
     /** This node's monotonic clock, by which to date the answers. */
     long nowMs();
 }

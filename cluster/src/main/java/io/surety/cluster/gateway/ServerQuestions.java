@@ -9,8 +9,8 @@ import io.surety.cluster.net.Method;
 import io.surety.platform.Network;
 import io.surety.platform.Platform;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -21,14 +21,22 @@ public final class ServerQuestions implements OtherServers {
     private static final long PATIENCE_MS = 2_000;
 
     private final Platform platform;
-    private final Supplier<List<NodeAddress>> members;
+    private List<String> members = List.of();
+    private volatile long lastDepartureMs = Long.MIN_VALUE;
     private volatile @Nullable UnaryOperator<byte[]> answers;
     private @Nullable Links links;
 
-    /** @param members called on the main loop, once this node is one */
-    public ServerQuestions(Platform platform, Supplier<List<NodeAddress>> members) {
+    public ServerQuestions(Platform platform) {
         this.platform = platform;
-        this.members = members;
+    }
+
+    /** Called on the main loop. */
+    public void setMembers(List<NodeAddress> nodes) {
+        List<String> ids = nodes.stream().map(NodeAddress::id).toList();
+        if (!Set.copyOf(ids).containsAll(members)) {
+            lastDepartureMs = nowMs();
+        }
+        members = ids;
     }
 
     public void answerBy(UnaryOperator<byte[]> server) {
@@ -53,10 +61,8 @@ public final class ServerQuestions implements OtherServers {
             if (known == null) {
                 return Async.unavailable("this node belongs to no cluster yet");
             }
-            List<String> others = members.get().stream()
-                    .map(NodeAddress::id)
-                    .filter(node -> !node.equals(known.self()))
-                    .toList();
+            List<String> others =
+                    members.stream().filter(node -> !node.equals(known.self())).toList();
             if (!others.stream().allMatch(known.peers()::reachable)) {
                 return Async.unavailable("a node does not answer");
             }
@@ -70,6 +76,11 @@ public final class ServerQuestions implements OtherServers {
                                     .map(node -> known.rpc().call(node, ASK, question))
                                     .toList()));
         });
+    }
+
+    @Override
+    public long lastDepartureMs() {
+        return lastDepartureMs;
     }
 
     @Override

@@ -7,22 +7,26 @@ import java.util.Map;
 final class Connections {
     private static final int ENTRY_BYTES = 128;
 
-    /**
-     * One connection of a client.
-     *
-     * @param number 0 if nothing is known but that the client has not connected since this time
-     */
-    record Connection(long number, long atMs) {
+    /** One connection of a client, or only the time since which it has made none. */
+    static final class Connection {
+        final long atMs;
+
+        /** Whether its client has been heard of at another node since. Nothing more that it carries is saved or answered. */
+        boolean left;
+
+        Connection(long atMs) {
+            this.atMs = atMs;
+        }
+
         /** Whether this, being its last, shows that the client has made no other since it was on that one. */
         boolean isNoLaterThan(Connection other, long onItMs) {
-            return number == other.number || atMs < onItMs;
+            return equals(other) || atMs < onItMs;
         }
     }
 
     private final LinkedHashMap<Long, Connection> oldestFirst = new LinkedHashMap<>();
     private final long maxEntries;
     private final long keepMs;
-    private long count;
     private long forgottenThroughMs;
 
     Connections(long maxBytes, long keepMs, long nowMs) {
@@ -32,7 +36,7 @@ final class Connections {
     }
 
     Connection add(long client, long nowMs) {
-        Connection connection = new Connection(++count, nowMs);
+        Connection connection = new Connection(nowMs);
         oldestFirst.putLast(client, connection);
         for (Map.Entry<Long, Connection> oldest = oldestFirst.firstEntry();
                 oldest != null && (oldestFirst.size() > maxEntries || oldest.getValue().atMs < nowMs - keepMs);
@@ -43,6 +47,6 @@ final class Connections {
     }
 
     Connection lastOf(long client) {
-        return oldestFirst.getOrDefault(client, new Connection(0, forgottenThroughMs));
+        return oldestFirst.getOrDefault(client, new Connection(forgottenThroughMs));
     }
 }

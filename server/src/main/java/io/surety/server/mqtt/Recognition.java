@@ -1,7 +1,6 @@
 package io.surety.server.mqtt;
 
 import io.surety.protocol.SuretyException;
-import io.surety.query.Json;
 import io.surety.server.mqtt.Resends.Progress;
 import io.surety.server.mqtt.Resends.Reply;
 import io.surety.server.request.Failures;
@@ -50,7 +49,10 @@ final class Recognition {
     void start(boolean repeated) {
         CompletableFuture<Optional<Progress>> earlier = resends.add(
                 sender, packetId, message, repeated, delivery.result.handle((answer, _) -> progress(answer)));
-        if (repeated) {
+        if (earlier.isCompletedExceptionally()) {
+            publisher.giveUp(
+                    delivery.result, Topics.streamNamedBy(message.topic()), Failures.explain(earlier.exceptionNow()));
+        } else if (repeated) {
             var _ = earlier.thenAcceptAsync(found -> consider(found.orElse(null)), visit.loop());
         } else {
             resume(null);
@@ -77,24 +79,20 @@ final class Recognition {
     }
 
     private void ask() {
-        if (!resends.questions.tryAcquire()) {
-            askAgain(SuretyException.unavailable("many messages are being sent again"));
-            return;
-        }
-        byte[] question = Json.MAPPER.writeValueAsBytes(
-                new Resends.Question(sender.client(), packetId, message.digest(), sender.cleanStart()));
-        long askedMs = resends.others.nowMs();
-        var _ = Failures.attempt(() -> resends.others.askAll(question))
-                .whenComplete((_, _) -> resends.questions.release())
-                .thenApplyAsync(
-                        replies -> replies.stream()
-                                .map(reply -> Json.MAPPER.readValue(reply, Reply.class))
-                                .toList(),
+        long digest = message.digest();
+        var _ = resends.enquiries
+                .ask(
+                        nowMs -> new Resends.Question(
+                                sender.client(),
+                                packetId,
+                                digest,
+                                sender.cleanStart(),
+                                nowMs - sender.connection().atMs),
                         visit.loop())
                 .whenCompleteAsync(
                         (replies, thrown) -> {
                             if (thrown == null) {
-                                decide(replies, askedMs);
+                                decide(replies);
                             } else {
                                 unanswered(Failures.explainIngest(thrown));
                             }
@@ -102,16 +100,19 @@ final class Recognition {
                         visit.loop());
     }
 
-    /** A reply was made at some time between the question and now, and each is dated in the way that proves least. */
-    private void decide(List<Reply> replies, long askedMs) {
-        if (replies.stream().anyMatch(Reply::busy)) {
+    /** Each reply is dated in the way that proves least. */
+    private void decide(Enquiries.Replies replies) {
+        if (replies.fromEach().stream().anyMatch(Reply::busy)) {
             askAgain(SuretyException.unavailable("another node is still saving this message"));
             return;
         }
-        for (int node = 0; node < replies.size(); node++) {
-            Reply reply = replies.get(node);
-            long thereMs = askedMs - reply.presentAgoMs();
-            if (reply.answer() != null && sender.previous().atMs() < thereMs && absentSince(thereMs, replies, node)) {
+        for (int node = 0; node < replies.fromEach().size(); node++) {
+            Reply reply = replies.fromEach().get(node);
+            long thereMs = replies.askedMs() - reply.presentAgoMs();
+            if (reply.answer() != null
+                    && !sender.freed().contains(packetId)
+                    && sender.previous().atMs < thereMs
+                    && absentSince(thereMs, replies, node)) {
                 answer(reply.answer());
                 return;
             }
@@ -119,11 +120,13 @@ final class Recognition {
         resume(unconfirmed != null && absentSince(unconfirmed.presentMs(), replies, -1) ? unconfirmed : null);
     }
 
-    private boolean absentSince(long timeMs, List<Reply> replies, int exceptNode) {
-        long nowMs = resends.others.nowMs();
-        return IntStream.range(0, replies.size())
-                .allMatch(
-                        node -> node == exceptNode || nowMs - replies.get(node).absentMs() < timeMs);
+    private boolean absentSince(long timeMs, Enquiries.Replies replies, int exceptNode) {
+        return resends.others.lastDepartureMs() < timeMs
+                && IntStream.range(0, replies.fromEach().size())
+                        .allMatch(node -> node == exceptNode
+                                || replies.answeredMs()
+                                                - replies.fromEach().get(node).absentMs()
+                                        < timeMs);
     }
 
     /** While nothing can be saved, waiting for the others costs nothing. */

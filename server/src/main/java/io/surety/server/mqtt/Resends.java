@@ -12,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -28,14 +27,13 @@ final class Resends {
     private static final long TRANSIT_MS = Duration.ofMinutes(1).toMillis();
 
     private static final int ENTRY_BYTES = 1024;
-    private static final int MAX_QUESTIONS = 64;
 
     /**
      * A client on one connection.
      *
      * @param previous its last one before that, at this node
      */
-    record Sender(long client, Connection connection, Connection previous, boolean cleanStart) {}
+    record Sender(long client, Connection connection, Connection previous, boolean cleanStart, FreedIds freed) {}
 
     /**
      * How far a message got.
@@ -46,7 +44,7 @@ final class Resends {
     record Progress(List<Parcel> stamped, @Nullable List<Refusal> answer, Connection connection, long presentMs) {}
 
     /** What the other nodes are asked about a message with the DUP flag. */
-    record Question(long client, int packetId, long digest, boolean cleanStart) {}
+    record Question(long client, int packetId, long digest, boolean cleanStart, long connectedAgoMs) {}
 
     /**
      * @param absentMs for how long the client has made no connection to the node
@@ -66,9 +64,6 @@ final class Resends {
         final CompletableFuture<Optional<Progress>> progress;
         boolean received;
 
-        /** Whether another node waits for its outcome, so that the client is not there to get the answer. */
-        boolean askedFor;
-
         /** None while it is being delivered, since its lease covers it. */
         long bytes;
 
@@ -81,9 +76,7 @@ final class Resends {
         }
     }
 
-    /** Each question takes the main loops of all nodes, and a whole fleet may have one at once. */
-    final Semaphore questions = new Semaphore(MAX_QUESTIONS);
-
+    final Enquiries enquiries;
     final OtherServers others;
     private final long maxBytes;
     private final Connections connections;
@@ -96,12 +89,13 @@ final class Resends {
         // Questions may come at once.
         synchronized (this) {
             others = gateway.meetOtherServers(this::reply);
+            enquiries = new Enquiries(others);
             connections = new Connections(maxBytes, KEEP_MS + TRANSIT_MS, others.nowMs());
         }
     }
 
     static long presentMs(Connection connection, long readAtMs) {
-        return Math.max(connection.atMs(), readAtMs - TRANSIT_MS);
+        return Math.max(connection.atMs, readAtMs - TRANSIT_MS);
     }
 
     /** Called before the client is told that it is connected. */
@@ -109,12 +103,13 @@ final class Resends {
         long client = name.digest();
         synchronized (this) {
             Connection previous = connections.lastOf(client);
-            return new Sender(client, connections.add(client, others.nowMs()), previous, cleanStart);
+            return new Sender(client, connections.add(client, others.nowMs()), previous, cleanStart, new FreedIds());
         }
     }
 
     /**
      * Notes a message. If it repeats one as far as this node can tell, returns how far that got, once it has stopped.
+     * It fails if the message must not be saved.
      *
      * @param repeated its DUP flag
      */
@@ -128,6 +123,11 @@ final class Resends {
         Sent sent = new Sent(message, sender.connection, others.nowMs(), progress);
         Sent earlier;
         synchronized (this) {
+            if (sender.connection.left) {
+                // Another node has been told what came on it, and saves the rest.
+                return CompletableFuture.failedFuture(
+                        SuretyException.unavailable("a client with this id has connected to another node"));
+            }
             earlier = oldestFirst.get(id);
             boolean holdsItsId = earlier != null
                     && (earlier.connection.equals(sender.connection)
@@ -148,16 +148,15 @@ final class Resends {
     /** The client has been sent a PUBREC. */
     synchronized void received(Sender sender, int packetId) {
         Sent sent = oldestFirst.get(new Id(sender.client, packetId));
-        if (sent != null && !sent.askedFor) {
+        if (sent != null && !sender.connection.left) {
             sent.received = true;
         }
     }
 
     synchronized void forget(Sender sender, int packetId) {
-        Id id = new Id(sender.client, packetId);
-        Sent sent = oldestFirst.get(id);
-        if (sent != null && !sent.askedFor) {
-            forget(id);
+        sender.freed.add(packetId);
+        if (!sender.connection.left) {
+            forget(new Id(sender.client, packetId));
         }
     }
 
@@ -172,7 +171,9 @@ final class Resends {
 
     private byte[] reply(byte[] question) {
         try {
-            return Json.MAPPER.writeValueAsBytes(reply(Json.MAPPER.readValue(question, Question.class)));
+            return Json.MAPPER.writeValueAsBytes(Arrays.stream(Json.MAPPER.readValue(question, Question[].class))
+                    .map(this::reply)
+                    .toList());
         } catch (JacksonException e) {
             throw new SuretyException(ErrorCode.BAD_REQUEST, "not a question: " + e.getOriginalMessage());
         }
@@ -182,11 +183,11 @@ final class Resends {
         Connection last = connections.lastOf(question.client);
         Sent sent = oldestFirst.get(new Id(question.client, question.packetId));
         long nowMs = others.nowMs();
-        Reply nothing = new Reply(nowMs - last.atMs(), false, null, 0);
+        last.left |= nowMs - last.atMs > question.connectedAgoMs;
+        Reply nothing = new Reply(nowMs - last.atMs, false, null, 0);
         if (sent == null || !lastsPast(sent, last, question.cleanStart) || sent.message.digest() != question.digest) {
             return nothing;
         } else if (!sent.progress.isDone()) {
-            sent.askedFor = true;
             return new Reply(nothing.absentMs, true, null, 0);
         }
         return sent.progress

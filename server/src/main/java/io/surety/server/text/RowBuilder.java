@@ -188,7 +188,7 @@ final class RowBuilder {
     private void note(int column, char[] text, int from, int to, @Nullable String cause) {
         boolean twice = filledIn[column] == begun;
         if (keepText) {
-            texts[column] = twice ? "" : Decoding.writable(new String(text, from, to - from));
+            keep(column, twice ? "" : new String(text, from, to - from));
         }
         if (twice) {
             refuse(column, "is given twice");
@@ -196,6 +196,15 @@ final class RowBuilder {
             boolean quote = from < to && quotedValues < INVALID_ROWS_QUOTED;
             quotedValues += quote ? 1 : 0;
             refuse(column, quote ? quoted(new String(text, from, to - from)) + " " + cause : cause);
+        }
+    }
+
+    /** A field that has lost bytes is set aside, since in its own column it would be loaded again as another value. */
+    private void keep(int column, String text) {
+        boolean whole = !Decoding.lostBytes(text);
+        texts[column] = whole ? text : "";
+        if (!whole) {
+            texts[columnCount()] = (texts[columnCount()] + " " + Decoding.writable(text)).strip();
         }
     }
 

@@ -167,6 +167,15 @@ class TextReaderTest {
     }
 
     @Test
+    void aCopyOfSuchARowCannotBeLoadedUnderAnotherKey() throws IOException {
+        TextOptions keeping = new TextOptions(
+                UTF_8, List.of(), null, 0, TextOptions.DecimalMark.UNSTATED, null, null, null, Map.of(), false, true);
+        byte[] text = (HEADER + "1,Küche,1,2\n").getBytes(ISO_8859_1);
+        assertThat(TextReader.ofMessage(CSV, text, SCHEMA, keeping).read(10).textOfRow())
+                .containsExactly(List.of("1", "", "1", "2", "K" + Character.toString(0xFFFD) + "che"));
+    }
+
+    @Test
     void namesTheOptionThatReadsAnUnreadableFile() {
         Map.of(
                         "ts:site:id:load\n",
