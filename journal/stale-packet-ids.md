@@ -29,7 +29,7 @@ Such a message waits for a round trip to every node, or about 2 s if one is down
 | --- | --- | --- |
 | After a `remove`, 20 of 40 acknowledged readings counted. | Only present members were asked, and the one that saw the id freed had left. | Nothing from before a departure is known again. |
 | A client that marks its whole backlog DUP had 20 of 100 counted. | The first node's answer was used again, for an id that had been freed on the present connection. | A connection remembers the ids that it has freed. |
-| With a pause of 0.3 s, 20 readings counted 40 times. | The first node answered "nothing", and then read the packet. | A question marks the client's older connection, which then saves nothing more. |
+| With a pause of 0.3 s, 20 readings counted 40 times. | The first node answered "nothing", and then read the packet. | A question marks the client's older connection, which then saves nothing more. That alone changed little: the paused node passed for a dead one, so now it is asked again for 2 s. |
 | In a mass reconnect, 80,000 counted 120,849 times. | A limit of 64 questions, for which messages polled, kept them waiting until they were disconnected. | Questions go in batches. |
 
 A connection that drops before it has carried the resend still makes it count twice. It looks the same as one on which the client dropped a PUBREL that it owed, and used the id again.

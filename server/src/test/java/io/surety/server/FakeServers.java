@@ -14,6 +14,7 @@ final class FakeServers {
     final AtomicLong nowMs = new AtomicLong();
     final AtomicInteger questions = new AtomicInteger();
     volatile boolean oneIsDown;
+    volatile int unansweredQuestions;
     volatile long lastDepartureMs = Long.MIN_VALUE;
     volatile CompletableFuture<Void> beforeAnswers = CompletableFuture.completedFuture(null);
     private final List<UnaryOperator<byte[]>> servers = new CopyOnWriteArrayList<>();
@@ -23,7 +24,7 @@ final class FakeServers {
         return new OtherServers() {
             @Override
             public CompletableFuture<List<byte[]>> askAll(byte[] question) {
-                CompletableFuture<List<byte[]>> answers = oneIsDown
+                CompletableFuture<List<byte[]>> answers = oneIsDown || questions.get() < unansweredQuestions
                         ? CompletableFuture.failedFuture(SuretyException.unavailable("a node is down"))
                         : CompletableFuture.completedFuture(servers.stream()
                                 .filter(server -> !server.equals(self))

@@ -428,6 +428,17 @@ class MappedFaultsTest {
     }
 
     @Test
+    void aNodeThatHasOnlyPausedIsAskedAgain() throws IOException {
+        publishWithNoRelease();
+        gateway.servers.unansweredQuestions = 1;
+        setClock(8_000);
+        MqttClient again = connect(other);
+        again.publishAgain(1, EXACTLY_ONCE, "meter", "1,1");
+        assertSaved(again);
+        assertThat(gateway.saved).hasSize(1);
+    }
+
+    @Test
     void resendsThatWaitTogetherShareAQuestion() throws IOException {
         CompletableFuture<Void> slow = new CompletableFuture<>();
         gateway.servers.beforeAnswers = slow;

@@ -90,7 +90,7 @@ final class Copying {
         if (rest.offset == value.length) {
             return CompletableFuture.completedFuture(true);
         }
-        return Async.then(links.platform().mainLoop(), links.rpc().call(node, REST, rest), piece -> {
+        return Async.then(links.platform().mainLoop(), links.rpc().followUp(node, REST, rest), piece -> {
             if (piece.length != Math.min(PIECE_BYTES, value.length - rest.offset)) {
                 return Async.unavailable(node + "'s copy of " + rest.feed + " changed while it was being read");
             }

@@ -103,17 +103,26 @@ public final class Rpc {
         boolean detour = mayBeCutFromMost(replicas);
         long waitMs = detour ? 0 : patienceMs;
         boolean hedged = waitMs == 0 && replicas.size() > 1;
-        Race<A> race = new Race<>(loop, replicas, waitMs, node -> {
-            CompletableFuture<A> direct = call(node, method, request, hedged);
-            return detour && !peers.reachable(node)
-                    ? Async.recover(loop, direct, _ -> detours.call(node, method, request))
-                    : direct;
-        });
+        Race<A> race = new Race<>(
+                loop,
+                replicas,
+                waitMs,
+                node -> detour ? callAnyWay(node, method, request, hedged) : call(node, method, request, hedged));
         loop.execute(() -> {
             replicas.forEach(peers::mayCall);
             race.askNext();
         });
         return race.result();
+    }
+
+    /** Goes on with the replica that gave an {@link Answer}, which may have come through another node. */
+    public <Q, A> CompletableFuture<A> followUp(String node, Method<Q, A> method, Q request) {
+        return callAnyWay(node, method, request, false);
+    }
+
+    private <Q, A> CompletableFuture<A> callAnyWay(String node, Method<Q, A> method, Q request, boolean hedged) {
+        CompletableFuture<A> direct = call(node, method, request, hedged);
+        return peers.reachable(node) ? direct : Async.recover(loop, direct, _ -> detours.call(node, method, request));
     }
 
     /** The replica that is left may then be as cut off from the others as this node is, and never get the answer. */

@@ -179,7 +179,7 @@ final class WindowEstimator {
         }
         RankSearch.Owners owners = (range, questions) -> services.links()
                 .rpc()
-                .call(
+                .followUp(
                         answers.get(range).node(),
                         RangeCalls.OVERLAY_RANK,
                         new RangeCalls.OverlayRank(

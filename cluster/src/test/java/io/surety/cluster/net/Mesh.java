@@ -12,17 +12,17 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Simulated nodes that only ping and call each other. */
-final class Mesh {
+public final class Mesh {
     static final Method<Boolean, String> NAME = new Method<>("name", Network.Lane.URGENT, Codec.BOOLEAN, Codec.STRING);
     static final Method<Long, byte[]> ZEROS = new Method<>("zeros", Network.Lane.BULK, Codec.LONG, Codec.BYTES);
 
-    final Simulation simulation;
+    public final Simulation simulation;
     final List<NodeAddress> addresses;
     private final Node[] nodes;
 
-    record Node(Peers peers, Rpc rpc, Relay relay, ClusterClock clock) {}
+    public record Node(Peers peers, Rpc rpc, Relay relay, ClusterClock clock, Platform platform) {}
 
-    Mesh(long seed, int size) {
+    public Mesh(long seed, int size) {
         simulation = new Simulation(seed);
         addresses = IntStream.range(0, size)
                 .mapToObj(Mesh::id)
@@ -42,7 +42,7 @@ final class Mesh {
         return "n" + node;
     }
 
-    Node node(int node) {
+    public Node node(int node) {
         return nodes[node];
     }
 
@@ -54,7 +54,7 @@ final class Mesh {
         return IntStream.range(0, addresses.size()).filter(test).boxed().toList();
     }
 
-    void cut(IntPredicate senders, IntPredicate receivers) {
+    public void cut(IntPredicate senders, IntPredicate receivers) {
         for (int from : those(senders)) {
             for (int to : those(receivers)) {
                 simulation.network().cut(machine(from).address(), machine(to).address());
@@ -81,6 +81,6 @@ final class Mesh {
         Rpc rpc = new Rpc(platform, messenger, peers);
         rpc.serve(NAME, now -> now ? CompletableFuture.completedFuture(self.id()) : new CompletableFuture<>());
         rpc.serve(ZEROS, size -> CompletableFuture.completedFuture(new byte[Math.toIntExact(size)]));
-        return new Node(peers, rpc, new Relay(platform, rpc, peers), clock);
+        return new Node(peers, rpc, new Relay(platform, rpc, peers), clock, platform);
     }
 }

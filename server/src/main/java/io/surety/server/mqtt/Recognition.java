@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * and lost. Its steps run on the connection's loop.
  */
 final class Recognition {
-    /** For a node that comes back a little after the others. */
+    /** For a node that has only paused, or comes back a little after the others. */
     private static final int TRIES_WITH_A_MAJORITY = 20;
 
     private final Resends resends;
@@ -134,7 +134,7 @@ final class Recognition {
         publisher.currentStreams.check(thrown -> visit.loop().execute(() -> {
             if (thrown != null) {
                 askAgain(Failures.explainIngest(thrown));
-            } else if (unconfirmed != null && ++tries < TRIES_WITH_A_MAJORITY && !visit.halfOver()) {
+            } else if (++tries < TRIES_WITH_A_MAJORITY && !visit.halfOver()) {
                 askAgain(failure);
             } else {
                 resume(null);
