@@ -17,6 +17,9 @@ readings with 429, which names the task and the node (`DiskPressure`). It goes b
 **The first test asked for too much:** that the disk levels off while ingest goes on, with no lack of room. Only dropping input could do that. Its successor leaves one follower just over the reserve, and requires that
 its disk then levels off, that senders are told why, and that with more heap the task yields every slide and saving resumes. Charging the budget by hand did not leave a task stopped, so it gives the nodes a small heap.
 
-**Tests.** `StuckTaskTest.aStoppedTaskPausesItsStreamBeforeAnyDiskIsFull` fails without the fix.
+**`/health`.** A task that outgrows one heap outgrows them all, so every node's status was 503, and `/health` with it. A load balancer then had no node left, though all saved readings and served every other task.
+The status stays 503, since it says whether the next node may be restarted. It now also has `healthy`, which overlooks a task's lack of heap, and `/health` follows that.
+
+**Tests.** `StuckTaskTest.aStoppedTaskPausesItsStreamBeforeAnyDiskIsFull` fails without the fix. `aNodeWhoseTaskLacksHeapIsHealthyThoughNotCaughtUp` shows the two answers apart.
 
 **Cost.** Such a stream stops saving when its first disk is nearly full, where it used to go on until most were. Under the wall clock, readings that wait too long are `late`.

@@ -37,7 +37,10 @@ import io.surety.query.manifest.Replanner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -134,13 +137,14 @@ final class Member {
     }
 
     CompletableFuture<ClusterStatus> status() {
-        return StatusReport.of(services, address, formation.identity(), waitingFor());
+        Set<String> shortages = ConcurrentHashMap.newKeySet();
+        return StatusReport.of(services, address, formation.identity(), waitingFor(shortages::add), shortages);
     }
 
     /** A node that is loading its windows has no core to spare, so it takes the lead back only afterwards. */
     private void warmUp() {
         Loop loop = services.links().platform().mainLoop();
-        loop.when(waitingFor(), reasons -> {
+        loop.when(waitingFor(_ -> {}), reasons -> {
             if (reasons.isEmpty()) {
                 services.links().consensus().setWarm(true);
             } else {
@@ -149,7 +153,7 @@ final class Member {
         });
     }
 
-    private CompletableFuture<List<String>> waitingFor() {
+    private CompletableFuture<List<String>> waitingFor(Consumer<String> onShortage) {
         Loop loop = services.links().platform().mainLoop();
         List<CompletableFuture<List<String>>> parts = new ArrayList<>();
         parts.add(CompletableFuture.completedFuture(
@@ -160,8 +164,10 @@ final class Member {
         if (replica != null && !services.control().map().control().inTransitAt(address.id())) {
             parts.add(ReplicaHealth.ask(loop, "the control group", replica.loop(), replica::waitingFor));
         }
-        parts.addAll(replicas.health().waitingFor());
-        parts.add(CompletableFuture.completedFuture(gathers.shortages()));
+        parts.addAll(replicas.health().waitingFor(onShortage));
+        List<String> ofGathers = gathers.shortages();
+        ofGathers.forEach(onShortage);
+        parts.add(CompletableFuture.completedFuture(ofGathers));
         return Async.all(loop, parts)
                 .thenApply(all -> all.stream().flatMap(List::stream).distinct().toList());
     }

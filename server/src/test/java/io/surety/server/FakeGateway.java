@@ -268,6 +268,7 @@ final class FakeGateway implements Gateway {
         return completedFuture(new ClusterStatus(
                 new NodeAddress("n1", "url", "ingest", "peer"),
                 serving,
+                serving,
                 serving ? List.of() : List.of("catching up"),
                 "c",
                 true,

@@ -3,14 +3,15 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.cluster.api.Applied;
+import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.Gateway;
+import io.surety.cluster.api.ResultQuery;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
 import io.surety.sql.ManifestCompiler;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task is added to a stream that holds all of its ten minutes of readings, beside one with a short window. */
 class LaterTaskTest {
@@ -29,7 +30,9 @@ class LaterTaskTest {
         StreamRoute route = simulation.await(gateway.route("meters"));
         ReadingBatch batch = new ReadingBatch(route.schema(), 600);
         for (long second = START; second < START + 600; second++) {
-            batch.longs(0)[batch.addRow()] = second * 1000;
+            int row = batch.addRow();
+            batch.longs(0)[row] = second * 1000;
+            batch.longs(2)[row] = second - START;
         }
         simulation.await(gateway.ingest(route.id(), 0, batch.encode()));
         simulation.await(gateway.advanceClock("meters", (START + 601) * 1000));
@@ -42,9 +45,36 @@ class LaterTaskTest {
     }
 
     @Test
-    @ExpectedToFail("shared counts are kept only for the windows that use them, and are not made again")
     void itStartsAtTheFirstSlideThoughItSharesItsCounts() {
         assertThat(addMedian("long", "load", 300)).isEqualTo(START);
+
+        assertThat(median("long", START + 300)).isEqualTo(149);
+        assertThat(median("long", START + 600)).isEqualTo(449);
+        assertThat(median("short", START + 600)).isEqualTo(594);
+    }
+
+    @Test
+    void eitherOfTwoSetsOfCountsCanGoWithItsTask() {
+        addMedian("long", "load", 300);
+        simulation.await(gateway.deleteTask("short"));
+        simulation.runFor(20_000);
+        addMedian("short", "load", 10);
+        simulation.await(gateway.deleteTask("long"));
+        simulation.await(gateway.advanceClock("meters", (START + 606) * 1000));
+
+        assertThat(median("short", START + 10)).isEqualTo(4);
+        assertThat(median("short", START + 605)).isEqualTo(597);
+        assertThat(cluster.status(0).streams().getFirst().valueRanges().stream()
+                        .map(ClusterStatus.RangeStatus::measure)
+                        .distinct())
+                .hasSize(1);
+    }
+
+    private long median(String task, long windowEnd) {
+        return Results.read(cluster, 1, task, Homes.query(windowEnd, windowEnd, ResultQuery.Rows.ALL))
+                .getFirst()
+                .at("/rows/0/0")
+                .asLong();
     }
 
     /** Returns its first window_end. */

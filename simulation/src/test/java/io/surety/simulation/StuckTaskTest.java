@@ -3,6 +3,7 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.FileSizes;
 import io.surety.platform.HeapBudget;
 import io.surety.platform.sim.SimulatedDisk;
@@ -67,6 +68,14 @@ class StuckTaskTest {
                         .mapToLong(Long::longValue)
                         .sum())
                 .isGreaterThan(resumedAt - homes.status("t").first());
+    }
+
+    @Test
+    void aNodeWhoseTaskLacksHeapIsHealthyThoughNotCaughtUp() {
+        ClusterStatus status = afterABurst(true).cluster.status(0);
+
+        assertThat(status.serving()).isFalse();
+        assertThat(status.healthy()).isTrue();
     }
 
     private static Verdicts sendOne(Homes homes) {

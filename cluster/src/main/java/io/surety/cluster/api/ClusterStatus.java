@@ -1,5 +1,7 @@
 package io.surety.cluster.api;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.surety.protocol.HashRange;
 import java.math.BigDecimal;
 import java.util.List;
@@ -11,12 +13,14 @@ import org.jspecify.annotations.Nullable;
  * One node's view of the cluster.
  *
  * @param serving whether this node has caught up, so that another may be restarted
- * @param reasons why not
+ * @param healthy whether clients should use it: it has caught up, but for any tasks that lack heap
+ * @param reasons why it has not caught up
  * @param diskFreeBytes on this node
  */
 public record ClusterStatus(
         NodeAddress node,
         boolean serving,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) boolean healthy,
         List<String> reasons,
         @Nullable String cluster,
         boolean singleMachine,

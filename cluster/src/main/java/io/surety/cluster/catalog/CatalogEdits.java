@@ -72,8 +72,7 @@ public final class CatalogEdits {
         draft.removeTask(task.id());
         ClusterMap without = draft.map();
         List<CountsEntry> stillUsed = stream.counts().stream()
-                .filter(counts ->
-                        !without.windowsOf(stream.id(), counts.measure()).isEmpty())
+                .filter(counts -> !without.readersOf(stream.id(), counts).isEmpty())
                 .toList();
         draft.put(stream.withLayout(stream.partitions(), stillUsed));
         draft.record("deleted task " + task.name(), "requested");
@@ -210,7 +209,7 @@ public final class CatalogEdits {
                 .orElseThrow(() -> conflict("stream " + wanted.stream() + " was deleted"));
         TaskEntry task = draft.map().task(wanted.name()).orElse(null);
         if (task == null) {
-            task = new TaskEntry(draft.newId(), wanted, stream.id(), null, List.of());
+            task = new TaskEntry(draft.newId(), wanted, stream.id(), null, List.of(), List.of());
             draft.put(task);
             draft.record("added task " + wanted.name(), "requested");
             return new Applied.Change(
@@ -238,7 +237,7 @@ public final class CatalogEdits {
                     : stream.timetable().dueThrough(clockMs);
             earlier.add(new TaskEntry.EarlierContract(through, task.definition().contract()));
         }
-        TaskEntry updated = new TaskEntry(task.id(), wanted, task.streamId(), task.first(), earlier);
+        TaskEntry updated = task.withDefinition(wanted, earlier);
         draft.put(updated);
         return new Applied.Change(wanted.name(), "updated", changedFrom(updated));
     }

@@ -4,7 +4,6 @@ import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.feed.FeedId;
 import io.surety.query.manifest.Manifest;
-import io.surety.query.plan.Measure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -96,12 +95,13 @@ public record ClusterMap(
         return tasks.stream().filter(task -> task.streamId() == streamId).toList();
     }
 
-    /** The windows that a stream's tasks keep over one measure. */
-    public List<GlobalWindow> windowsOf(long streamId, Measure measure) {
+    /** The tasks that read one of a stream's sets of counts. */
+    public List<TaskEntry> readersOf(long streamId, CountsEntry counts) {
+        StreamEntry stream = stream(streamId).orElseThrow();
         return tasksOf(streamId).stream()
-                .flatMap(task -> GlobalWindow.allOf(task.plan()).stream())
-                .filter(window -> window.measure().equals(measure))
-                .distinct()
+                .filter(task ->
+                        !GlobalWindow.over(counts.measure(), List.of(task)).isEmpty()
+                                && stream.countsOf(task, counts.measure()).id() == counts.id())
                 .toList();
     }
 

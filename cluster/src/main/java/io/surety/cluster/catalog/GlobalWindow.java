@@ -31,6 +31,15 @@ public record GlobalWindow(Measure measure, long seconds) {
                 .toList();
     }
 
+    /** The windows that some tasks keep over one measure. */
+    public static List<GlobalWindow> over(Measure measure, List<TaskEntry> tasks) {
+        return tasks.stream()
+                .flatMap(task -> allOf(task.plan()).stream())
+                .filter(window -> window.measure.equals(measure))
+                .distinct()
+                .toList();
+    }
+
     /** Tasks that need only its totals use it apart from those that rank it, so that they never wait for its trees. */
     public boolean isRankedBy(TaskEntry task) {
         return !quantilesFor(List.of(task)).isEmpty();

@@ -3,7 +3,11 @@ package io.surety.cluster.catalog;
 import io.surety.cluster.feed.FeedId;
 import io.surety.query.plan.KeyedPlan;
 import io.surety.query.plan.Measure;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.stream.Stream;
 
 /** Finds the slide at which a stream or task begins, and creates the counts and marks that it needs from then on. */
@@ -30,21 +34,23 @@ final class Starts {
         if (keyed != null) {
             after = Math.max(after, wholeAfter(stream, blocksFloor, keyed.longestWindowSeconds()));
         }
-        List<GlobalWindow> windows = GlobalWindow.allOf(task.plan());
-        for (GlobalWindow window : windows) {
-            long floor = stream.countsOf(window.measure())
-                    .map(counts -> draft.markOf(FeedId.counts(counts.id(), 0)).floor())
-                    .orElse(blocksFloor);
-            after = Math.max(after, wholeAfter(stream, floor, window.seconds()));
+        SequencedMap<Measure, Long> windows = new LinkedHashMap<>();
+        GlobalWindow.allOf(task.plan()).forEach(window -> windows.merge(window.measure(), window.seconds(), Math::max));
+        for (Map.Entry<Measure, Long> window : windows.entrySet()) {
+            long floor = stream.countsOf(window.getKey()).stream()
+                    .mapToLong(counts -> floorOf(draft, counts))
+                    .reduce(blocksFloor, Math::min);
+            after = Math.max(after, wholeAfter(stream, floor, window.getValue()));
         }
         long first = task.resultAfter(after);
-        draft.put(new TaskEntry(task.id(), task.definition(), task.streamId(), first, task.earlierContracts()));
+        List<Long> counts = new ArrayList<>();
+        windows.forEach((measure, seconds) -> counts.add(countsFor(draft, stream.id(), measure, seconds, first)));
+        draft.put(new TaskEntry(task.id(), task.definition(), task.streamId(), first, task.earlierContracts(), counts));
         draft.advanceMark(FeedId.globals(task.id()), first - 1, first - 1);
         draft.advanceMark(FeedId.results(task.id()), first - 1, first - 1);
         if (keyed != null) {
             draft.advanceMark(FeedId.rows(task.id(), 0), first - 1, first - 1);
         }
-        windows.forEach(window -> ensureCounts(draft, stream.id(), window.measure(), blocksFloor));
         return first;
     }
 
@@ -53,17 +59,26 @@ final class Starts {
         return floor <= stream.origin() ? stream.origin() : floor + windowSeconds;
     }
 
-    private static void ensureCounts(Draft draft, long streamId, Measure measure, long start) {
+    private static long floorOf(Draft draft, CountsEntry counts) {
+        return draft.markOf(FeedId.counts(counts.id(), 0)).floor();
+    }
+
+    /** The id of counts that hold the whole window at {@code first}. A floor never falls, so they may have to be new. */
+    private static long countsFor(Draft draft, long streamId, Measure measure, long seconds, long first) {
         StreamEntry stream = draft.map().stream(streamId).orElseThrow();
-        if (stream.countsOf(measure).isEmpty()) {
-            CountsEntry counts = CountsEntry.of(draft.newId(), measure, start, Placer.placeRanges(draft, measure));
-            draft.put(stream.withLayout(
-                    stream.partitions(),
-                    Stream.concat(stream.counts().stream(), Stream.of(counts)).toList()));
-            draft.advanceMark(FeedId.counts(counts.id(), 0), start, start);
-            draft.record(
-                    "placed " + counts.ranges().size() + " value ranges of " + stream.name(),
-                    "a task needs new counts");
+        for (CountsEntry counts : stream.countsOf(measure)) {
+            if (wholeAfter(stream, floorOf(draft, counts), seconds) < first) {
+                return counts.id();
+            }
         }
+        long start = draft.markOf(FeedId.blocks(streamId, 0)).floor();
+        CountsEntry counts = CountsEntry.of(draft.newId(), measure, start, Placer.placeRanges(draft, measure));
+        draft.put(stream.withLayout(
+                stream.partitions(),
+                Stream.concat(stream.counts().stream(), Stream.of(counts)).toList()));
+        draft.advanceMark(FeedId.counts(counts.id(), 0), start, start);
+        draft.record(
+                "placed " + counts.ranges().size() + " value ranges of " + stream.name(), "a task needs new counts");
+        return counts.id();
     }
 }

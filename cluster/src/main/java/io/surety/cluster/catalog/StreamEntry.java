@@ -163,8 +163,17 @@ public record StreamEntry(
         return partition.parent() == null ? origin() : partition.parent().origin();
     }
 
-    public Optional<CountsEntry> countsOf(Measure measure) {
-        return counts.stream().filter(entry -> entry.measure().equals(measure)).findFirst();
+    /** The sets of counts of a measure, oldest first. A later one was made for history that the others had let go. */
+    public List<CountsEntry> countsOf(Measure measure) {
+        return counts.stream().filter(entry -> entry.measure().equals(measure)).toList();
+    }
+
+    /** The counts that a started task reads for one of its measures. */
+    public CountsEntry countsOf(TaskEntry task, Measure measure) {
+        return countsOf(measure).stream()
+                .filter(entry -> task.counts().isEmpty() || task.counts().contains(entry.id()))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** How many times the terms that its partitions judge by have changed. */

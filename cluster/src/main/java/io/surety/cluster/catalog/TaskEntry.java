@@ -12,18 +12,28 @@ import org.jspecify.annotations.Nullable;
  *
  * @param first its first window_end; null until its stream's clock has started
  * @param earlierContracts those that still govern slides from before the definition last changed, oldest first
+ * @param counts the ids of the counts that it reads. Empty for a task of an earlier release, which had one set for a measure.
  */
 public record TaskEntry(
         long id,
         TaskDefinition definition,
         long streamId,
         @Nullable Long first,
-        List<EarlierContract> earlierContracts) {
+        List<EarlierContract> earlierContracts,
+        List<Long> counts) {
+    public TaskEntry {
+        counts = Objects.requireNonNullElse(counts, List.of());
+    }
+
     /** A contract that holds up to a slide. */
     public record EarlierContract(long through, Contract contract) {}
 
+    public TaskEntry withDefinition(TaskDefinition newDefinition, List<EarlierContract> earlier) {
+        return new TaskEntry(id, newDefinition, streamId, first, earlier, counts);
+    }
+
     public TaskEntry withPlan(QueryPlan plan) {
-        return new TaskEntry(id, definition.withPlan(plan), streamId, first, earlierContracts);
+        return withDefinition(definition.withPlan(plan), earlierContracts);
     }
 
     public String name() {

@@ -52,7 +52,10 @@ final class Retention {
                         Long.MIN_VALUE,
                         survey.onTwoDisks(rings, counts.ranges().size()));
                 long safe = draft.markOf(rings).safe();
-                draft.advanceMark(rings, oldestInWindows(machine, tasks, counts, safe) - MARGIN_SLIDES, safe);
+                draft.advanceMark(
+                        rings,
+                        oldestInWindows(machine, map.readersOf(stream.id(), counts), counts, safe) - MARGIN_SLIDES,
+                        safe);
                 blocksFloor = Math.min(blocksFloor, safe);
             }
             draft.advanceMark(FeedId.blocks(stream.id(), 0), blocksFloor - MARGIN_SLIDES, Long.MIN_VALUE);
@@ -95,12 +98,9 @@ final class Retention {
     private static long oldestInWindows(ControlMachine machine, List<TaskEntry> tasks, CountsEntry counts, long safe) {
         long oldest = safe;
         for (TaskEntry task : tasks) {
-            for (GlobalWindow window : GlobalWindow.allOf(task.plan())) {
-                if (window.measure().equals(counts.measure())) {
-                    oldest = Math.min(
-                            oldest,
-                            Math.min(safe, machine.decidedThrough(FeedId.globals(task.id()))) - window.seconds());
-                }
+            for (GlobalWindow window : GlobalWindow.over(counts.measure(), List.of(task))) {
+                oldest = Math.min(
+                        oldest, Math.min(safe, machine.decidedThrough(FeedId.globals(task.id()))) - window.seconds());
             }
         }
         return oldest;

@@ -46,7 +46,7 @@ final class TaskStops {
 
     private static Optional<String> causeFor(StreamEntry stream, TaskEntry task, Map<Long, String> causes) {
         Stream<Long> counts = GlobalWindow.allOf(task.plan()).stream()
-                .map(window -> stream.countsOf(window.measure()).orElseThrow().id());
+                .map(window -> stream.countsOf(task, window.measure()).id());
         return Stream.concat(Stream.of(task.id()), counts)
                 .flatMap(owner -> Stream.ofNullable(causes.get(owner)))
                 .findFirst();

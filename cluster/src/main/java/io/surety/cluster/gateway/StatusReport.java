@@ -39,6 +39,7 @@ public final class StatusReport {
         return new ClusterStatus(
                 self,
                 false,
+                false,
                 reasons,
                 null,
                 false,
@@ -51,9 +52,13 @@ public final class StatusReport {
                 diskFreeBytes);
     }
 
-    /** Called on the main loop. */
+    /** Called on the main loop. {@code shortages} are those of the local reasons that stop only some task. */
     public static CompletableFuture<ClusterStatus> of(
-            NodeServices services, NodeAddress self, Identity identity, CompletableFuture<List<String>> localReasons) {
+            NodeServices services,
+            NodeAddress self,
+            Identity identity,
+            CompletableFuture<List<String>> localReasons,
+            Set<String> shortages) {
         Links links = services.links();
         Loop loop = links.platform().mainLoop();
         CompletableFuture<Optional<ControlCalls.Report>> asked = services.control()
@@ -77,6 +82,7 @@ public final class StatusReport {
                     return new ClusterStatus(
                             self,
                             reasons.isEmpty(),
+                            shortages.containsAll(reasons),
                             reasons.stream().limit(MAX_REASONS).toList(),
                             Long.toHexString(identity.clusterId()),
                             identity.singleMachine(),

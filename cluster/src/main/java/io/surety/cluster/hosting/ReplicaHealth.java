@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +39,12 @@ public final class ReplicaHealth {
         this.inTransit = inTransit;
     }
 
-    /** Why each replica is not yet a full, current copy. Nothing relies on a copy that is moving in or out. */
-    public List<CompletableFuture<List<String>>> waitingFor() {
+    /**
+     * Why each replica is not yet a full, current copy. Nothing relies on a copy that is moving in or out.
+     *
+     * @param onShortage told, on any loop, of each reason that is a task's lack of heap
+     */
+    public List<CompletableFuture<List<String>>> waitingFor(Consumer<String> onShortage) {
         Loop main = services.links().platform().mainLoop();
         List<CompletableFuture<List<String>>> answers = new ArrayList<>();
         if (disk.state() == DiskWatch.State.HUNG) {
@@ -48,7 +53,7 @@ public final class ReplicaHealth {
         }
         hosted.forEach((name, host) -> {
             if (!inTransit.contains(name)) {
-                answers.add(ask(main, name, host.loop(), () -> troublesOf(host)));
+                answers.add(ask(main, name, host.loop(), () -> troublesOf(host, onShortage)));
             }
         });
         return answers;
@@ -70,7 +75,11 @@ public final class ReplicaHealth {
         hosted.forEach((name, host) -> noted.add(Async.map(
                 main,
                 // A shortage is cured by moving data off a node, and not by moving it to one that is short too.
-                ask(main, name, host.loop(), inTransit.contains(name) ? () -> troublesOf(host) : host::waitingFor),
+                ask(
+                        main,
+                        name,
+                        host.loop(),
+                        inTransit.contains(name) ? () -> troublesOf(host, _ -> {}) : host::waitingFor),
                 reasons -> note(load, name, host.weight(), reasons, host.voters()))));
         if (control != null) {
             noted.add(Async.map(
@@ -86,9 +95,10 @@ public final class ReplicaHealth {
         return Async.all(main, noted).thenApply(_ -> load);
     }
 
-    private static List<String> troublesOf(Hosted host) {
-        return Stream.concat(host.waitingFor().stream(), host.shortages().stream())
-                .toList();
+    private static List<String> troublesOf(Hosted host, Consumer<String> onShortage) {
+        List<String> shortages = host.shortages();
+        shortages.forEach(onShortage);
+        return Stream.concat(host.waitingFor().stream(), shortages.stream()).toList();
     }
 
     private static boolean note(NodeLoad load, String part, Weight weight, List<String> reasons, List<String> voters) {

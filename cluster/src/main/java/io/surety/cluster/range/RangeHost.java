@@ -86,9 +86,9 @@ public final class RangeHost implements Hosted, Feed.Owner {
         collector.follow(counts, state.settledThrough(streamId));
         collector.skipTo(Math.max(mark.safe(), addedAfter));
         open.follow(counts);
-        List<TaskEntry> tasks = state.map().tasksOf(streamId);
+        List<TaskEntry> tasks = state.map().readersOf(streamId, counts);
         Set<RangeCalls.Window> unwanted = new LinkedHashSet<>(windows.keySet());
-        for (GlobalWindow window : state.map().windowsOf(streamId, counts.measure())) {
+        for (GlobalWindow window : GlobalWindow.over(counts.measure(), tasks)) {
             tasks.stream()
                     .filter(task -> GlobalWindow.allOf(task.plan()).contains(window))
                     .collect(Collectors.groupingBy(window::isRankedBy, TreeMap::new, Collectors.toList()))

@@ -24,7 +24,7 @@ final class StreamRoots {
     private final Map<Use, Search> searches = new LinkedHashMap<>();
     private final Map<Long, TaskRoot> roots = new TreeMap<>();
 
-    private record Use(GlobalWindow window, boolean ranks) {}
+    private record Use(CountsEntry counts, GlobalWindow window, boolean ranks) {}
 
     /** A series and the roots that use it. They wake only each other, so no task waits while all the rest look again. */
     private static final class Search {
@@ -34,7 +34,7 @@ final class StreamRoots {
         final Nudge wake;
 
         Search(NodeServices services, ControlReplica control, StreamEntry stream, Use use, List<TaskEntry> tasks) {
-            CountsEntry counts = stream.countsOf(use.window.measure()).orElseThrow();
+            CountsEntry counts = use.counts;
             guard = services.guards().guard(counts.id(), "the search of a global window");
             Loop loop =
                     guard.over(control.loop().forWork(new Work.Window(counts.id(), use.window.seconds(), use.ranks)));
@@ -74,7 +74,7 @@ final class StreamRoots {
             Map<GlobalWindow, WindowSeries> series = new LinkedHashMap<>();
             for (GlobalWindow window : GlobalWindow.allOf(task.plan())) {
                 Search search = searches.computeIfAbsent(
-                        new Use(window, window.isRankedBy(task)),
+                        new Use(stream.countsOf(task, window.measure()), window, window.isRankedBy(task)),
                         use -> new Search(services, control, stream, use, tasks));
                 used.put(window, search);
                 series.put(window, search.series);

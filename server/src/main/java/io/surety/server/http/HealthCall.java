@@ -27,7 +27,7 @@ final class HealthCall {
         if (answer == null || (answer.isDone() && nowNs - askedNs >= REUSE_NS)) {
             askedNs = nowNs;
             answer = gateway.status()
-                    .thenApply(status -> status.serving() ? SERVING : NOT_SERVING)
+                    .thenApply(status -> status.healthy() ? SERVING : NOT_SERVING)
                     .exceptionally(_ -> NOT_SERVING);
         }
         return answer;

@@ -20,6 +20,7 @@ class StatusLogTest {
         return new ClusterStatus(
                 node,
                 reasons.isEmpty(),
+                reasons.isEmpty(),
                 reasons,
                 "c",
                 true,
