@@ -6,10 +6,12 @@
 
 **Cause.** A view that is refused heap must be discarded, and it failed all its readers, whoever's line it had been writing.
 
-**Fix.** Only those who want the same rows fail. The others leave the view, and load another. Failing only the one reader would have made a thousand like it each load a view in turn.
+**Fix.** Only those who want the same rows fail. Failing only the one reader would have made a thousand like it each try in turn.
 
 A test of this fix showed that two subscribers to changes do not want the same rows, if one of them still needs its first, whole line.
 
-**Cost.** The others still wait for that load, each time that the call is made.
+At first the others left the view and loaded another. The same test then saw each call of `top` delay them by 5 to 7 s. Writing a line changes nothing in a view, so only its claim had to survive.
+While others need it for other rows, a view now asks whether a line has a chance before it takes more, and a refusal evicts nobody.
+Asking that at every growth failed a test of small heaps, in which a view had fitted by the budget's leniency.
 
 **Test.** `LargeLinesTest.aLineThatDoesNotFitEndsNoSubscriberOfOtherRows` and `aFirstLineThatDoesNotFitEndsNoSubscriberWhoNeedsOnlyChanges` failed before.

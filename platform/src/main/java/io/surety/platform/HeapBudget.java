@@ -162,6 +162,14 @@ public final class HeapBudget {
             return resize(newBytes, true, newPriority);
         }
 
+        /** Whether {@link #holdBriefly} has a chance. Asking this costs no claim what it holds, this one included. */
+        public boolean mightHoldBriefly(long newBytes, int newPriority) {
+            synchronized (HeapBudget.this) {
+                long others = usedBeside(newPriority) - (priority < newPriority ? 0 : bytes);
+                return others + newBytes <= limitBytes + share(PASSING) - passingBytes + passing;
+            }
+        }
+
         private boolean resize(long wantedBytes, boolean briefly, int newPriority) {
             List<Claim> victims;
             synchronized (HeapBudget.this) {

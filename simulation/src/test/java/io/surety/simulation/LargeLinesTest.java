@@ -110,7 +110,11 @@ class LargeLinesTest {
         homes.run(3);
         int before = replies.size();
         CompletableFuture<byte[]> newcomer = lineOf(Homes.query(homes.now(), homes.now(), CHANGES));
-        homes.run(10);
+        long viewBytes = gateway().heap().usedBytes(HeapBudget.Use.SUBSCRIBERS);
+        long end = homes.now() + 10;
+        assertThat(chargesUntil(() -> homes.now() >= end))
+                .as("its view is kept, and not loaded again")
+                .allMatch(bytes -> bytes > viewBytes / 2);
 
         assertThat(newcomer.exceptionNow()).hasMessageContaining("too little heap");
         assertThat(replies).hasSizeGreaterThan(before + 5).noneMatch(CompletableFuture::isCompletedExceptionally);

@@ -39,6 +39,7 @@ final class SharedView {
     private final HeapBudget.Claim claim;
     private final Set<Reader> readers = new LinkedHashSet<>();
     private @Nullable ResultLines published;
+    private @Nullable Reader writingFor;
     private Loop.@Nullable Timer idle;
 
     SharedView(NodeServices services, TaskViews views, TaskEntry task, HashRange share, boolean readsRows) {
@@ -140,7 +141,11 @@ final class SharedView {
     }
 
     private boolean mayGrowBy(long bytes) {
-        return claim.holdBriefly(heapBytes() + bytes, views.priorityOf(this));
+        long wanted = heapBytes() + bytes;
+        int priority = views.priorityOf(this);
+        // Taking too much would evict the view, which is worth the risk only if nobody needs it for other rows.
+        boolean atRisk = writingFor != null && !readers.stream().allMatch(writingFor::wantsSameRowsAs);
+        return (!atRisk || claim.mightHoldBriefly(wanted, priority)) && claim.holdBriefly(wanted, priority);
     }
 
     private void giveUp() {
@@ -193,13 +198,19 @@ final class SharedView {
         }
     }
 
-    /** A view that ran out of room in a line cannot go on. Those who want other rows may fit, and load another. */
+    /** A line that does not fit ends only those who want it. If it has cost the view its claim, the others load another. */
     private void handTo(Reader reader, ResultLines result) {
+        writingFor = reader;
         try {
             reader.accept(result);
         } catch (ViewTooLargeException _) {
+            reader.abandonLine();
             readers().stream().filter(reader::wantsSameRowsAs).forEach(same -> same.fail(views.shortage()));
-            readers().forEach(Reader::leave);
+            if (claim.isEvicted()) {
+                readers().forEach(Reader::leave);
+            }
+        } finally {
+            writingFor = null;
         }
     }
 

@@ -67,7 +67,7 @@ public final class RowView {
 
     /**
      * Has it ask before it takes more heap than {@link #heapBytes} says. If refused, it throws {@link ViewTooLargeException}
-     * and must be discarded.
+     * and must be discarded, unless a {@link Selection} was only writing its rows.
      */
     public void growOnlyIf(LongPredicate mayGrowBy) {
         growth.onlyIf(mayGrowBy);

@@ -61,6 +61,11 @@ public final class Selection {
         }
     }
 
+    /** Lets go of what a refused line had rendered, which may be only some of the rows. */
+    public void abandonLine() {
+        rendered = null;
+    }
+
     /** Adds one more user, and from now on each result's changes to its sum, if it has one. */
     void join(@Nullable NetChanges sum) {
         users++;
