@@ -23,6 +23,11 @@ The first attempt only asked for a commit right after the letter, which left a g
 | Judge by the record's Kafka timestamp, which a replay repeats | Producers set that. A wrong one, or a manual clock, would have good readings refused. |
 | Hold the reading until its time comes | One dated next year would hold its partition's offset for a year. |
 
+**Still open.** An independent test paused a worker for 36 s while it held batches with no verdict. Another took over and wrote letters, and the first then woke and saved 142 of those 846 readings. Killing it instead saved none.
+The note stops only later owners. Closing the writer when partitions are lost comes too late, since it resends as it wakes, before Connect has polled.
+A fix must keep a task from ever sending a row that was ahead of the stream's clock when it last proved that it owns the partition. That needs the clock in the sink, and was not built.
+`aTaskThatHasLostItsPartitionSendsItsRecordsNoMore` is expected to fail.
+
 **Cost.** A commit, and a wait for the letters before it, for each 100 such records. Not measured. A letter that is written after a crash does not name its row.
 
 **Tests.** `BacklogTest.aFutureLetterStaysTrueIfTheWorkerDiesBeforeItsCommit` failed before. `KillsIT` checks that the consumer is reached on a real worker.

@@ -18,7 +18,8 @@ Never letting an acknowledged message give way would be simplest. But Shelly's s
 They would then get no PUBACKs, and stop sending their readings. The second row has its limit for that reason: a mapping of bare numbers fits every temperature.
 
 At first the last row gave way with the statuses. Letting the topics that hold the most give way first would not have helped: each device has its own topics, so a fleet's statuses are 60,000 small ones.
-And the group keeps compressed batches that it never reads. So the node chooses as a message comes, by its kind: the names in its JSON, or else its topic's last level.
+And the group keeps compressed batches that it never reads. So the node chooses as a message comes, by its kind: the names in its JSON, or else its topic's last level that is no number.
+At first that was the very last level, and an independent test lost `meters/17` to a flood on `status/1000` and up. `FloodsTest` failed before.
 A kind that brings over 2 MiB an hour is a flood. Another mark in the first space would have needed no new format, but statuses would then have taken room from readings.
 
 **Still open:** readings that no stream could read, and that come in a flood themselves. Nothing tells them from statuses, and a bounded space must either drop a flood or stop its senders. Version 5 is not affected, since the device is told.

@@ -42,6 +42,7 @@ import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class BacklogTest {
@@ -319,6 +320,17 @@ class BacklogTest {
         assertThat(batches.getLast().size())
                 .as("readings that are judged again")
                 .isOne();
+    }
+
+    @Test
+    @ExpectedToFail(
+            "what a task holds is sent until it has a verdict, even after a pause in which another has refused it")
+    void aTaskThatHasLostItsPartitionSendsItsRecordsNoMore() {
+        put(GOOD);
+        backlog.revoke(List.of(PARTITION));
+        sends.getLast().completeExceptionally(SuretyException.unavailable("no majority"));
+        committed();
+        assertThat(batches).hasSize(1);
     }
 
     @Test

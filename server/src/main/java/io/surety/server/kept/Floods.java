@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 
 /**
  * Tells which kinds of message come in floods. Topics would not do for kinds, since each device has its own. A kind is
- * the names in a JSON payload, or else the topic's last level, without digits. Thread-safe.
+ * the names in a JSON payload, or else the topic's last level that is no number, without digits. Thread-safe.
  */
 final class Floods {
     private static final Pattern NAME = Pattern.compile("\"[^\"]*+\"\\s*+:");
@@ -42,10 +42,14 @@ final class Floods {
     private static String kindOf(KeptMessage message) {
         String start = new String(message.payload(), 0, Math.min(message.payload().length, SAMPLE_BYTES), ISO_8859_1);
         String names = NAME.matcher(start).results().map(MatchResult::group).collect(Collectors.joining());
-        return DIGITS.matcher(
-                        names.isEmpty()
-                                ? message.topic().substring(message.topic().lastIndexOf('/') + 1)
-                                : names)
-                .replaceAll("");
+        if (!names.isEmpty()) {
+            return withoutDigits(names);
+        }
+        return Arrays.stream(withoutDigits(message.topic()).split("/", -1))
+                .reduce("", (earlier, level) -> level.isEmpty() ? earlier : level);
+    }
+
+    private static String withoutDigits(String text) {
+        return DIGITS.matcher(text).replaceAll("");
     }
 }
