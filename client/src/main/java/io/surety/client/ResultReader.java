@@ -91,7 +91,8 @@ final class ResultReader implements Runnable {
     }
 
     private void failed(SuretyException failure) throws InterruptedException {
-        long unservedNs = failure.code() == ErrorCode.OVERLOADED ? sequence.unadmittedNs() : sequence.unservedNs();
+        long unservedNs =
+                Math.max(sequence.unservedNs(), failure.code() == ErrorCode.OVERLOADED ? sequence.noteRefused() : 0);
         if (!failure.code().retryable() || unservedNs > giveUpAfter.toNanos()) {
             sequence.end(failure);
             return;
@@ -174,6 +175,7 @@ final class ResultReader implements Runnable {
                 first = false;
             } else if (System.nanoTime() - deadlineNs > 0) {
                 fruitlessWaits++;
+                sequence.noteAdmitted();
                 return;
             }
             sequence.noteServed();

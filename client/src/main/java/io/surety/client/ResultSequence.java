@@ -28,7 +28,7 @@ final class ResultSequence {
     private @Nullable Long last;
     private long count;
     private long servedNs = System.nanoTime();
-    private long admittedNs = servedNs;
+    private @Nullable Long refusedSinceNs;
     /** Connections that hold a line for which the program has yet to make room. */
     private int offering;
 
@@ -145,11 +145,14 @@ final class ResultSequence {
 
     /** Some node has shown that it has room for the subscription. */
     synchronized void noteAdmitted() {
-        admittedNs = System.nanoTime();
+        refusedSinceNs = null;
     }
 
-    synchronized long unadmittedNs() {
-        return offering > 0 ? 0 : System.nanoTime() - admittedNs;
+    /** Some node had no room. Returns how long it is since the first to say so. */
+    synchronized long noteRefused() {
+        long nowNs = System.nanoTime();
+        refusedSinceNs = Objects.requireNonNullElse(refusedSinceNs, nowNs);
+        return offering > 0 ? 0 : nowNs - refusedSinceNs;
     }
 
     synchronized boolean ended() {

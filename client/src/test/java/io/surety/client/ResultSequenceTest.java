@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import io.surety.protocol.SuretyException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -14,6 +16,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.AbstractList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -68,11 +72,29 @@ class ResultSequenceTest {
     @Test
     @Timeout(60)
     void signsOfLifeBeforeARefusalAreNoService() throws IOException {
+        assertThat(requestsUntilItGivesUp(0)).isGreaterThan(1);
+    }
+
+    @Test
+    @Timeout(60)
+    void aSubscriberThatHasWaitedForLongStillTriesAgainAfterARefusal() throws IOException {
+        assertThat(requestsUntilItGivesUp(12)).isGreaterThan(1);
+    }
+
+    /** The node refuses each request after some empty lines, which for the first take so many quarters of a second. */
+    private static int requestsUntilItGivesUp(int firstWait) throws IOException {
+        AtomicInteger requests = new AtomicInteger();
         HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         node.createContext("/", exchange -> {
             exchange.sendResponseHeaders(200, 0);
-            exchange.getResponseBody().write("\n{\"error\":\"overloaded\",\"detail\":\"no room\"}\n".getBytes(UTF_8));
-            exchange.close();
+            try (OutputStream body = exchange.getResponseBody()) {
+                for (int left = requests.incrementAndGet() == 1 ? firstWait : 0; left > 0; left--) {
+                    body.write('\n');
+                    body.flush();
+                    LockSupport.parkNanos(250_000_000);
+                }
+                body.write("\n{\"error\":\"overloaded\",\"detail\":\"no room\"}\n".getBytes(UTF_8));
+            }
         });
         node.start();
         ResultSequence sequence = new ResultSequence(
@@ -83,7 +105,9 @@ class ResultSequenceTest {
         try {
             Thread.ofPlatform()
                     .start(new ResultReader(QUERY, sequence, Duration.ofSeconds(30), Duration.ofSeconds(2), 0, 1));
-            assertThatThrownBy(sequence::take).hasMessageContaining("no room");
+            // On a starved machine a request can time out, and be the failure that is reported.
+            assertThatThrownBy(sequence::take).isInstanceOf(SuretyException.class);
+            return requests.get();
         } finally {
             sequence.close();
             node.stop(0);

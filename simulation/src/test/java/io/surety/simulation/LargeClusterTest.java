@@ -7,6 +7,7 @@ import io.surety.cluster.api.FileSizes;
 import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.ResultQuery;
 import io.surety.cluster.api.Subscription;
+import io.surety.platform.HeapBudget;
 import io.surety.platform.sim.Simulation;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -114,11 +115,13 @@ class LargeClusterTest {
         int distant = 9;
         assertThat(holders).doesNotContain(live.cluster.id(distant));
         long from = live.simulation.nowMs() / 1000 - 8;
-        // No result is empty. One that skips those loads nothing until it is asked, which is after the cut.
-        Subscription subscription = live.simulation.await(live.cluster
-                .gateway(distant)
-                .subscribe(
-                        TASK, new ResultQuery(from, null, ResultQuery.Rows.ALL, Long.MAX_VALUE, 1, List.of(), true)));
+        Gateway gateway = live.cluster.gateway(distant);
+        CompletableFuture<byte[]> lines = gateway.subscribe(
+                        TASK, new ResultQuery(from, null, ResultQuery.Rows.ALL, Long.MAX_VALUE, 1, List.of(), false))
+                .thenCompose(Subscription::next);
+        // The links go once it has found the task, and has begun to load.
+        assertThat(live.simulation.runUntil(() -> gateway.heap().usedBytes(HeapBudget.Use.SUBSCRIBERS) > 0, 1_000))
+                .isTrue();
         IntStream.range(0, 10)
                 .filter(node -> holders.contains(live.cluster.id(node)))
                 .forEach(node -> cutOff.stream()
@@ -129,7 +132,6 @@ class LargeClusterTest {
                                         live.cluster.machine(other).address(),
                                         live.cluster.machine(node).address())));
 
-        CompletableFuture<byte[]> lines = subscription.next();
         live.simulation.runFor(2_000);
         live.simulation.requireNoHalt();
         return lines;
