@@ -21,7 +21,6 @@ import io.surety.cluster.load.Work;
 import io.surety.cluster.partition.PartitionHost;
 import io.surety.cluster.range.RangeHost;
 import io.surety.consensus.GroupSpec;
-import io.surety.query.plan.Measure;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -82,13 +81,11 @@ public final class Replicas {
     private static Priorities prioritiesOf(ClusterMap map) {
         Map<Work, Integer> byWork = new HashMap<>();
         for (StreamEntry stream : map.streams()) {
-            Map<Measure, Long> countsIds = new HashMap<>();
-            stream.counts().forEach(counts -> countsIds.put(counts.measure(), counts.id()));
             for (TaskEntry task : map.tasksOf(stream.id())) {
                 byWork.put(new Work.Task(task.id()), task.priority());
                 for (GlobalWindow window : GlobalWindow.allOf(task.plan())) {
-                    Long id = countsIds.get(window.measure());
-                    if (id != null) {
+                    if (task.first() != null) {
+                        long id = stream.countsOf(task, window.measure()).id();
                         byWork.merge(new Work.Counts(id), task.priority(), Math::max);
                         byWork.merge(
                                 new Work.Window(id, window.seconds(), window.isRankedBy(task)),
