@@ -10,6 +10,10 @@ import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
 import io.surety.sql.ManifestCompiler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -19,23 +23,22 @@ class LaterTaskTest {
 
     private final SimulatedCluster cluster = new SimulatedCluster(1, 3);
     private final Simulation simulation = cluster.simulation();
-    private final Gateway gateway = cluster.gateway(0);
 
     @BeforeEach
     void fill() {
         apply("streams: {meters: {columns: {ts: TIMESTAMP, meter: BIGINT, load: BIGINT}, time: ts, key: [meter],"
                 + " lateness: 1s, ahead: 1h, remember: 1d, clock: manual, partitions: 1}}");
-        simulation.await(gateway.advanceClock("meters", START * 1000));
+        simulation.await(gateway().advanceClock("meters", START * 1000));
         addMedian("short", "load", 10);
-        StreamRoute route = simulation.await(gateway.route("meters"));
+        StreamRoute route = simulation.await(gateway().route("meters"));
         ReadingBatch batch = new ReadingBatch(route.schema(), 600);
         for (long second = START; second < START + 600; second++) {
             int row = batch.addRow();
             batch.longs(0)[row] = second * 1000;
             batch.longs(2)[row] = second - START;
         }
-        simulation.await(gateway.ingest(route.id(), 0, batch.encode()));
-        simulation.await(gateway.advanceClock("meters", (START + 601) * 1000));
+        simulation.await(gateway().ingest(route.id(), 0, batch.encode()));
+        simulation.await(gateway().advanceClock("meters", (START + 601) * 1000));
         simulation.runFor(20_000);
     }
 
@@ -56,11 +59,11 @@ class LaterTaskTest {
     @Test
     void eitherOfTwoSetsOfCountsCanGoWithItsTask() {
         addMedian("long", "load", 300);
-        simulation.await(gateway.deleteTask("short"));
+        simulation.await(gateway().deleteTask("short"));
         simulation.runFor(20_000);
         addMedian("short", "load", 10);
-        simulation.await(gateway.deleteTask("long"));
-        simulation.await(gateway.advanceClock("meters", (START + 606) * 1000));
+        simulation.await(gateway().deleteTask("long"));
+        simulation.await(gateway().advanceClock("meters", (START + 606) * 1000));
 
         assertThat(median("short", START + 10)).isEqualTo(4);
         assertThat(median("short", START + 605)).isEqualTo(597);
@@ -68,6 +71,28 @@ class LaterTaskTest {
                         .map(ClusterStatus.RangeStatus::measure)
                         .distinct())
                 .hasSize(1);
+    }
+
+    /** Each task's 30 sets of counts take 6 MiB on a node, where the limit is 32. */
+    @Test
+    void withNoRoomForMoreCountsItSharesAndStartsLater() {
+        for (int node = 0; node < cluster.size(); node++) {
+            cluster.machine(node).kill();
+            cluster.machine(node).setHeapBytes(96 << 20);
+            cluster.restart(node);
+        }
+        cluster.awaitServing();
+        String medians =
+                IntStream.range(0, 30).mapToObj(step -> "load + " + step).collect(Collectors.joining("), MEDIAN("));
+        List<Long> starts = new ArrayList<>();
+        for (int task = 0; task < 7; task++) {
+            starts.add(addMedian("t" + task, medians, 10));
+            simulation.runFor(10_000);
+        }
+
+        assertThat(starts.get(1)).isEqualTo(START);
+        assertThat(starts.getLast()).isGreaterThan(START);
+        assertThat(cluster.status(0).streams().getFirst().valueRanges()).hasSizeLessThan((32 << 10) / 67);
     }
 
     private long median(String task, long windowEnd) {
@@ -89,7 +114,14 @@ class LaterTaskTest {
     }
 
     private Applied apply(String manifest) {
-        return simulation.await(
-                gateway.apply(ManifestCompiler.compile(manifest, simulation.await(gateway.manifest())), false));
+        return simulation.await(gateway()
+                .apply(
+                        ManifestCompiler.compile(
+                                manifest, simulation.await(gateway().manifest())),
+                        false));
+    }
+
+    private Gateway gateway() {
+        return cluster.gateway(0);
     }
 }

@@ -7,8 +7,12 @@ import io.surety.query.manifest.CatalogSize;
 import io.surety.query.manifest.Manifest;
 import io.surety.query.manifest.StreamDefinition;
 import io.surety.query.manifest.TaskDefinition;
+import io.surety.query.plan.Measure;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Refuses a change that the cluster cannot hold. Replicas cost heap and files before they have any readings, and nodes cannot
@@ -52,6 +56,15 @@ final class Capacity {
                 });
     }
 
+    /** Whether a stream may also have second sets of counts for these measures, once a manifest is applied. */
+    static boolean hasRoomForMoreCounts(Draft draft, Manifest manifest, String stream, List<Measure> measures) {
+        ClusterMap map = draft.map();
+        List<NodeAddress> nodes = Placer.nodesFor(draft);
+        Share share = shareOf(map, map.manifest().with(manifest), nodes, Map.of(stream, measures));
+        return excess(new Share(share.partitions, 0, 0), share, draft.leastHeapBytes(nodes))
+                .isEmpty();
+    }
+
     /** Comes before a drain, which shares out one node's replicas among the rest. */
     static void requireRoomWithout(Draft draft, String node) {
         ClusterMap map = draft.map();
@@ -92,8 +105,13 @@ final class Capacity {
         }
     }
 
-    /** Counts the partitions that splits have yet to make. */
     private static Share shareOf(ClusterMap map, Manifest catalog, List<NodeAddress> nodes) {
+        return shareOf(map, catalog, nodes, Map.of());
+    }
+
+    /** Counts the partitions that splits have yet to make, and some more counts, by the name of their stream. */
+    private static Share shareOf(
+            ClusterMap map, Manifest catalog, List<NodeAddress> nodes, Map<String, List<Measure>> moreCounts) {
         long allPartitions = 0;
         long feeds = 0;
         long bytes = 0;
@@ -108,7 +126,7 @@ final class Capacity {
                     .toList();
             long keyed =
                     tasks.stream().filter(task -> task.plan().keyed() != null).count();
-            long ranges = rangesOf(map, tasks);
+            long ranges = rangesOf(map, stream.name(), tasks, moreCounts.getOrDefault(stream.name(), List.of()));
             allPartitions += partitions;
             feeds += partitions * (1 + keyed) + ranges;
             bytes += partitions * (PARTITION_BYTES + keyed * KEYED_TASK_BYTES)
@@ -121,11 +139,19 @@ final class Capacity {
                 Math.round(share * (double) bytes));
     }
 
-    private static long rangesOf(ClusterMap map, List<TaskDefinition> tasks) {
-        return tasks.stream()
+    /** A measure may have several sets of counts already. */
+    private static long rangesOf(ClusterMap map, String stream, List<TaskDefinition> tasks, List<Measure> more) {
+        List<Measure> placed = map.stream(stream).stream()
+                .flatMap(entry -> entry.counts().stream())
+                .map(CountsEntry::measure)
+                .toList();
+        Set<Measure> known = Set.copyOf(placed);
+        Stream<Measure> unplaced = tasks.stream()
                 .flatMap(task -> GlobalWindow.allOf(task.plan()).stream())
                 .map(GlobalWindow::measure)
                 .distinct()
+                .filter(measure -> !known.contains(measure));
+        return Stream.concat(Stream.concat(placed.stream(), unplaced), more.stream())
                 .mapToLong(measure -> measure.value() == null ? 1 : Placer.rangeCount(map))
                 .sum();
     }

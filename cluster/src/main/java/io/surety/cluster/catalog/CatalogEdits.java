@@ -42,8 +42,9 @@ public final class CatalogEdits {
         List<Applied.Change> streams = manifest.streams().stream()
                 .map(stream -> applyStream(draft, stream))
                 .toList();
-        List<Applied.Change> tasks =
-                manifest.tasks().stream().map(task -> applyTask(draft, task)).toList();
+        List<Applied.Change> tasks = manifest.tasks().stream()
+                .map(task -> applyTask(draft, manifest, task))
+                .toList();
         Capacity.requireRoomInMap(before, draft.map());
         return new Applied(streams, tasks);
     }
@@ -204,7 +205,7 @@ public final class CatalogEdits {
         return task.definition().sql().equals(wanted.sql()) ? wanted.withPlan(task.plan()) : wanted;
     }
 
-    private static Applied.Change applyTask(Draft draft, TaskDefinition wanted) {
+    private static Applied.Change applyTask(Draft draft, Manifest manifest, TaskDefinition wanted) {
         StreamEntry stream = draft.map().stream(wanted.stream())
                 .orElseThrow(() -> conflict("stream " + wanted.stream() + " was deleted"));
         TaskEntry task = draft.map().task(wanted.name()).orElse(null);
@@ -213,7 +214,7 @@ public final class CatalogEdits {
             draft.put(task);
             draft.record("added task " + wanted.name(), "requested");
             return new Applied.Change(
-                    wanted.name(), "created", stream.start() == null ? null : Starts.startTask(draft, task));
+                    wanted.name(), "created", stream.start() == null ? null : Starts.startTask(draft, manifest, task));
         }
         return updateTask(draft, stream, task, withRunningPlan(wanted, task));
     }

@@ -1,9 +1,11 @@
 package io.surety.cluster.catalog;
 
 import io.surety.cluster.feed.FeedId;
+import io.surety.query.manifest.Manifest;
 import io.surety.query.plan.KeyedPlan;
 import io.surety.query.plan.Measure;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,12 +21,15 @@ final class Starts {
         long origin = stream.timetable().dueThrough(draft.clockMs(stream));
         draft.put(stream.withStart(new StreamEntry.Start(origin, draft.version(), null)));
         draft.advanceMark(FeedId.blocks(stream.id(), 0), origin, origin);
-        draft.map().tasksOf(stream.id()).forEach(task -> startTask(draft, task));
+        draft.map().tasksOf(stream.id()).forEach(task -> startTask(draft, new Manifest(List.of(), List.of()), task));
         return origin + 1;
     }
 
-    /** Returns the task's first window_end: the earliest whose windows are all still held, but not a past one live. */
-    static long startTask(Draft draft, TaskEntry task) {
+    /**
+     * Returns the task's first window_end: the earliest whose windows are all still held, but not a past one live. If the
+     * nodes have no room for more counts beside the rest of the manifest, only what the shared counts hold is of use.
+     */
+    static long startTask(Draft draft, Manifest manifest, TaskEntry task) {
         StreamEntry stream = draft.map().stream(task.streamId()).orElseThrow();
         long blocksFloor = draft.markOf(FeedId.blocks(stream.id(), 0)).floor();
         long after = stream.definition().wallClock()
@@ -36,13 +41,23 @@ final class Starts {
         }
         SequencedMap<Measure, Long> windows = new LinkedHashMap<>();
         GlobalWindow.allOf(task.plan()).forEach(window -> windows.merge(window.measure(), window.seconds(), Math::max));
+        Map<Measure, Long> ifShared = new LinkedHashMap<>();
         for (Map.Entry<Measure, Long> window : windows.entrySet()) {
             long floor = stream.countsOf(window.getKey()).stream()
                     .mapToLong(counts -> floorOf(draft, counts))
-                    .reduce(blocksFloor, Math::min);
-            after = Math.max(after, wholeAfter(stream, floor, window.getValue()));
+                    .min()
+                    .orElse(blocksFloor);
+            ifShared.put(window.getKey(), wholeAfter(stream, floor, window.getValue()));
+            after = Math.max(after, wholeAfter(stream, Math.min(floor, blocksFloor), window.getValue()));
         }
-        long first = task.resultAfter(after);
+        long earliest = task.resultAfter(after);
+        List<Measure> again = ifShared.entrySet().stream()
+                .filter(shared -> shared.getValue() >= earliest)
+                .map(Map.Entry::getKey)
+                .toList();
+        long first = again.isEmpty() || Capacity.hasRoomForMoreCounts(draft, manifest, stream.name(), again)
+                ? earliest
+                : task.resultAfter(Collections.max(ifShared.values()));
         List<Long> counts = new ArrayList<>();
         windows.forEach((measure, seconds) -> counts.add(countsFor(draft, stream.id(), measure, seconds, first)));
         draft.put(new TaskEntry(task.id(), task.definition(), task.streamId(), first, task.earlierContracts(), counts));
