@@ -6,8 +6,8 @@
 
 **A first fix moved the limit.** It counted only the open slides that lie in the window, and allowed 1,200. A window and a lateness, or hold, that were both over 20 minutes still had no estimates.
 
-**Fix.** Past 600 open slides, an owner builds a `Lookahead`: a tree of what expires by a slide near the present, and a tree of the open counts up to it. It follows the window and the present in slices, by what has changed.
-An estimate reads only the 32 to 64 slides that are later still. Each asks the partitions about the newest 1,200 slides and, by turns, 1,200 older ones. What it has not heard of counts as missing, so the bound holds throughout.
+**Fix.** Past 100 open slides, an owner builds a `Lookahead`: a tree of what expires by a slide near the present, and a tree of the open counts up to it. It follows the window and the present in slices, by what has changed.
+An estimate reads only the 16 to 32 slides that are later still. Each asks the partitions about the newest 1,200 slides and, by turns, 1,200 older ones. What it has not heard of counts as missing, so the bound holds throughout.
 
 | not built | why |
 | --- | --- |
@@ -15,9 +15,12 @@ An estimate reads only the 32 to 64 slides that are later still. Each asks the p
 | Merged counts of runs of 8, 64 and 512 slides | One merge can stall a worker, and a backlog would redo the largest at every estimate. |
 | Moving the trees to each estimate's own slide | Two tasks with different ceilings ask in the same millisecond, and would move them under each other. |
 
-**The same mistake elsewhere.** A combiner forgot every slide older than the newest request, and would have fetched the older ones again at each turn. It now keeps them for longer the older they are.
+**Estimates piled up.** Another independent test had 19 minutes open, 24 partitions and three tasks. Reading 1,140 slides afresh took longer than the root waits, so it asked again, and the builds starved another stream.
+The first fix had allowed that. No estimate now reads more than 200 slides afresh, and those who ask for a slide while it is being built share the answer.
 
-**Cost.** The two trees, and the counts of all open slides, take heap. They are charged below every task, so a node that is short gives them up first. It then has no estimate past 1,200 open slides, and tries again 30 s later.
+**The same mistake elsewhere.** A combiner forgot every slide older than the newest request, and would have fetched the older ones again at each turn. It now keeps them for longer the older they are, and charges them to the heap.
+
+**Cost.** The two trees, and the counts of all open slides, take heap. They are charged below every task, so a node that is short gives them up first. It then has no estimate past 200 open slides, and tries again 30 s later.
 A reading that reaches a slide over 20 minutes old shows in the bound only at that slide's turn, which comes every 72 estimates for a day of open slides.
 
 **Tests.** `LongLatenessTest`, up to five hours of open seconds, and `RangeWindowModelTest`. Seeds of the simulation do not run long enough to reach a lookahead, so some were run once with its limits cut to one or two slides.

@@ -5,6 +5,7 @@ import io.surety.cluster.dataflow.PartitionCalls.Piece;
 import io.surety.cluster.net.Async;
 import io.surety.operators.counts.SlideCounts;
 import io.surety.operators.counts.ValueRange;
+import io.surety.platform.HeapBudget;
 import io.surety.platform.Loop;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,9 @@ final class OpenCombiner {
 
     private static final int MERGED_BYTES_PER_REPLY = 4 << 20;
 
+    private static final long WEIGH_PERIOD_MS = 1_000;
+    private static final long IDLE_MS = 3_000;
+
     private final NodeServices services;
     private final Loop loop;
     private final OpenInputs inputs;
@@ -37,6 +41,9 @@ final class OpenCombiner {
     /** Until when the slides past each are wanted. */
     private final NavigableMap<Long, Long> wantedUntilMs = new TreeMap<>();
 
+    private final HeapBudget.Claim claim;
+    private long askedAtMs;
+    private boolean weighing;
     private long newest = Long.MIN_VALUE;
 
     private record Refresh(long after, long through, long atMs, CompletableFuture<List<Boolean>> answered) {}
@@ -45,6 +52,8 @@ final class OpenCombiner {
         this.services = services;
         this.loop = loop;
         this.inputs = new OpenInputs(services, loop, scope);
+        // An eviction is noticed at the next weighing.
+        this.claim = services.links().platform().heap().claim(HeapBudget.Use.TASKS, () -> {});
     }
 
     /** The slides past {@code after} of which more is known here than the asker has, oldest first. */
@@ -71,8 +80,36 @@ final class OpenCombiner {
         });
     }
 
+    /** What it keeps can be asked for again, so it is charged below every task. */
+    private void weigh() {
+        boolean idle = services.links().platform().clock().monotonicMs() - askedAtMs > IDLE_MS;
+        long bytes = inputs.heapBytes()
+                + merged.values().stream()
+                        .mapToLong(piece -> piece.counts().length)
+                        .sum();
+        if (idle || !claim.hold(bytes, Integer.MIN_VALUE)) {
+            forgetThrough(Long.MAX_VALUE);
+            refreshes.clear();
+            claim.release();
+        }
+        weighing = !idle;
+        if (weighing) {
+            loop.schedule(WEIGH_PERIOD_MS, this::weigh);
+        }
+    }
+
+    private void forgetThrough(long slide) {
+        inputs.forgetThrough(slide);
+        merged.headMap(slide, true).clear();
+    }
+
     private CompletableFuture<List<Boolean>> refresh(long after, long through) {
         long nowMs = services.links().platform().clock().monotonicMs();
+        askedAtMs = nowMs;
+        if (!weighing) {
+            weighing = true;
+            loop.schedule(WEIGH_PERIOD_MS, this::weigh);
+        }
         refreshes.removeIf(refresh -> refresh.answered.isDone() && nowMs - refresh.atMs > FRESH_MS);
         for (Refresh refresh : refreshes) {
             if (refresh.after <= after && through <= refresh.through) {
@@ -84,8 +121,7 @@ final class OpenCombiner {
         wantedUntilMs.merge(after, nowMs + KEPT_MS_A_SLIDE_BEHIND * (newest - after), Math::max);
         long unneeded =
                 refreshes.stream().mapToLong(Refresh::after).reduce(wantedUntilMs.firstKey(), Math::min) - KEPT_SLIDES;
-        inputs.forgetThrough(unneeded);
-        merged.headMap(unneeded, true).clear();
+        forgetThrough(unneeded);
         refreshes.add(
                 new Refresh(after, through, nowMs, Async.all(loop, inputs.refresh(after, through, ValueRange.ALL))));
         return refreshes.getLast().answered;

@@ -26,6 +26,8 @@ public final class OpenInputs {
     private static final long REPLICA_PATIENCE_MS = 30;
     private static final long PARTITION_PATIENCE_MS = 80;
 
+    private static final int PIECE_OVERHEAD_BYTES = 80;
+
     private final NodeServices services;
     private final Loop loop;
     private final CountsScope scope;
@@ -83,6 +85,14 @@ public final class OpenInputs {
                         .map(Piece::counts)
                         .filter(counts -> counts.length > 0)
                         .toList();
+    }
+
+    /** Visits every piece. */
+    long heapBytes() {
+        return slides.values().stream()
+                .flatMap(slide -> Arrays.stream(slide.pieces))
+                .mapToLong(piece -> PIECE_OVERHEAD_BYTES + piece.counts().length)
+                .sum();
     }
 
     public void forget(Predicate<Long> which) {

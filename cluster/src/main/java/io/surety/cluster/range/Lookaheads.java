@@ -6,6 +6,7 @@ import io.surety.operators.counts.RangeWindow;
 import io.surety.platform.HeapBudget;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
+import io.surety.protocol.SuretyException;
 import io.surety.storage.MissingSlidesException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,11 +20,14 @@ import org.jspecify.annotations.Nullable;
  * are the first thing to give way when the heap is short.
  */
 final class Lookaheads {
+    /** An estimate reads so many open slides in one step, and as many that expire. Its worker has other parts to serve. */
+    static final int MOST_READ_AFRESH = 200;
+
     /** Half of what an estimate can read afresh, so that one has been built by the time that it is needed. */
-    private static final int FROM_OPEN_SLIDES = OpenCounts.MAX_SLIDES / 2;
+    private static final int FROM_OPEN_SLIDES = MOST_READ_AFRESH / 2;
 
     /** Tasks whose ceilings are this close share one, and never move it under each other's estimates. */
-    private static final int SLIDES_BEHIND = 32;
+    private static final int SLIDES_BEHIND = 16;
 
     private static final int MOST_KEPT = 4;
     private static final long REST_AFTER_EVICTION_MS = 30_000;
@@ -81,6 +85,9 @@ final class Lookaheads {
     CompletableFuture<?> refresh(OpenCounts open, long after, long slide) {
         long newestAfter = Math.max(after, slide - OpenCounts.MAX_SLIDES);
         Kept chosen = slide - after > FROM_OPEN_SLIDES ? bringNear(slide, open) : null;
+        if (chosen == null && slide - after > MOST_READ_AFRESH) {
+            throw SuretyException.unavailable("this owner has no heap for the counts of so many open slides");
+        }
         CompletableFuture<?> newest = refresh(open, newestAfter, slide, chosen);
         if (chosen == null || newestAfter == after) {
             return newest;

@@ -6,12 +6,15 @@ import io.surety.cluster.combine.CountsScope;
 import io.surety.cluster.combine.OpenInputs;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.net.Async;
+import io.surety.platform.Clock;
 import io.surety.platform.Loop;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.SuretyException;
 import io.surety.storage.Span;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 
@@ -20,17 +23,25 @@ import java.util.function.LongSupplier;
  * since the root counts the rest as missing. None of it ever enters the ring or a tree.
  */
 final class OpenCounts {
-    /** The most that one request asks about, and that an estimate reads afresh. More are left to {@link Lookaheads}. */
+    /** The most that one request asks about. */
     static final int MAX_SLIDES = 1_200;
 
+    private static final long ASKER_LASTS_MS = 3_000;
+
+    private final Clock clock;
     private final Loop loop;
     private final int range;
     private final OpenInputs inputs;
     private final List<LongSupplier> readers = new ArrayList<>();
+
+    /** When the slides past each were last asked about. */
+    private final NavigableMap<Long, Long> askedAtMs = new TreeMap<>();
+
     private CountsEntry counts;
     private long layouts;
 
     OpenCounts(NodeServices services, Loop loop, StreamEntry stream, CountsEntry counts, int range) {
+        this.clock = services.links().platform().clock();
         this.loop = loop;
         this.inputs = new OpenInputs(services, loop, new CountsScope(stream.id(), counts.id(), HashRange.ALL));
         this.counts = counts;
@@ -69,7 +80,11 @@ final class OpenCounts {
 
     /** Finds out what has changed in (after, through], as far as it can in a short while. */
     CompletableFuture<List<Boolean>> refresh(long after, long through) {
-        dropThrough(readers.stream().mapToLong(LongSupplier::getAsLong).reduce(through - MAX_SLIDES, Math::min));
+        long nowMs = clock.monotonicMs();
+        askedAtMs.values().removeIf(atMs -> nowMs - atMs > ASKER_LASTS_MS);
+        askedAtMs.put(after, nowMs);
+        long unasked = Math.max(askedAtMs.firstKey(), through - MAX_SLIDES);
+        dropThrough(readers.stream().mapToLong(LongSupplier::getAsLong).reduce(unasked, Math::min));
         List<CompletableFuture<Boolean>> answers = new ArrayList<>();
         for (long from = after; from < through; ) {
             CountsEntry.Layout layout = counts.layoutAt(from + 1).orElseThrow();

@@ -42,7 +42,7 @@ final class Overlays {
             return keep(ahead.overlay(slide, items), base, openCount, open.layoutAt(slide));
         }
         long openAfter = Math.max(complete, slide - seconds);
-        if (ahead == null && (slide - openAfter > OpenCounts.MAX_SLIDES || lookaheads.soonReadyFor(slide))) {
+        if (ahead == null && (slide - openAfter > Lookaheads.MOST_READ_AFRESH || lookaheads.soonReadyFor(slide))) {
             return null;
         }
         List<Span.Item> items = open.between(openAfter, slide);

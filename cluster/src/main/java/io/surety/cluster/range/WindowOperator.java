@@ -13,7 +13,9 @@ import io.surety.storage.MissingSlidesException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,7 @@ final class WindowOperator {
     private final Slices slices;
     private final Waiters waiters;
     private final Deque<Query> queries = new ArrayDeque<>();
+    private final Map<Long, CompletableFuture<RangeCalls.Overlay>> building = new HashMap<>();
     private long target = Long.MIN_VALUE;
     private long lastArrival = Long.MIN_VALUE;
     private boolean arrived;
@@ -96,14 +99,19 @@ final class WindowOperator {
         });
     }
 
-    /** Asks what has changed in the open slides, and waits for the window to come to rest. */
+    /** Asks what has changed in the open slides, and waits for the window to come to rest. Those who ask meanwhile share the answer. */
     CompletableFuture<RangeCalls.Overlay> overlay(long slide, OpenCounts open) {
         if (!loaded) {
             throw SuretyException.unavailable(ring.id() + " is too far behind");
         }
         requireWhole(slide);
         long openAfter = Math.max(ring.end().getAsLong(), slide - seconds);
-        return Async.then(loop, lookaheads.refresh(open, openAfter, slide), _ -> awaitOverlay(slide, open));
+        building.values().removeIf(CompletableFuture::isDone);
+        return building.computeIfAbsent(
+                        slide,
+                        _ -> Async.then(
+                                loop, lookaheads.refresh(open, openAfter, slide), _ -> awaitOverlay(slide, open)))
+                .copy();
     }
 
     private CompletableFuture<RangeCalls.Overlay> awaitOverlay(long slide, OpenCounts open) {
