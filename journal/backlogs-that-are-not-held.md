@@ -1,6 +1,6 @@
 # Backlogs that `outage` did not save
 
-**Found by** reading [Held seconds](held-seconds.md) against the promise that a backlog is saved. One Voltline run had refused 21 million readings just after going live.
+**Found by** reading [Held seconds](held-seconds.md) against the promise that a backlog is saved. One Voltline run had refused 21 million readings just after going live. A backlog that outgrew the heap has [its own page](backlog-past-the-heap.md).
 
 | how it showed | cause | fix |
 | --- | --- | --- |

@@ -48,7 +48,7 @@ In 200,000 seconds of normal noise with the variance of a Poisson count, at mean
 
 | option | |
 | --- | --- |
-| Spill to local files | The real answer for any order and any length. But a snapshot must then name files that a receiver has yet to fetch, and a damaged one would stop a close. That is a second protocol like [the blocks'](snapshots-and-blocks.md). Not built. |
+| Spill to local files | The real answer for any order and any length. But a snapshot must then name files that a receiver has yet to fetch, and a damaged one would stop a close. That is a second protocol like [the blocks'](snapshots-and-blocks.md). Built [later](backlog-past-the-heap.md). |
 | The block format | It is sorted by value, so finding a duplicate means decoding a whole second. |
 | **Pages of 512 rows by key id, with a bit for each key** | Chosen. A new reading costs one bit test, and a resend decodes a page. |
 
@@ -58,7 +58,7 @@ Packed bytes count twice, since every snapshot copies them. An eighth of the roo
 The reserve was half at first (`8c5da87`), which I took to cost little. But once a node runs short, a partition's room is only what it holds plus a quarter of what is free. Half of that stopped a
 newest-first backlog at about 105 million readings and 547 MB, with 350 MB free, and it made no further progress.
 
-What is left: a backlog that is sent newest first, or home by home, must fit the heap whole. Past that its sender gets 429 for a batch that cannot fit until the oldest second closes. If it will not send that second first, the second closes short at `outage.lateness`.
+A backlog that was sent newest first, or home by home, then had to fit the heap whole. It now [spills](backlog-past-the-heap.md).
 
 ## Changing the timing
 

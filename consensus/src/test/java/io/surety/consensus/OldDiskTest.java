@@ -132,6 +132,20 @@ class OldDiskTest {
     }
 
     @Test
+    void aLeaderReplacesASnapshotThatIsDeclined() {
+        cluster.found().run(3000);
+        cluster.stopClient();
+        cluster.run(8000);
+        cluster.leastCountTaken = cluster.acknowledged;
+        String follower = cluster.followers().getFirst();
+        cluster.machine(follower).kill();
+        cluster.machine(follower).disk().wipe();
+        cluster.start(follower, false);
+        cluster.awaitCurrent(FOUNDERS);
+        assertThat(cluster.node(follower).chain().count).isEqualTo(cluster.acknowledged);
+    }
+
+    @Test
     void aLoneReplicaSurvivesPowerLossButRefusesDamage() {
         TestCluster lone = new TestCluster(1, List.of("a")).found();
         for (int round = 0; round < 20; round++) {

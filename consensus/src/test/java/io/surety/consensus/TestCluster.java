@@ -56,6 +56,11 @@ final class TestCluster {
         }
 
         @Override
+        public CompletableFuture<Boolean> prepareFor(byte[] snapshot, String sender) {
+            return CompletableFuture.completedFuture(new ByteReader(snapshot).getLong() >= leastCountTaken);
+        }
+
+        @Override
         public void restore(byte[] snapshot) {
             ByteReader in = new ByteReader(snapshot);
             count = in.getLong();
@@ -68,6 +73,10 @@ final class TestCluster {
     final Simulation sim;
     final List<String> founders;
     final List<Throwable> refusals = new ArrayList<>();
+
+    /** Snapshots of fewer commands are declined, as if their files were gone. */
+    long leastCountTaken;
+
     List<String> holders;
     int commandBytes = 200;
     int snapshotBytes = 100;

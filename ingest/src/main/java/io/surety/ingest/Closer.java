@@ -2,6 +2,7 @@ package io.surety.ingest;
 
 import io.surety.consensus.Group;
 import io.surety.platform.Loop;
+import io.surety.storage.MissingSlidesException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -74,11 +75,21 @@ final class Closer {
         long releaseAtMs = machine.releaseAtMs();
         if (releaseAtMs > clockMs) {
             nextMs = Math.min(nextMs, releaseAtMs);
-        } else if (!releasing) {
-            releasing = true;
-            proposer.hurry(new Command.Sync(), _ -> released(), _ -> restart(RETRY_MS));
+        }
+        if (!releasing && (releaseAtMs <= clockMs || machine.needsRecall())) {
+            release();
         }
         checkIn(context.wallClock() ? Math.min(POLL_MS, nextMs - clockMs) : POLL_MS);
+    }
+
+    private void release() {
+        try {
+            Command command = machine.needsRecall() ? machine.recall() : new Command.Sync();
+            releasing = true;
+            proposer.hurry(command, _ -> released(), _ -> restart(RETRY_MS));
+        } catch (MissingSlidesException _) {
+            // The next check tries again, and by then a peer may have supplied the spill.
+        }
     }
 
     /** A slide may then be due that is not by the tentative terms in the log. */

@@ -3,6 +3,7 @@ package io.surety.ingest;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.MalformedBytesException;
+import io.surety.storage.block.Spills;
 import java.util.List;
 
 /** One step of a log {@link Entry}. */
@@ -20,6 +21,7 @@ sealed interface Command {
             case Fence.TAG -> new Fence(in.getSigned());
             case Inherit.TAG -> new Inherit(in.getSigned());
             case Import.TAG -> new Import(Extract.read(in));
+            case Recall.TAG -> new Recall(Formats.readList(in, Spills.Returned::read));
             default -> throw new MalformedBytesException("a partition's log has the unknown command " + tag);
         };
     }
@@ -34,8 +36,12 @@ sealed interface Command {
         }
     }
 
-    /** A {@link NumberedBatch}, with the stream's clock when it reached the leader. Yields a {@link Ruling}. */
-    record Ingest(Stamp stamp, long arrivalMs, byte[] batch) implements Command {
+    /**
+     * A {@link NumberedBatch}, with the stream's clock when it reached the leader. Yields a {@link Ruling}.
+     *
+     * @param searchedSpills the spills up to this one have none of its identities
+     */
+    record Ingest(Stamp stamp, long arrivalMs, byte[] batch, long searchedSpills) implements Command {
         static final int TAG = 1;
 
         /** In place of an arrival, for rows that came on time and have waited for a loan. */
@@ -43,12 +49,12 @@ sealed interface Command {
 
         static Ingest read(ByteReader in, int version) {
             Stamp stamp = version < Formats.SETTLED_TERMS ? Stamp.of(in.getLong(), Integer.MAX_VALUE) : Stamp.read(in);
-            return new Ingest(stamp, in.getLong(), in.getBytes());
+            return new Ingest(stamp, in.getLong(), in.getBytes(), version < Formats.SPILLS ? 0 : in.getVarint());
         }
 
         @Override
         public void write(ByteWriter out) {
-            stamp.write(out.putByte(TAG)).putLong(arrivalMs).putBytes(batch);
+            stamp.write(out.putByte(TAG)).putLong(arrivalMs).putBytes(batch).putVarint(searchedSpills);
         }
     }
 
@@ -100,6 +106,16 @@ sealed interface Command {
         @Override
         public void write(ByteWriter out) {
             out.putByte(TAG).putSigned(parentFence);
+        }
+    }
+
+    /** Brings spilled pages back to the heap, so that their slides can close. */
+    record Recall(List<Spills.Returned> pages) implements Command {
+        static final int TAG = 8;
+
+        @Override
+        public void write(ByteWriter out) {
+            Formats.writeList(out.putByte(TAG), pages, page -> page.write(out));
         }
     }
 

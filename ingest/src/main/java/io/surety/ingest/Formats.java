@@ -22,6 +22,9 @@ final class Formats {
     /** The first that holds the slides of a young partition, and {@link Silences}. */
     static final int SILENCES = 5;
 
+    /** The first in which held readings go to disk. */
+    static final int SPILLS = 5;
+
     /** It has no timing in its terms, and no held slides. */
     static final int OLDEST_VERSION = 3;
 

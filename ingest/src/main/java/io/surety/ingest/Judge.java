@@ -7,6 +7,7 @@ import io.surety.protocol.Verdict;
 import io.surety.storage.block.BlockStore;
 import io.surety.storage.block.HashKeyTable;
 import io.surety.storage.block.SlideReadings;
+import io.surety.storage.block.Spills;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,6 +37,7 @@ final class Judge {
     private final PartitionSpec spec;
     private final StreamSchema schema;
     private final BlockStore store;
+    private final Spills spills;
     private final Allowances allowances;
     private final Tenure tenure;
     private final Cutoffs cutoffs;
@@ -59,10 +61,12 @@ final class Judge {
     private long lastSureTimeMs;
 
     private long arrivedMs;
+    private long searchedSpills;
 
     Judge(
             PartitionSpec spec,
             BlockStore store,
+            Spills spills,
             Allowances allowances,
             Tenure tenure,
             Cutoffs cutoffs,
@@ -74,6 +78,7 @@ final class Judge {
         this.tenure = tenure;
         this.spec = spec;
         this.store = store;
+        this.spills = spills;
         this.allowances = allowances;
         schema = spec.schema();
         checks = new RowChecks(schema);
@@ -101,6 +106,7 @@ final class Judge {
         long refusedAtMs = Math.min(clockMs, command.stamp().arrivedByMs());
         futureAfterMs = refusedAtMs + cutoffs.timing().aheadMs();
         arrivalMs = command.arrivalMs();
+        searchedSpills = command.searchedSpills();
         Stamp stamp = command.stamp();
         lastTimeMs = cutoffs.lastTimeMs(stamp.sent(), clockMs);
         lastSureTimeMs = Math.min(lastTimeMs, cutoffs.lastTimeMs(stamp.arrived(), clockMs));
@@ -160,7 +166,7 @@ final class Judge {
 
     /** The open slides have changed by other means than a verdict. */
     void recount() {
-        openReadings = store.looseRows() + Room.weightOfPacked(schema, store.packedBytes());
+        openReadings = store.looseRows() + Room.weightOfPacked(schema, store.packedBytes() + spills.heapBytes());
         for (Cursor cursor : cursors) {
             cursor.readings = null;
         }
@@ -242,7 +248,7 @@ final class Judge {
         return Finding.FUTURE;
     }
 
-    /** Null unless the row's identity is among a slide's readings. */
+    /** Null unless the row's identity is among a slide's readings, or may be in a spill that the leader has not searched. */
     private @Nullable Finding lookUp(HashKeyTable keys, int row, int id, @Nullable SlideReadings readings) {
         if (id == HashKeyTable.ABSENT
                 || readings == null
@@ -251,7 +257,7 @@ final class Judge {
         }
         Verdict saved = readings.compare(id, batch, row);
         if (saved == null) {
-            return null;
+            return spills.mayHold(StreamSchema.slideOf(timeOf(row)), id, searchedSpills) ? Finding.ELSEWHERE : null;
         }
         return saved == Verdict.DUPLICATE ? Finding.DUPLICATE : Finding.CONFLICT;
     }

@@ -10,6 +10,7 @@ import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.MalformedBytesException;
+import io.surety.storage.MissingSlidesException;
 import io.surety.storage.SlideLog;
 import io.surety.storage.block.Block;
 import io.surety.storage.block.BlockSource;
@@ -52,6 +53,7 @@ public final class Partition {
     private final Borrower borrower;
     private final Intake intake;
     private final Closer closer;
+    private final SpillKeeper spillKeeper;
     private final Map<Long, CompletableFuture<?>> unanswered = new LinkedHashMap<>();
     private long requests;
     private boolean stopped;
@@ -63,11 +65,15 @@ public final class Partition {
             PartitionSpec spec,
             PartitionContext context,
             Supplier<SlideLog> blocks,
+            SpillPlace spills,
             Listener listener,
             Function<ReplicatedMachine<Object>, Group<Object>> openGroup) {
         this.spec = spec;
         this.context = context;
-        machine = new PartitionMachine(spec, blocks, listener, platform.random().nextLong());
+        machine = new PartitionMachine(
+                spec, blocks, spills::log, listener, platform.random().nextLong());
+        spillKeeper = new SpillKeeper(loop, spills, machine);
+        machine.secureSpillsBy(spillKeeper::secure);
         group = openGroup.apply(machine);
         proposer = new Proposer(
                 loop,
@@ -175,7 +181,21 @@ public final class Partition {
 
     /** The readings saved so far in an open slide, or null if it has none. */
     public @Nullable Block openSlide(long slide) {
-        return machine.store().preview(slide);
+        try {
+            return machine.spills().preview(slide);
+        } catch (MissingSlidesException missing) {
+            throw unavailable("is repairing its held readings: " + missing.getMessage());
+        }
+    }
+
+    /** Answers another replica's {@link SpillPlace#ask}, or throws if this one cannot. */
+    public byte[] supplySpills(byte[] request) {
+        return spillKeeper.supply(request);
+    }
+
+    /** What it lacks of the readings that it holds on disk, or null. */
+    public @Nullable String waitingFor() {
+        return spillKeeper.waitingFor();
     }
 
     public int readingsIn(long openSlide) {
@@ -194,6 +214,7 @@ public final class Partition {
         proposer.stop();
         borrower.stop();
         closer.stop();
+        spillKeeper.stop();
         List.copyOf(unanswered.values())
                 .forEach(reply -> reply.completeExceptionally(unavailable("has stopped on this node")));
     }

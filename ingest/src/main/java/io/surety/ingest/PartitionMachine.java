@@ -5,11 +5,14 @@ import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
+import io.surety.storage.MissingSlidesException;
 import io.surety.storage.SlideLog;
 import io.surety.storage.block.BlockStore;
+import io.surety.storage.block.Spills;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,9 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     /** The same for a hold of many small seconds. */
     private static final int MOST_CLOSES_AN_ENTRY = 1 << 10;
 
+    /** So many of the oldest open slides never spill, and are called back once half as many are left before the next. */
+    private static final int SLIDES_ON_THE_HEAP = 16;
+
     private static final int LOOSE_ROW_BYTES = 12;
     private static final String SNAPSHOT = "a partition's snapshot";
 
@@ -31,6 +37,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     private final Supplier<SlideLog> log;
     private final Partition.Listener listener;
     private final BlockStore store;
+    private final Spills spills;
     private final Tenure tenure;
     private final Cutoffs cutoffs;
     private final Holds holds;
@@ -38,21 +45,34 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     private final AwaitedLoans loans = new AwaitedLoans();
     private final Judge judge;
     private final Footprint footprint;
+    private BiFunction<Spills.Range, String, CompletableFuture<Boolean>> spillsSecured =
+            (_, _) -> CompletableFuture.completedFuture(false);
+
+    /** The spills up to these are named by neither the last snapshot, nor the one before it. Not replicated. */
+    private long unnamedByLast;
+
+    private long unnamedByLastTwo;
     private long clockMs;
     private long unpackedInEntry;
     private int closesInEntry;
     private boolean stopped;
 
-    PartitionMachine(PartitionSpec spec, Supplier<SlideLog> log, Partition.Listener listener, long hashSeed) {
+    PartitionMachine(
+            PartitionSpec spec,
+            Supplier<SlideLog> log,
+            Supplier<SlideLog> spillLog,
+            Partition.Listener listener,
+            long hashSeed) {
         this.spec = spec;
         this.log = log;
         this.listener = listener;
         store = new BlockStore(spec.schema(), log, spec.origin(), hashSeed);
+        spills = new Spills(store, spillLog);
         tenure = new Tenure(spec);
         cutoffs = new Cutoffs(spec);
         holds = new Holds(store, cutoffs, tenure);
         allowances = new Allowances(spec, store, tenure, holds, cutoffs);
-        judge = new Judge(spec, store, allowances, tenure, cutoffs, holds, loans);
+        judge = new Judge(spec, store, spills, allowances, tenure, cutoffs, holds, loans);
         footprint = new Footprint(store);
         // By the time of a split, the lateness may be far shorter than the first one.
         clockMs = spec.origin() * 1000 + (spec.child() ? 0 : spec.schema().latenessMs());
@@ -64,6 +84,27 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
 
     BlockStore store() {
         return store;
+    }
+
+    Spills spills() {
+        return spills;
+    }
+
+    /**
+     * A stored snapshot must keep its spills, though their pages are back: after a restart it may be all that the other
+     * replicas can be given. The last one may not have been stored yet.
+     */
+    long spillsUnnamedThrough() {
+        return unnamedByLastTwo;
+    }
+
+    boolean needsRecall() {
+        return spills.oldestSlide() <= store.closedThrough() + SLIDES_ON_THE_HEAP / 2;
+    }
+
+    /** At the leader. Throws {@link MissingSlidesException} if its copy of a spill awaits repair. */
+    Command.Recall recall() {
+        return new Command.Recall(spills.readThrough(store.closedThrough() + SLIDES_ON_THE_HEAP));
     }
 
     Allowances allowances() {
@@ -124,9 +165,14 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
      * At the leader, makes the command for a client's batch. Earlier entries have earlier stamps, so they cannot raise the
      * floor past what is forgotten by its arrival; one more slide allows for a clock that steps back.
      */
-    Command.Ingest ingestOf(SentBatch sent, Stamp stamp, long arrivalMs) {
+    Command.Ingest ingestOf(SentBatch sent, Stamp stamp, long arrivalMs, long searchedSpills) {
         long activeAfter = Math.max(store.floor(), forgottenThrough(Math.max(clockMs, arrivalMs)) + 1);
-        return new Command.Ingest(stamp, arrivalMs, judge.number(sent, activeAfter));
+        return new Command.Ingest(stamp, arrivalMs, judge.number(sent, activeAfter), searchedSpills);
+    }
+
+    /** Names who copies the spills of another replica's snapshot, given that replica. Until then none is taken. */
+    void secureSpillsBy(BiFunction<Spills.Range, String, CompletableFuture<Boolean>> copier) {
+        spillsSecured = copier;
     }
 
     /** The group is about to be deleted, and the block log may already be closed. */
@@ -155,9 +201,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         advanceClock(entry.clockMs());
         if (holds.any()) {
             holds.noteGains(clockMs);
-            if (store.packThrough(Math.min(cutoffs.dueThrough(clockMs), tenure.through()))) {
-                judge.recount();
-            }
+            makeRoom(entry);
         }
         store.raiseFloor(safeFloor(entry.floor()));
         if (entry.version() >= Formats.FREED_KEYS) {
@@ -176,29 +220,37 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
             return new CompletableFuture<>();
         }
         // Sized at once, since doubling would take several times the heap that held slides do.
-        long packedBytes = store.packedBytes();
+        long packedBytes = store.packedBytes() + spills.heapBytes();
         long mostBytes =
                 packedBytes == 0 ? 0 : packedBytes + store.keys().heapBytes() + LOOSE_ROW_BYTES * store.looseRows();
         ByteWriter out = new ByteWriter(Math.toIntExact(64 + mostBytes))
                 .putByte(Formats.VERSION)
-                .putSigned(store.closedThrough())
-                .putSigned(clockMs);
+                .putSigned(store.closedThrough());
+        spills.needed().write(out).putSigned(clockMs);
         tenure.write(out);
         allowances.write(out);
         cutoffs.write(out);
         holds.write(out);
         loans.write(out);
         store.write(out);
+        spills.write(out);
+        unnamedByLastTwo = unnamedByLast;
+        unnamedByLast = spills.needed().after();
         byte[] snapshot = out.toBytes();
-        return log.get().force().thenApply(_ -> snapshot);
+        return log.get().force().thenCombine(spills.force(), (_, _) -> snapshot);
     }
 
     @Override
     public CompletableFuture<Boolean> prepareFor(byte[] snapshot, String sender) {
         ByteReader in = new ByteReader(snapshot);
-        var _ = Formats.readVersion(in, SNAPSHOT);
+        int version = Formats.readVersion(in, SNAPSHOT);
         // A snapshot starts with its newest closed slide.
-        return stopped ? CompletableFuture.completedFuture(false) : listener.maySkipTo(in.getSigned(), sender);
+        long closedThrough = in.getSigned();
+        return spillsSecured
+                .apply(readSpills(in, version), sender)
+                .thenCompose(secured -> secured && !stopped
+                        ? listener.maySkipTo(closedThrough, sender)
+                        : CompletableFuture.completedFuture(false));
     }
 
     @Override
@@ -209,6 +261,8 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         ByteReader in = new ByteReader(snapshot);
         int version = Formats.readVersion(in, SNAPSHOT);
         long closedThrough = in.getSigned();
+        unnamedByLast = readSpills(in, version).after();
+        unnamedByLastTwo = unnamedByLast;
         clockMs = in.getSigned();
         tenure.restore(in);
         allowances.restore(in, version);
@@ -218,6 +272,11 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         }
         loans.restore(in, version);
         store.restore(in, version > Formats.OLDEST_VERSION);
+        if (version < Formats.SPILLS) {
+            spills.clear();
+        } else {
+            spills.restore(in);
+        }
         judge.recount();
         reportSize();
         listener.restored();
@@ -226,6 +285,28 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     void shrinkIfIdle() {
         footprint.shrinkIfIdle();
         reportSize();
+    }
+
+    private static Spills.Range readSpills(ByteReader in, int version) {
+        return version < Formats.SPILLS ? Spills.Range.NONE : Spills.Range.read(in);
+    }
+
+    /** Packs the held slides, and spills the newest once they fill the room. */
+    private void makeRoom(Entry entry) {
+        Room room = entry.room();
+        boolean maySpill = entry.version() >= Formats.SPILLS;
+        long held = Math.min(cutoffs.dueThrough(clockMs), tenure.through());
+        boolean tight = maySpill && room.wantsTightPacking(judge.openReadings(), () -> store.looseRowsThrough(held));
+        if (store.packThrough(held, tight)) {
+            judge.recount();
+        }
+        long after = store.closedThrough() + SLIDES_ON_THE_HEAP;
+        if (maySpill
+                && room.wantsSpill(
+                        judge.openReadings(), () -> Room.weightOfPacked(spec.schema(), spills.bytesPast(after)))) {
+            spills.spillPast(after);
+            judge.recount();
+        }
     }
 
     private void reportSize() {
@@ -255,6 +336,10 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
                 cutoffs.refusals().inherit(endMs);
             }
             case Command.Import(Extract extract) -> takeIn(extract);
+            case Command.Recall(List<Spills.Returned> pages) -> {
+                pages.forEach(spills::takeBack);
+                judge.recount();
+            }
             case Command.Sync _ -> {
                 // Past the clock too, so that no terms are settled for a time before a partition had heard of them.
                 return Math.max(newestInUse(), StreamSchema.slideOf(endMs));
@@ -285,7 +370,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     private void advanceClock(long stampMs) {
         clockMs = Math.max(clockMs, stampMs);
         cutoffs.advance(clockMs);
-        long due = Math.min(closableThrough(clockMs), loans.freeThrough());
+        long due = Math.min(Math.min(closableThrough(clockMs), loans.freeThrough()), spills.oldestSlide() - 1);
         long closedBefore = store.closedThrough();
         while (store.closedThrough() < due && mayCloseMore()) {
             long through = holds.releasedThrough(due, clockMs);

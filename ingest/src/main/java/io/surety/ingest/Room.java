@@ -1,6 +1,7 @@
 package io.surety.ingest;
 
 import io.surety.protocol.StreamSchema;
+import java.util.function.LongSupplier;
 
 /**
  * How much a partition may hold on the heap. The leader writes it into the log, so that every replica refuses the same
@@ -37,6 +38,16 @@ public record Room(int keys, int openReadings) {
     /** What a key counts as, on a stream with so many keyed tasks. */
     public static int bytesPerKey(int keyedTasks) {
         return BYTES_PER_KEY * (1 + Math.min(keyedTasks, TASKS_IN_A_KEYS_PRICE));
+    }
+
+    /** Whether held readings that are too few for full pages should be packed anyway, so that they can spill. */
+    boolean wantsTightPacking(long openWeight, LongSupplier looseHeld) {
+        return openWeight > openReadings / 2 && looseHeld.getAsLong() > openReadings / 8;
+    }
+
+    /** Whether packed pages of this weight should go to disk: once the room is filling, and they are worth a write. */
+    boolean wantsSpill(long openWeight, LongSupplier pagesWeight) {
+        return openWeight > openReadings / 4 && pagesWeight.getAsLong() > openReadings / 32;
     }
 
     /** Small, since the room is only a little more than what is held once a node runs short. */

@@ -54,6 +54,7 @@ final class Submission {
     private IntUnaryOperator requestRow = row -> row;
 
     private int rounds;
+    private long searchedSpills;
 
     /** Rows that wait for loans, and have yet to have their turn. */
     private final Queue<Deferred> queued = new ArrayDeque<>();
@@ -72,6 +73,42 @@ final class Submission {
         if (desk.checks.hasText()) {
             refuseMalformedKeys(sent);
         }
+        searchedSpills = machine.spills().needed().through();
+        SpillSearch search = new SpillSearch(machine, desk.checks, sent.readings());
+        if (search.done()) {
+            propose(sent);
+        } else {
+            // The loop's buffers serve other batches meanwhile.
+            searchSpills(
+                    search,
+                    ReadingBatch.decode(machine.spec().schema(), sent.readings().encode()));
+        }
+    }
+
+    private void searchSpills(SpillSearch search, ReadingBatch readings) {
+        if (reply.isDone()) {
+            return;
+        }
+        if (search.done()) {
+            SentBatch sent = load(readings.encode());
+            keepOnly(sent, search.rowsNotFound(readings));
+            propose(sent);
+            return;
+        }
+        try {
+            search.searchNextSlide(
+                    readings,
+                    (verdict, row) -> receipt.give(
+                            requestRow.applyAsInt(row),
+                            verdict,
+                            verdict == Verdict.CONFLICT ? desk.details.conflict : ""));
+            desk.loop.execute(() -> searchSpills(search, readings));
+        } catch (MissingSlidesException missing) {
+            fail(ErrorCode.UNAVAILABLE, "is repairing its held readings: " + missing.getMessage());
+        }
+    }
+
+    private void propose(SentBatch sent) {
         ReadingBatch readings = sent.readings();
         long[] timesMs = readings.longs(readings.schema().timeColumn());
         long openFromMs = machine.closedOrDueThrough(arrivalMs) * 1000;
@@ -92,7 +129,7 @@ final class Submission {
         }
         desk.proposer.keepOpenFor(arrivalMs, reply);
         desk.proposer.offer(
-                machine.ingestOf(sent, stamp, arrivalMs),
+                machine.ingestOf(sent, stamp, arrivalMs, searchedSpills),
                 sent.readings().size(),
                 this::ruled,
                 reply::completeExceptionally);
@@ -230,7 +267,7 @@ final class Submission {
             // The partition may have stopped meanwhile, and its log may be gone.
             if (!reply.isDone()) {
                 desk.proposer.hurry(
-                        machine.ingestOf(load(readings.encode()), stamp, Command.Ingest.AFTER_LOAN),
+                        machine.ingestOf(load(readings.encode()), stamp, Command.Ingest.AFTER_LOAN, searchedSpills),
                         this::ruled,
                         reply::completeExceptionally);
             }

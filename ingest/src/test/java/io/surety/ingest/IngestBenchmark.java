@@ -44,7 +44,11 @@ final class IngestBenchmark implements Partition.Listener {
             SlideLog log = SlideLog.open(host.disk(), "blocks-" + partition, host.loop());
             logs.add(log);
             machines.add(new PartitionMachine(
-                    new PartitionSpec(SCHEMA, partition, PARTITIONS, START - 10), () -> log, this, 12345));
+                    new PartitionSpec(SCHEMA, partition, PARTITIONS, START - 10),
+                    () -> log,
+                    TestSpills::unwanted,
+                    this,
+                    12345));
         }
     }
 
@@ -114,8 +118,8 @@ final class IngestBenchmark implements Partition.Listener {
                 byte[] batch = part.readings().encode();
                 batchBytes += batch.length;
                 long startNs = THREADS.getCurrentThreadCpuTime();
-                Command.Ingest ingest =
-                        machines.get(part.partition()).ingestOf(sent.load(batch), Stamp.NOW, (START + second) * 1000);
+                Command.Ingest ingest = machines.get(part.partition())
+                        .ingestOf(sent.load(batch), Stamp.NOW, (START + second) * 1000, 0);
                 numberingNs += THREADS.getCurrentThreadCpuTime() - startNs;
                 logBytes += ingest.batch().length;
                 boolean twice = order.equals("resent") && round == ENTRIES_A_SECOND - 1;

@@ -22,7 +22,7 @@ class NumberedBatchTest implements Partition.Listener {
     private final SingleMachine host = new SingleMachine(1);
     private final SlideLog log = SlideLog.open(host.disk(), "blocks", host.loop());
     private final PartitionMachine machine =
-            new PartitionMachine(new PartitionSpec(SCHEMA, 0, 1, START - 10), () -> log, this, 1);
+            new PartitionMachine(new PartitionSpec(SCHEMA, 0, 1, START - 10), () -> log, TestSpills::unwanted, this, 1);
 
     @Test
     void knownKeysTakeNoRoomInTheLog() {
@@ -82,7 +82,7 @@ class NumberedBatchTest implements Partition.Listener {
             batch.longs(SCHEMA.keyColumns().get(0))[row] = plug / 7;
             batch.longs(SCHEMA.keyColumns().get(1))[row] = plug;
         }
-        return machine.ingestOf(new SentBatch(SCHEMA).load(batch.encode()), Stamp.NOW, second * 1000);
+        return machine.ingestOf(new SentBatch(SCHEMA).load(batch.encode()), Stamp.NOW, second * 1000, 0);
     }
 
     private List<Object> apply(List<Command> commands, long second, long floor) {

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -21,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The lateness is 5 s, and a second is held for 2 minutes at most. */
 class OutageTest {
@@ -289,7 +289,6 @@ class OutageTest {
     }
 
     @Test
-    @ExpectedToFail("held seconds stay on the heap, and only the oldest can close and make room")
     void aBacklogThatOutgrowsTheHeapIsSavedNewestFirst() {
         stream.room = new Room(Integer.MAX_VALUE, 12_000);
         run(30, _ -> PLUGS_A_SECOND);
@@ -298,6 +297,74 @@ class OutageTest {
         for (long slide = slide() - 1; slide >= first; slide--) {
             assertThat(stream.send(readings(slide, 0, PLUGS_A_SECOND))).isEqualTo(Verdicts.allSaved(PLUGS_A_SECOND));
         }
+        run(7, _ -> PLUGS_A_SECOND);
+        assertClosesOnTime();
+        assertThat(LongStream.range(first, first + 100).map(stream::readingsIn)).containsOnly((long) PLUGS_A_SECOND);
+        for (int snapshots = 0; snapshots < 2; snapshots++) {
+            assertThat(stream.spills.getFirst().log().diskBytes()).isPositive();
+            var _ = stream.host.await(stream.groups.getFirst().machine.snapshot());
+            run(2, _ -> PLUGS_A_SECOND);
+        }
+        assertThat(stream.spills.getFirst().log().diskBytes()).isZero();
+        Replay.check(stream, 0);
+    }
+
+    @Test
+    void readingsThatHaveSpilledAreFoundByTheirResendsAndEndInTheSameBlocks() {
+        List<byte[]> blocks = blocksOfABacklogByPlug();
+        assertThat(stream.spills.getFirst().log().heldThrough(0)).isZero();
+        stream = live(1, 0);
+        stream.room = new Room(Integer.MAX_VALUE, 20_000);
+
+        assertThat(blocksOfABacklogByPlug()).containsExactlyElementsOf(blocks);
+        Replay.check(stream, 0);
+    }
+
+    /** A tenth of the plugs sends all its seconds, then the next tenth. Some then send a second reading, and all send again. */
+    private List<byte[]> blocksOfABacklogByPlug() {
+        run(30, _ -> PLUGS_A_SECOND);
+        long first = slide();
+        run(100, _ -> 0);
+        for (int plug = 0; plug < PLUGS_A_SECOND; plug += 100) {
+            for (long slide = first + 99; slide >= first; slide--) {
+                assertThat(stream.send(readings(slide, plug, plug + 100))).isEqualTo(Verdicts.allSaved(100));
+            }
+        }
+        for (long slide = first; slide < first + 100; slide++) {
+            ReadingBatch again = readings(slide, 0, PLUGS_A_SECOND);
+            again.longs(3)[1]++;
+            again.longs(0)[2] -= 500;
+            again.longs(3)[3] = Long.MAX_VALUE;
+            Verdicts verdicts = stream.send(again);
+            assertThat(IntStream.range(0, 4).mapToObj(verdicts::of))
+                    .containsExactly(Verdict.DUPLICATE, Verdict.CONFLICT, Verdict.SAVED, Verdict.INVALID);
+            assertThat(verdicts.count(Verdict.DUPLICATE)).isEqualTo(PLUGS_A_SECOND - 3);
+            assertThat(stream.readingsIn(slide)).isEqualTo(PLUGS_A_SECOND + 1);
+        }
+        run(7, _ -> PLUGS_A_SECOND);
+        return LongStream.range(first, first + 100)
+                .mapToObj(stream.logs.getFirst()::get)
+                .toList();
+    }
+
+    @Test
+    void aRowThatSpillsWhileItsCopyIsOnItsWayIsNotSavedTwice() {
+        stream.room = new Room(Integer.MAX_VALUE, 12_000);
+        run(30, _ -> PLUGS_A_SECOND);
+        long first = slide();
+        run(100, _ -> 0);
+        int handedBack = 0;
+        for (long slide = first + 90; slide > first + 20; slide--) {
+            byte[] batch = readings(slide, 0, PLUGS_A_SECOND).encode();
+            var _ = partition().ingest(batch);
+            var _ = partition().sync();
+            // The first is then proposed, and not yet applied.
+            var copy = new CompletableFuture<CompletableFuture<Receipt>>();
+            stream.host.loop().execute(() -> copy.complete(partition().ingest(batch)));
+            handedBack += stream.host.await(stream.host.await(copy)).elsewhere().size();
+            assertThat(stream.readingsIn(slide)).isEqualTo(PLUGS_A_SECOND);
+        }
+        assertThat(handedBack).isPositive();
     }
 
     private void assertSavesBacklogOf(int plugs) {
@@ -335,13 +402,14 @@ class OutageTest {
 
     @Test
     void aFullHeapPushesBackAndStillLetsTheOldestSecondsFill() {
+        change(Timing.of(PLUGS, new Outage(0.95, 86_400_000)));
         stream.room = new Room(Integer.MAX_VALUE, 12_000);
         run(30, _ -> PLUGS_A_SECOND);
         long first = slide();
         run(1, _ -> 0);
-        assertThatThrownBy(() -> run(100, _ -> PLUGS_A_SECOND)).hasMessageContaining("as the heap allows");
+        assertThatThrownBy(() -> run(1_000, _ -> PLUGS_A_SECOND)).hasMessageContaining("as the heap allows");
         long refused = slide();
-        assertThat(refused - first).as("packed, they take far less").isGreaterThan(30);
+        assertThat(refused - first).as("on disk, they take far less").isGreaterThan(150);
 
         assertThat(stream.send(readings(first, 0, PLUGS_A_SECOND))).isEqualTo(Verdicts.allSaved(PLUGS_A_SECOND));
         stream.host.simulation().runFor(6_000);

@@ -261,7 +261,8 @@ class PartitionTest {
         byte[] snapshot = stream.host.await(group.machine.snapshot());
         stream.host.powerCycle();
         SlideLog log = SlideLog.open(stream.host.disk(), "blocks-0", stream.host.loop());
-        PartitionMachine restarted = new PartitionMachine(stream.specs.getFirst(), () -> log, stream, 0);
+        PartitionMachine restarted =
+                new PartitionMachine(stream.specs.getFirst(), () -> log, TestSpills::unwanted, stream, 0);
         restarted.restore(snapshot);
         assertThat(restarted.store().read(restarted.store().nextBlock(0)).size())
                 .isEqualTo(1000);

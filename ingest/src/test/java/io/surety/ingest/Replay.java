@@ -16,7 +16,8 @@ final class Replay {
         List<byte[]> entries = List.copyOf(leader.log);
         var leaderSnapshot = leader.machine.snapshot();
         SlideLog log = SlideLog.open(stream.host.disk(), "replay-" + partition, stream.host.loop());
-        PartitionMachine replica = new PartitionMachine(spec, () -> log, stream, 0);
+        SlideLog spills = SlideLog.open(stream.host.disk(), "replay-spills-" + partition, stream.host.loop());
+        PartitionMachine replica = new PartitionMachine(spec, () -> log, () -> spills, stream, 0);
         byte[] snapshot = stream.host.await(replica.snapshot());
         int snapshotIndex = 0;
         for (int index = 0; index < entries.size(); index++) {
@@ -25,7 +26,7 @@ final class Replay {
                 snapshot = stream.host.await(replica.snapshot());
                 snapshotIndex = index;
             } else if (dice == 3) {
-                replica = new PartitionMachine(spec, () -> log, stream, stream.random.nextLong());
+                replica = new PartitionMachine(spec, () -> log, () -> spills, stream, stream.random.nextLong());
                 replica.restore(snapshot);
                 index = snapshotIndex;
                 assertThat(replica.store().nextBlock(replica.store().closedThrough()))

@@ -131,7 +131,14 @@ class ReplicatedPartitionTest {
             PartitionSpec spec = new PartitionSpec(PLUGS, 0, 1, PLUGS.closedThrough(Simulation.START_MS));
             GroupSpec group = new GroupSpec("partition", NODES, brandNew);
             Partition partition = new Partition(
-                    platform, loop, spec, this, () -> log, this, machine -> consensus.open(group, machine, loop));
+                    platform,
+                    loop,
+                    spec,
+                    this,
+                    () -> log,
+                    new TestSpills(TestSpills::unwanted),
+                    this,
+                    machine -> consensus.open(group, machine, loop));
             replicas.put(node, new Replica(loop, partition, log));
         }
 

@@ -27,7 +27,8 @@ class StoredLogTest {
     private static String replay(String file, int partitions) throws IOException {
         TestStream stream = new TestStream(1, TestStream.PLUGS, partitions);
         SlideLog log = SlideLog.open(stream.host.disk(), "replay", stream.host.loop());
-        PartitionMachine machine = new PartitionMachine(stream.specs.getFirst(), () -> log, stream, 0);
+        PartitionMachine machine =
+                new PartitionMachine(stream.specs.getFirst(), () -> log, TestSpills::unwanted, stream, 0);
         List<String> lines = Files.readAllLines(Path.of("src/test/stored", file));
 
         for (int index = 0; index < lines.size(); index++) {

@@ -38,6 +38,7 @@ final class TestStream implements PartitionContext, Partition.Listener {
     final List<Partition> partitions = new ArrayList<>();
     final List<FakeGroup> groups = new ArrayList<>();
     final List<SlideLog> logs = new ArrayList<>();
+    final List<TestSpills> spills = new ArrayList<>();
     final List<Terms> limits = new ArrayList<>();
     final List<Long> closeTimesMs = new ArrayList<>();
     long manualClockMs;
@@ -59,8 +60,17 @@ final class TestStream implements PartitionContext, Partition.Listener {
             PartitionSpec spec = new PartitionSpec(schema, number, partitionCount, schema.closedThrough(manualClockMs));
             specs.add(spec);
             logs.add(SlideLog.open(host.disk(), "blocks-" + number, host.loop()));
+            SlideLog spillLog = SlideLog.open(host.disk(), "spills-" + number, host.loop());
+            spills.add(new TestSpills(() -> spillLog));
             partitions.add(new Partition(
-                    host.platform(), host.loop(), spec, this, () -> logs.get(spec.partition()), this, machine -> {
+                    host.platform(),
+                    host.loop(),
+                    spec,
+                    this,
+                    () -> logs.get(spec.partition()),
+                    spills.getLast(),
+                    this,
+                    machine -> {
                         groups.add(new FakeGroup(host.loop(), machine));
                         return groups.getLast();
                     }));

@@ -10,6 +10,7 @@ import io.surety.cluster.load.Work;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Rpc;
 import io.surety.cluster.partition.PartitionHost;
+import io.surety.cluster.partition.SpillFiles;
 import io.surety.cluster.range.RangeHost;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +35,9 @@ final class ReplicaCalls {
                 PartitionCalls.EXTRACT,
                 request -> on(request.blocks(), null, PartitionHost.class, host -> host.extract(request)));
         rpc.serve(PartitionOrders.TRAFFIC, blocks -> on(blocks, null, PartitionHost.class, PartitionHost::traffic));
+        rpc.serve(
+                SpillFiles.READ,
+                request -> on(request.blocks(), null, PartitionHost.class, host -> host.spills(request.bytes())));
         rpc.serve(
                 PartitionCalls.OPEN_COUNTS,
                 request -> forEstimate(

@@ -51,6 +51,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
     private final String groupName;
     private final ClusterContext context;
     private final Feed blocks;
+    private final SpillFiles spills;
     private final Partition partition;
     private final BlockCounter counter;
     private final HeadStart headStart;
@@ -76,6 +77,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
                 index,
                 this::writtenThrough);
         this.blocks = services.feeds().open(FeedId.blocks(stream.id(), index), loop, loop.upkeep(), this);
+        this.spills = new SpillFiles(services, loop, blocks);
         PartitionSpec spec = new PartitionSpec(
                 stream.firstSchema(),
                 index,
@@ -89,6 +91,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
                 spec,
                 context,
                 blocks::log,
+                spills,
                 this,
                 machine -> links.consensus().open(group, machine, loop));
         this.counter = new BlockCounter(partition, blocks, links.platform().heap(), services.guards());
@@ -191,6 +194,10 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         return handover.extract(counter, request);
     }
 
+    public CompletableFuture<byte[]> spills(byte[] request) {
+        return CompletableFuture.completedFuture(partition.supplySpills(request));
+    }
+
     public CompletableFuture<Traffic> traffic() {
         if (deleted || partition.group().status().waitingFor() != null) {
             throw SuretyException.unavailable(groupName + " is not current here");
@@ -285,7 +292,11 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
                         .waitingFor(services.links().self(), partition.group().status()))
                 .orElse(null);
         return Stream.concat(
-                        Stream.of(group == null ? null : groupName + ": " + group, loss(), blocks.waitingFor()),
+                        Stream.of(
+                                group == null ? null : groupName + ": " + group,
+                                loss(),
+                                blocks.waitingFor(),
+                                partition.waitingFor()),
                         producers.values().stream().map(RowProducer::waitingFor))
                 .filter(Objects::nonNull)
                 .toList();
@@ -336,6 +347,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         context.close();
         producers.values().forEach(RowProducer::delete);
         producers.clear();
+        spills.close();
         blocks.delete();
     }
 }

@@ -156,7 +156,10 @@ final class FollowerLink {
             case Rejected rejected -> rejected(rejected);
             case Pulse received -> pulsed(received);
             case SnapshotReceipt receipt -> {
-                if (upload != null && upload.receive(receipt)) {
+                if (upload != null && upload.isTurnedDown(receipt)) {
+                    upload = null;
+                    compaction.requestSnapshot();
+                } else if (upload != null && upload.receive(receipt)) {
                     rewind(receipt.index());
                 }
             }

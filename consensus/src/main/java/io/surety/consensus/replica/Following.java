@@ -109,6 +109,7 @@ final class Following {
             return;
         }
         Runnable confirm = () -> seat.send(from, new SnapshotReceipt(part.term(), part.index(), part.totalBytes()));
+        Runnable decline = () -> seat.send(from, new SnapshotReceipt(part.term(), part.index(), 0));
         if (part.index() <= core.commitIndex()) {
             confirm.run();
             return;
@@ -127,11 +128,10 @@ final class Following {
             return;
         }
         download = null;
-        install(from, Snapshot.fromBytes(bytes.reserve(0)), confirm);
+        install(from, Snapshot.fromBytes(bytes.reserve(0)), confirm, decline);
     }
 
-    /** A snapshot that is not confirmed is sent again. */
-    private void install(String from, Snapshot snapshot, Runnable confirm) {
+    private void install(String from, Snapshot snapshot, Runnable confirm, Runnable decline) {
         if (core.commitIfHeld(snapshot.position())) {
             confirm.run();
             return;
@@ -144,6 +144,8 @@ final class Following {
                     installing = false;
                     confirm.run();
                 });
+            } else {
+                decline.run();
             }
         });
     }

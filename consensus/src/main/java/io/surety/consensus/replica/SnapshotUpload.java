@@ -34,6 +34,11 @@ final class SnapshotUpload {
         return index;
     }
 
+    /** Whether the follower has declined it, or lost what it had. The files that it stands on may be gone by now. */
+    boolean isTurnedDown(SnapshotReceipt receipt) {
+        return receipt.index() == index && receipt.receivedBytes() == 0;
+    }
+
     /** Returns whether the follower has installed the snapshot. */
     boolean receive(SnapshotReceipt receipt) {
         if (receipt.index() != index || receipt.receivedBytes() == offset) {

@@ -113,6 +113,10 @@ public final class BlockStore implements BlockSource {
         return open.get(slide);
     }
 
+    Long2ObjectSortedMap<SlideReadings> openPast(long slide) {
+        return open.tailMap(slide + 1);
+    }
+
     /** An open slide, to which the caller is about to add a reading. */
     public SlideReadings openOrStart(long slide) {
         if (slide <= closedThrough) {
@@ -143,11 +147,15 @@ public final class BlockStore implements BlockSource {
         }
     }
 
-    /** Makes the open slides up to this one smaller, and slower to search and close. Says whether any has changed. */
-    public boolean packThrough(long slide) {
+    /**
+     * Makes the open slides up to this one smaller, and slower to search and close. Says whether any has changed.
+     *
+     * @param tight whether to make pages that are far from full too
+     */
+    public boolean packThrough(long slide, boolean tight) {
         boolean changed = false;
         for (SlideReadings readings : open.headMap(slide + 1).values()) {
-            changed |= readings.pack();
+            changed |= readings.pack(tight);
         }
         return changed;
     }
@@ -169,6 +177,12 @@ public final class BlockStore implements BlockSource {
     /** The open slides' readings that are not packed. Visits each of those slides. */
     public long looseRows() {
         return open.values().stream().mapToLong(SlideReadings::looseRows).sum();
+    }
+
+    public long looseRowsThrough(long slide) {
+        return open.headMap(slide + 1).values().stream()
+                .mapToLong(SlideReadings::looseRows)
+                .sum();
     }
 
     /** The heap that the packed ones take, which is the same at every replica. Visits each open slide. */

@@ -4,8 +4,10 @@ import io.surety.protocol.Verdict;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,10 @@ final class PackedRows {
 
     /** The bytes are {@link PackedLongs} of key ids, of milliseconds and of each column. */
     record Page(int rows, int firstId, int lastId, byte[] bytes) {
+        long heapBytes() {
+            return PAGE_OVERHEAD_BYTES + bytes.length;
+        }
+
         /** Into the rows from {@code at} on. */
         void decode(int[] stamps, long[][] columns, int at) {
             ByteReader in = new ByteReader(bytes);
@@ -38,7 +44,8 @@ final class PackedRows {
         }
     }
 
-    private final List<Page> pages = new ArrayList<>();
+    /** Those on the heap. Any that have gone to {@link Spills} came before them. */
+    private final Deque<Page> pages = new ArrayDeque<>(0);
 
     /** A bit for each key id that has a reading here. */
     private long[] keys = {};
@@ -46,6 +53,7 @@ final class PackedRows {
     private int rows;
     private long pageBytes;
 
+    /** The spilled ones included. */
     int rows() {
         return rows;
     }
@@ -53,6 +61,32 @@ final class PackedRows {
     /** The same at every replica. */
     long heapBytes() {
         return pageBytes + (long) keys.length * Long.BYTES;
+    }
+
+    long pageBytes() {
+        return pageBytes;
+    }
+
+    boolean hasKey(int keyId) {
+        return keyId / Long.SIZE < keys.length && (keys[keyId / Long.SIZE] & 1L << keyId) != 0;
+    }
+
+    /** Takes a page off the heap. Its rows and keys still count. */
+    Page spillOldest() {
+        Page page = pages.removeFirst();
+        pageBytes -= page.heapBytes();
+        return page;
+    }
+
+    /** Undoes the last {@link #spillOldest}. */
+    void takeBack(Page page) {
+        pages.addFirst(page);
+        pageBytes += page.heapBytes();
+    }
+
+    /** For pages that a snapshot only names. */
+    void countSpilled(int spilledRows) {
+        rows += spilledRows;
     }
 
     void addAll(int[] stamps, long[][] columns, int size) {
@@ -86,24 +120,29 @@ final class PackedRows {
         }
     }
 
-    /** Into the first {@link #rows} rows. */
-    void decode(int[] stamps, long[][] columns) {
+    /** Into the first {@link #rows} rows, given all the pages that have spilled. */
+    void decode(List<Page> spilled, int[] stamps, long[][] columns) {
         int at = 0;
-        for (Page page : pages) {
-            page.decode(stamps, columns, at);
-            at += page.rows;
+        for (Iterable<Page> part : List.of(spilled, pages)) {
+            for (Page page : part) {
+                page.decode(stamps, columns, at);
+                at += page.rows;
+            }
+        }
+        if (at != rows) {
+            throw new IllegalStateException((rows - at) + " of a slide's readings are still on disk");
         }
     }
 
-    /** Asks the pages that may have a key's readings, newest first, until one has a verdict. */
+    /** Asks the pages on the heap that may have a key's readings, newest first, until one has a verdict. */
     @Nullable
     Verdict search(int keyId, Function<Page, @Nullable Verdict> ask) {
-        if (keyId / Long.SIZE >= keys.length || (keys[keyId / Long.SIZE] & 1L << keyId) == 0) {
+        if (!hasKey(keyId)) {
             return null;
         }
         Verdict verdict = null;
-        for (int index = pages.size() - 1; index >= 0 && verdict == null; index--) {
-            Page page = pages.get(index);
+        for (Iterator<Page> left = pages.descendingIterator(); left.hasNext() && verdict == null; ) {
+            Page page = left.next();
             if (page.firstId <= keyId && keyId <= page.lastId) {
                 verdict = ask.apply(page);
             }
@@ -135,7 +174,7 @@ final class PackedRows {
     private void add(Page page) {
         pages.add(page);
         rows += page.rows;
-        pageBytes += PAGE_OVERHEAD_BYTES + page.bytes.length;
+        pageBytes += page.heapBytes();
     }
 
     private static int idOf(long ordered) {

@@ -8,6 +8,7 @@ import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
 import io.surety.storage.HeapSize;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ public final class SlideReadings {
     private static final int SCANS_BEFORE_INDEXING = 16;
 
     private static final int FEWEST_TO_PACK = 32;
+    private static final int FEWEST_THAT_SAVE = 4;
     private static final int OBJECT_BYTES = 176;
 
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
@@ -101,6 +103,10 @@ public final class SlideReadings {
         return size;
     }
 
+    PackedRows packed() {
+        return packed;
+    }
+
     int packedRows() {
         return packed.rows();
     }
@@ -156,9 +162,9 @@ public final class SlideReadings {
                         keyId, page -> spares.decoded(page, this::decode).compareLoose(keyId, batch, row));
     }
 
-    /** Packs the rows that are loose, once there are enough for that to pay. Says whether it did. */
-    boolean pack() {
-        if (size < Math.clamp(packed.rows(), FEWEST_TO_PACK, PackedRows.PAGE_ROWS)) {
+    /** Packs the rows that are loose, once there are enough for that to pay, or if tight to save anything. Says whether it did. */
+    boolean pack(boolean tight) {
+        if (size < (tight ? FEWEST_THAT_SAVE : Math.clamp(packed.rows(), FEWEST_TO_PACK, PackedRows.PAGE_ROWS))) {
             return false;
         }
         packed.addAll(stamps, columns, size);
@@ -175,16 +181,41 @@ public final class SlideReadings {
 
     /** The same readings with none packed: this, or else a copy. */
     SlideReadings unpacked() {
+        return unpacked(List.of());
+    }
+
+    SlideReadings unpacked(List<PackedRows.Page> spilled) {
         if (packed.rows() == 0) {
             return this;
         }
         SlideReadings all = ofSize(size());
-        packed.decode(all.stamps, all.columns);
+        packed.decode(spilled, all.stamps, all.columns);
         System.arraycopy(stamps, 0, all.stamps, packed.rows(), size);
         for (int position = 0; position < columns.length; position++) {
             System.arraycopy(columns[position], 0, all.columns[position], packed.rows(), size);
         }
         return all;
+    }
+
+    /** Makes some keys' readings in pages of this slide searchable. */
+    SlideReadings pick(List<PackedRows.Page> pages, IntPredicate wantsKey) {
+        SlideReadings picked = ofSize(0);
+        for (PackedRows.Page page : pages) {
+            SlideReadings all = decode(page);
+            if (picked.size + all.size > picked.stamps.length) {
+                picked.resize(2 * (picked.size + all.size));
+            }
+            for (int row = 0; row < all.size; row++) {
+                if (wantsKey.test(all.stamps[row] >>> MILLISECOND_BITS)) {
+                    picked.stamps[picked.size] = all.stamps[row];
+                    for (int position = 0; position < columns.length; position++) {
+                        picked.columns[position][picked.size] = all.columns[position][row];
+                    }
+                    picked.size++;
+                }
+            }
+        }
+        return picked;
     }
 
     private SlideReadings decode(PackedRows.Page page) {

@@ -1,0 +1,70 @@
+package io.surety.cluster.partition;
+
+import io.surety.cluster.dataflow.NodeServices;
+import io.surety.cluster.feed.Feed;
+import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.net.Answer;
+import io.surety.cluster.net.Async;
+import io.surety.cluster.net.Codec;
+import io.surety.cluster.net.Method;
+import io.surety.ingest.SpillPlace;
+import io.surety.platform.Loop;
+import io.surety.platform.Network;
+import io.surety.storage.SlideLog;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A partition's spills lie beside its blocks, and go when those do. */
+public final class SpillFiles implements SpillPlace {
+    /** @param blocks names the partition */
+    public record Request(FeedId blocks, byte[] bytes) {}
+
+    public static final Method<Request, byte[]> READ = new Method<>(
+            "partition.spills",
+            Network.Lane.BULK,
+            new Codec<>(
+                    (out, request) -> request.blocks.write(out).putBytes(request.bytes),
+                    in -> new Request(FeedId.read(in), in.getBytes())),
+            Codec.BYTES);
+
+    private static final long PEER_PATIENCE_MS = 500;
+    private static final long PATIENCE_MS = 5_000;
+
+    private final NodeServices services;
+    private final Loop loop;
+    private final Feed blocks;
+    private @Nullable SlideLog log;
+
+    SpillFiles(NodeServices services, Loop loop, Feed blocks) {
+        this.services = services;
+        this.loop = loop;
+        this.blocks = blocks;
+    }
+
+    @Override
+    public SlideLog log() {
+        if (log == null) {
+            log = SlideLog.open(services.links().platform().disk(), blocks.sideFile("spills"), loop);
+        }
+        return log;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> ask(@Nullable String first, byte[] request) {
+        List<String> peers = Stream.concat(Stream.ofNullable(first), services.control().replicas(blocks.id()).stream())
+                .filter(node -> !node.equals(services.links().self()))
+                .distinct()
+                .toList();
+        CompletableFuture<Answer<byte[]>> answer =
+                services.links().rpc().askInTurn(peers, PEER_PATIENCE_MS, READ, new Request(blocks.id(), request));
+        return Async.within(loop, PATIENCE_MS, "the spills of " + blocks.id(), answer.thenApply(Answer::value));
+    }
+
+    void close() {
+        if (log != null) {
+            log.close();
+        }
+    }
+}
