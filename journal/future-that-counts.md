@@ -24,7 +24,12 @@ is refused, and not sent back: a dense file that runs into the future would have
 
 **What cannot be mended.** Take two runs. In one, a sender is told `future`, waits for the row's time, and sends it again, which must save it. In the other, the network holds up a first send,
 the resend is told `future`, and the first arrives at that same later time. The cluster gets the same bytes at the same times in both, so it does the same in both.
-Only the sender can tell them apart. The Java client and MQTT do, and call the outcome unknown; a sender over plain HTTP must do likewise. A pause of under 0.1 s counts as the network's delay.
+A second look found one opening. Over a direct connection, a request cannot be older than the connection, or than the last reply on it. A node could take that as the earliest arrival,
+answer 503 and have it sent again. That would catch packets that were delayed, but not a proxy that holds a request and connects later, which is how the bug was shown and is the same two runs again.
+It was not built: one device with a fast clock marks every slide as refused, and each other sender whose connection had been idle for `ahead` would then get 503 at its first try.
+Making `future` final for an identity would turn away the honest resend, which no verdict allows, and would need memory without bound.
+
+Only the sender can tell the two runs apart. The Java client and MQTT do, and call the outcome unknown; a sender over plain HTTP must do likewise. A pause of under 0.1 s counts as the network's delay.
 
 **Cost.** Under a manual clock, a batch with a `future` row costs a commit of the control group, and gets 503 while that has no majority. A node looks at its clock 25 times a second, and not 10. A batch takes 18 more bytes in the log.
 

@@ -9,8 +9,15 @@
 **Fix.** A slide refuses new rows once it is past its own lateness, though earlier ones are open. `Timetable.closesAtMs` gives the time at which a slide and all before it are due,
 and `close`, the roots' deadlines and `Strain` use that.
 
-**What stays.** Results from the named slide on still wait until the last slide of the old lateness has closed. They are labelled `delayed`, with the cause "waited for its window to close".
-The only way round is to close the earlier slides early. That refuses readings which are within their lateness, and begins the change before the slide that the reply names. So it was not built.
+**The wait that the specification forces.** Results from the named slide S on wait until the last slide of the old lateness has closed. Slide S - 1 keeps the old lateness, so a reading may reach it until then.
+Its exact result cannot come sooner, and results come in order. So S is late by rule, and is labelled `delayed`, with the cause "waited for its window to close".
+
+| way round | why not |
+| --- | --- |
+| Close the earlier slides early | It refuses readings that are within their lateness. |
+| Name the oldest open slide as S | The same readings are refused, and slides from S on already hold some that the new lateness forbids. |
+| Begin a task's shorter ceiling later | No result comes any sooner. It only takes the label off. |
+
 A stream that is to go live should be backfilled with its live lateness.
 
-**Tests.** `ChangingTermsTest.aShorterLatenessRefusesFromItsSlideWhileEarlierOnesAreOpen`, and in `TermsChangeTest` the two cases of a shorter lateness. `resultsAreOnTimeFromTheSlideOfAShorterLateness` shows what stays.
+**Tests.** `ChangingTermsTest.aShorterLatenessRefusesFromItsSlideWhileEarlierOnesAreOpen`, and in `TermsChangeTest` the two cases of a shorter lateness. `resultsFromTheSlideOfAShorterLatenessWaitOnlyForEarlierOnesAndSaySo` holds the wait to just what is forced.

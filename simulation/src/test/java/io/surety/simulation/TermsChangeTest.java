@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
 
 /** Verdicts stay true while a stream's terms change and its clock moves. */
 class TermsChangeTest {
@@ -204,17 +205,30 @@ class TermsChangeTest {
     }
 
     @Test
-    @ExpectedToFail("results come in order, and earlier slides keep the lateness that they were promised")
-    void resultsAreOnTimeFromTheSlideOfAShorterLateness() {
+    void resultsFromTheSlideOfAShorterLatenessWaitOnlyForEarlierOnesAndSaySo() {
         apply("lateness: 60s", "62s");
         long from = fromSlide(apply("lateness: 1s", "3s"));
-        simulation.runFor(70_000);
+        long lastOldClosesMs = (from - 1 + 60) * 1000;
+        simulation.runFor(lastOldClosesMs - 500 - simulation.nowMs());
+        assertThat(verdictOf(0, (from - 1) * 1000 - 1, 1)).isEqualTo(Verdict.SAVED);
+        assertThat(verdictOf(0, from * 1000 - 1, 1)).isEqualTo(Verdict.LATE);
+        simulation.runFor(10_000);
 
-        assertThat(Results.read(cluster, 0, "total", query(from))
-                        .getFirst()
-                        .at("/quality/delayed")
-                        .asBoolean())
-                .isFalse();
+        assertThat(resultAt(from - 1).get("slide_readings").asLong()).isEqualTo(1);
+        for (long slide = from; slide < from + 64; slide++) {
+            JsonNode result = resultAt(slide);
+            long decidedAtMs = Math.round(result.get("decided_at").asDouble() * 1000);
+            long earliestMs = Math.max(lastOldClosesMs, slide * 1000 + 1_000);
+            assertThat(decidedAtMs).isBetween(earliestMs, earliestMs + 2_000);
+            boolean delayed = decidedAtMs > slide * 1000 + 3_000;
+            assertThat(result.at("/quality/delayed").asBoolean()).isEqualTo(delayed);
+            assertThat(result.at("/quality/cause").asString("").contains("its window to close"))
+                    .isEqualTo(delayed);
+        }
+    }
+
+    private JsonNode resultAt(long slide) {
+        return Results.read(cluster, 0, "total", query(slide)).getFirst();
     }
 
     private int leader() {
