@@ -78,7 +78,8 @@ final class Silences {
             long last = lastInSight(due, clockMs);
             long end = followRun(first, due, last, outage);
             long ended = Math.min(end, StreamSchema.slideOf(clockMs)) - first;
-            if (end > last && usual.maySignalSilence(ended)) {
+            // Past a fence, nothing more would ever be seen.
+            if (end > last && last < tenure.through() && usual.maySignalSilence(ended)) {
                 suspect = slide;
             }
         }

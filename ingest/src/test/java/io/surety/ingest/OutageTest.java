@@ -246,6 +246,15 @@ class OutageTest {
     }
 
     @Test
+    void aMissedSecondJustBeforeAFenceIsNotHeld() {
+        run(70, _ -> 6);
+        long last = stream.host.await(partition().fence(slide() + 20));
+        run((int) (last - slide()), _ -> 6);
+        stream.host.simulation().runFor(7_000);
+        assertThat(partition().closedThrough()).isEqualTo(last);
+    }
+
+    @Test
     void aMissedSecondOfASlowSenderWaitsOnlyForTheNext() {
         for (int second = 0; second < 80; second++) {
             stream.send(readings(slide() - 5, 0, second == 70 ? 0 : 5));
