@@ -14,4 +14,11 @@
 The last was seed 7104034. In an overload a task stays on its fallback and decides at once, as [Scaling](../docs/scaling.md) says, so the check was wrong.
 
 `OnlyShortSecondsAreHeld` takes a partition's largest second for its usual one, since clients cannot see which 60 it has closed. So it misses a hold of a second that is nearly short.
-It leaves out the children of a split. Its first version did not, and failed a child that rightly held against the usual count of the seconds that it had imported.
+
+**Children of a split.** Its first version failed seeds 75 and 261, and children were then excused for good. That version compared a child with its own seconds only, though it rightly holds against those that it has imported.
+It also did not know that a child's seconds stay open until its parent's last has been imported. It now measures a child by all the seconds of its keys, allows for a short second of its parent,
+and otherwise excuses it only until the ledger has a result from it. All 226 seeds with `outage` from 1 to 2,000 passed that, with 75 and 261. Their runs have changed since they failed, so those two causes are likely and not proven.
+
+A child that is still importing saves a reading past the lateness though none of its seconds is short. It cannot yet know that. Answering 503 could stop the sender whose backlog its parent is waiting for.
+
+**Silences.** The check first excused any second if it or the next had half of the largest count, which a second reader found too loose. It now asks for five, or all so far. `ShortSecondsAreHeld` asks for the hold of five empty seconds after six steady ones.

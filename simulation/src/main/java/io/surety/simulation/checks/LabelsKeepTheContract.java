@@ -111,7 +111,8 @@ final class LabelsKeepTheContract {
         }
         boolean possible = LongStream.rangeClosed(
                         Arrays.stream(fewest).sum(),
-                        Arrays.stream(most).sum() + mostOfParents(evidence, task, oldest, result.windowEnd(), rows))
+                        Arrays.stream(most).sum()
+                                + mostOfParents(evidence, task, oldest, result.windowEnd(), rows, most))
                 .mapToDouble(withheld -> withheld == 0 ? 1 : (double) rows.size() / (rows.size() + withheld))
                 .anyMatch(ofRows -> sharesOfKeys.stream()
                         .anyMatch(ofKeys -> Math.abs(Math.min(ofRows, ofKeys)
@@ -127,9 +128,14 @@ final class LabelsKeepTheContract {
                 result);
     }
 
-    /** The most rows, since a slide, of the partitions that the withheld ones have been split from since then. */
+    /** The most that is added if a parent's count stands for that of one or more withheld children, split off since a slide. */
     private static long mostOfParents(
-            Evidence evidence, Task task, long oldest, long windowEnd, Map<List<Long>, List<Long>> rows) {
+            Evidence evidence,
+            Task task,
+            long oldest,
+            long windowEnd,
+            Map<List<Long>, List<Long>> rows,
+            long[] mostOwn) {
         Map<Integer, HashRange> unseen = evidence.history.layout.ownersOf(windowEnd);
         unseen.keySet().removeAll(evidence.partitionsOf(rows, windowEnd));
         Map<Integer, Long> most = new HashMap<>();
@@ -138,7 +144,8 @@ final class LabelsKeepTheContract {
                 int parent =
                         evidence.history.layout.partitionOfHash(child.getValue().from(), slide);
                 if (parent != child.getKey()) {
-                    most.merge(parent, rowCounts(evidence, task, slide, slide)[parent], Math::max);
+                    long more = rowCounts(evidence, task, slide, slide)[parent] - mostOwn[child.getKey()];
+                    most.merge(parent, Math.max(0, more), Math::max);
                 }
             }
         }

@@ -5,8 +5,10 @@ import io.surety.protocol.Verdict;
 import io.surety.reference.Reading;
 import io.surety.simulation.history.Attempt;
 import io.surety.simulation.history.History;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -22,12 +24,16 @@ final class OnlyShortSecondsAreHeld {
     /** With fewer readings a second, no second is short on its own. */
     private static final int LEAST_USUAL = 10;
 
+    private static final int SILENCE_SECONDS = 5;
+
     private final Evidence evidence;
     private final History history;
     private final Outage outage;
     private final Set<Reading> counted;
-    private final Map<Place, Long> leastWhenDue;
-    private final Map<Place, Long> leastASecondEarlier;
+
+    /** For each second, when each of its readings had surely been saved. */
+    private final Map<Place, List<Long>> savedByMs = new HashMap<>();
+
     private final Map<Integer, Long> mostUsual = new HashMap<>();
 
     private OnlyShortSecondsAreHeld(Evidence evidence, Outage outage, Set<Reading> counted) {
@@ -35,8 +41,14 @@ final class OnlyShortSecondsAreHeld {
         this.history = evidence.history;
         this.outage = outage;
         this.counted = counted;
-        leastWhenDue = savedBeforeDue(0);
-        leastASecondEarlier = savedBeforeDue(1);
+        Map<Reading, Long> byReading = new HashMap<>();
+        counted.forEach(reading -> byReading.put(reading, Long.MAX_VALUE));
+        history.attempts.stream()
+                .filter(Attempt::acknowledged)
+                .forEach(attempt -> byReading.merge(attempt.reading(), attempt.latestClockMs(), Math::min));
+        byReading.forEach((reading, atMs) -> savedByMs
+                .computeIfAbsent(Place.of(history, reading, reading.second() + 1), _ -> new ArrayList<>())
+                .add(atMs));
     }
 
     static void check(Evidence evidence, Set<Reading> counted) {
@@ -53,7 +65,8 @@ final class OnlyShortSecondsAreHeld {
             long oldest = Math.floorDiv(attempt.earliestClockMs() - outage.latenessMs(), 1000);
             CHECK.require(
                     LongStream.rangeClosed(oldest, attempt.slide())
-                                    .anyMatch(slide -> mayHaveBeenShort(Place.of(history, attempt.reading(), slide)))
+                                    .anyMatch(slide -> mayHaveBeenShort(
+                                            Place.of(history, attempt.reading(), slide), attempt.earliestClockMs()))
                             || mayHaveBeenImporting(place.partition(), attempt.earliestClockMs()),
                     "%s was saved past the lateness, though no second up to %s was short of %s",
                     attempt,
@@ -62,13 +75,23 @@ final class OnlyShortSecondsAreHeld {
         }
     }
 
-    private boolean mayHaveBeenShort(Place place) {
+    private boolean mayHaveBeenShort(Place place, long clockMs) {
         long usual = mostUsual(place);
-        long count = leastWhenDue.getOrDefault(place, 0L);
+        long count = savedBefore(place, LateReadingsAreRefused.dueAtMs(history, place.slide()));
         double share = outage.below() * (double) usual;
-        long next = leastASecondEarlier.getOrDefault(new Place(place.slide() + 1, place.partition()), 0L);
         return (usual >= LEAST_USUAL && count < share - Math.sqrt((double) usual))
-                || (count < share && 2 * Math.min(count, next) <= usual);
+                || (count < share && (mayBeginSilence(place, 0, clockMs) || mayBeginSilence(place, 1, clockMs)));
+    }
+
+    /** Five low seconds, or all so far. A second that gained while it waited to see must also stop gaining. */
+    private boolean mayBeginSilence(Place place, int slidesLater, long clockMs) {
+        long first = place.slide() + slidesLater;
+        long last = first + SILENCE_SECONDS - 1;
+        long dueAtMs = LateReadingsAreRefused.dueAtMs(history, place.slide());
+        boolean gained = savedByMs.getOrDefault(place, List.of()).size() > savedBefore(place, dueAtMs);
+        long seenAtMs = gained ? dueAtMs : Math.min(clockMs, Math.max(dueAtMs, last * 1000));
+        return LongStream.rangeClosed(first, last)
+                .allMatch(slide -> 2 * savedBefore(new Place(slide, place.partition()), seenAtMs) <= mostUsual(place));
     }
 
     /** Its imports were in by the time that the ledger, which waits for every partition, had a result from it. */
@@ -93,15 +116,9 @@ final class OnlyShortSecondsAreHeld {
                         .values()));
     }
 
-    /** How many readings each second surely had, when the one so many before it came due. */
-    private Map<Place, Long> savedBeforeDue(int slidesEarlier) {
-        return history.attempts.stream()
-                .filter(attempt -> attempt.acknowledged()
-                        && attempt.latestClockMs()
-                                < LateReadingsAreRefused.dueAtMs(history, attempt.slide() - slidesEarlier))
-                .map(Attempt::reading)
-                .distinct()
-                .collect(Collectors.groupingBy(
-                        reading -> Place.of(history, reading, reading.second() + 1), Collectors.counting()));
+    private long savedBefore(Place place, long clockMs) {
+        return savedByMs.getOrDefault(place, List.of()).stream()
+                .filter(atMs -> atMs < clockMs)
+                .count();
     }
 }

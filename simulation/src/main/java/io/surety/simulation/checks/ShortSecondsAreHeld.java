@@ -7,6 +7,7 @@ import io.surety.simulation.history.Attempt;
 import io.surety.simulation.history.History;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -40,14 +41,25 @@ final class ShortSecondsAreHeld {
                     .map(slide -> bySlide.getOrDefault(slide, 0L))
                     .toArray();
             long count = bySlide.getOrDefault(place.slide(), 0L);
+            boolean silence = isSteady(before)
+                    && history.layout.afterSlideOf(place.partition()) == null
+                    && Place.of(history, attempt.reading(), place.slide() + 5).partition() == place.partition()
+                    && LongStream.range(place.slide(), place.slide() + 5).noneMatch(bySlide::containsKey);
             CHECK.require(
-                    before.length < 10 || count >= leastByChance(before, outage),
+                    !silence && (before.length < 10 || count >= leastByChance(before, outage)),
                     "%s closed with %s readings after %s, and refused %s",
                     place,
                     count,
                     Arrays.toString(before),
                     attempt);
         });
+    }
+
+    /** Whether a fleet has sent about as much in each of six seconds or more since it began, however little that is. */
+    private static boolean isSteady(long[] counts) {
+        LongSummaryStatistics fleet =
+                Arrays.stream(counts).dropWhile(count -> count == 0).skip(1).summaryStatistics();
+        return fleet.getCount() >= 6 && fleet.getSum() >= 60 && 3 * fleet.getMin() >= 2 * fleet.getMax();
     }
 
     /** Allows a little more for chance than a partition does. */
