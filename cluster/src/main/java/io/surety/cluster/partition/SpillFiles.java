@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A partition's spills lie beside its blocks, and go when those do. */
 public final class SpillFiles implements SpillPlace {
-    /** @param blocks names the partition */
+    /** The feed of blocks names the partition. */
     public record Request(FeedId blocks, byte[] bytes) {}
 
     public static final Method<Request, byte[]> READ = new Method<>(

@@ -25,7 +25,7 @@ final class PackedRows {
     /** The bytes are {@link PackedLongs} of key ids, of milliseconds and of each column. */
     record Page(int rows, int firstId, int lastId, byte[] bytes) {
         long heapBytes() {
-            return PAGE_OVERHEAD_BYTES + bytes.length;
+            return (long) PAGE_OVERHEAD_BYTES + bytes.length;
         }
 
         /** Into the rows from {@code at} on. */
