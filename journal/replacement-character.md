@@ -9,6 +9,7 @@
 **Fix** (`0ad8cc58`). The decoder now puts half a surrogate pair, which no text can hold and which is refused anyway.
 
 At first a file of refused rows got U+FFFD back. An independent test loaded that file again, and the two rooms were saved as one key. Such a field is now left empty there, with its text in `refused_text`.
+A kept message's `payload` could be replayed in the same way, so one that is not UTF-8 now comes only as `payload_base64`.
 `TextReaderTest.aCopyOfSuchARowCannotBeLoadedUnderAnotherKey` failed before.
 
 Dropping the check everywhere would have merged keys where other code does the decoding: in a topic's level, an address, a command line, or a Kafka converter that makes strings.

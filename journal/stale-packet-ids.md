@@ -32,6 +32,9 @@ Such a message waits for a round trip to every node, or about 2 s if one is down
 | With a pause of 0.3 s, 20 readings counted 40 times. | The first node answered "nothing", and then read the packet. | A question marks the client's older connection, which then saves nothing more. That alone changed little: the paused node passed for a dead one, so now it is asked again for 2 s. |
 | In a mass reconnect, 80,000 counted 120,849 times. | A limit of 64 questions, for which messages polled, kept them waiting until they were disconnected. | Questions go in batches. |
 
+Looking for the same mistake found that a node outside the cluster, which nobody asks, would answer a PUBREL. A node now first shows that it is a member, or disconnects, and the asker first brings its list of members up to date.
+`aNodeThatWouldNotBeAskedFreesNoId` failed before. With heaps of 2 GB the mass reconnect still counted half twice, probably since it outgrew the nodes' memory of messages. With 5 GB, or half the messages, it counted each once.
+
 A connection that drops before it has carried the resend still makes it count twice. It looks the same as one on which the client dropped a PUBREL that it owed, and used the id again.
 
 Four tests in `MappedFaultsTest` failed before, from `norDoesOneThatANodeWhichHasLeftMayHaveSeenFreed` on.

@@ -52,7 +52,7 @@ public final class Node implements Gateway {
         this.formation = new Formation(platform, messenger, settings.seeds());
         this.settings = settings;
         this.questions = new ServerQuestions(platform);
-        formation.onChange(identity -> questions.setMembers(identity.nodes()));
+        formation.onChange(questions::follow);
     }
 
     /** Starts a node on a platform. It runs until the platform stops; stopping is always a crash. */

@@ -140,6 +140,7 @@ class KeptMessagesTest {
             Thread.sleep(10);
         }
         assertThat(kept().getFirst().get("payload_base64").asString()).isEqualTo("Yf8=");
+        assertThat(kept().getFirst().get("payload").asString()).isEmpty();
     }
 
     @ParameterizedTest

@@ -419,6 +419,15 @@ class MappedFaultsTest {
     }
 
     @Test
+    void aNodeThatWouldNotBeAskedFreesNoId() throws IOException {
+        publishWithNoRelease();
+        gateway.beforeUpdate = () -> failedFuture(SuretyException.unavailable("this node belongs to no cluster yet"));
+        MqttClient again = connect(other);
+        again.sendHex("62020001");
+        assertThat(again.read().fixedHeader().messageType()).isEqualTo(MqttMessageType.DISCONNECT);
+    }
+
+    @Test
     void aFirstSendThatIsReadAfterItsResendIsNotSaved() throws IOException {
         assertThat(countAfterDup(connect(other))).isOne();
         gateway.horizonMs = 30_000;

@@ -4,12 +4,12 @@ import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.api.OtherServers;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Codec;
+import io.surety.cluster.net.Identity;
 import io.surety.cluster.net.Links;
 import io.surety.cluster.net.Method;
 import io.surety.platform.Network;
 import io.surety.platform.Platform;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +22,7 @@ public final class ServerQuestions implements OtherServers {
 
     private final Platform platform;
     private List<String> members = List.of();
+    private int removed;
     private volatile long lastDepartureMs = Long.MIN_VALUE;
     private volatile @Nullable UnaryOperator<byte[]> answers;
     private @Nullable Links links;
@@ -31,12 +32,13 @@ public final class ServerQuestions implements OtherServers {
     }
 
     /** Called on the main loop. */
-    public void setMembers(List<NodeAddress> nodes) {
-        List<String> ids = nodes.stream().map(NodeAddress::id).toList();
-        if (!Set.copyOf(ids).containsAll(members)) {
+    public void follow(Identity identity) {
+        // One may also have come and gone while this node was cut off.
+        if (identity.removed().size() > removed) {
+            removed = identity.removed().size();
             lastDepartureMs = nowMs();
         }
-        members = ids;
+        members = identity.nodes().stream().map(NodeAddress::id).toList();
     }
 
     public void answerBy(UnaryOperator<byte[]> server) {

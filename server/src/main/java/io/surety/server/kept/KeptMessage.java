@@ -83,6 +83,8 @@ public record KeptMessage(String topic, String clientId, byte[] payload, int pay
                 || (reason.has("error") && !topic.startsWith("streams/"));
         byte[] shown = showForeign || !foreign ? payload : new byte[0];
         String text = new String(shown, UTF_8);
+        // With stand-ins for its bad bytes it could be sent again, and would merge keys that differ.
+        boolean isText = Arrays.equals(text.getBytes(UTF_8), shown);
         ObjectNode document = Json.MAPPER
                 .createObjectNode()
                 .put(
@@ -90,8 +92,8 @@ public record KeptMessage(String topic, String clientId, byte[] payload, int pay
                         keptAtUs % 1000 == 0 ? BigDecimal.valueOf(keptAtUs / 1000, 3) : BigDecimal.valueOf(keptAtUs, 6))
                 .put("topic", topic)
                 .put("client_id", clientId)
-                .put("payload", text);
-        if (!Arrays.equals(text.getBytes(UTF_8), shown)) {
+                .put("payload", isText ? text : "");
+        if (!isText) {
             document.put("payload_base64", shown);
         }
         if (payloadBytes > shown.length) {

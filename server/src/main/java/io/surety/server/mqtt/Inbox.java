@@ -45,6 +45,7 @@ final class Inbox {
     private final Runnable onAnswers;
     private final ArrayDeque<Unanswered> unanswered = new ArrayDeque<>();
     private boolean resendAsked;
+    private boolean acknowledgedAny;
 
     Inbox(MqttPort port, Device client, Resends.Sender sender, BiConsumer<Disconnect, String> end, Runnable onAnswers) {
         this.port = port;
@@ -70,8 +71,23 @@ final class Inbox {
         var _ = outcome.whenCompleteAsync((_, _) -> answerInOrder(), client.channel.eventLoop());
     }
 
-    /** Answers a PUBREL. */
+    /** Answers a PUBREL. Only a member may free an id of another connection, since only members are asked about resends. */
     void release(int packetId) {
+        if (acknowledgedAny) {
+            complete(packetId);
+            return;
+        }
+        port.publisher.currentStreams.check(thrown -> client.channel.eventLoop().execute(() -> {
+            if (thrown == null) {
+                complete(packetId);
+            } else {
+                end.accept(
+                        Disconnect.SERVER_BUSY, Failures.explainIngest(thrown).detail());
+            }
+        }));
+    }
+
+    private void complete(int packetId) {
         port.resends.forget(sender, packetId);
         client.complete(packetId);
     }
@@ -175,6 +191,7 @@ final class Inbox {
             } else if (client.channel.isActive()) {
                 port.resends.forget(sender, message.packetId());
             }
+            acknowledgedAny = true;
             client.acknowledge(message.packetId(), message.qos(), first);
         } else if (first != null && first.forbidden()) {
             end.accept(Disconnect.NOT_AUTHORIZED, first.reason());

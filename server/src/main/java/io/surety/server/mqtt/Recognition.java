@@ -78,7 +78,18 @@ final class Recognition {
         }
     }
 
+    /** The list of members must be current. And while nothing can be saved, waiting costs nothing. */
     private void ask() {
+        publisher.currentStreams.check(thrown -> visit.loop().execute(() -> {
+            if (thrown == null) {
+                askMembers();
+            } else {
+                askAgain(Failures.explainIngest(thrown));
+            }
+        }));
+    }
+
+    private void askMembers() {
         long digest = message.digest();
         var _ = resends.enquiries
                 .ask(
@@ -129,17 +140,12 @@ final class Recognition {
                                         < timeMs);
     }
 
-    /** While nothing can be saved, waiting for the others costs nothing. */
     private void unanswered(SuretyException failure) {
-        publisher.currentStreams.check(thrown -> visit.loop().execute(() -> {
-            if (thrown != null) {
-                askAgain(Failures.explainIngest(thrown));
-            } else if (++tries < TRIES_WITH_A_MAJORITY && !visit.halfOver()) {
-                askAgain(failure);
-            } else {
-                resume(null);
-            }
-        }));
+        if (++tries < TRIES_WITH_A_MAJORITY && !visit.halfOver()) {
+            askAgain(failure);
+        } else {
+            resume(null);
+        }
     }
 
     private void askAgain(SuretyException failure) {
