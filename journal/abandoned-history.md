@@ -34,12 +34,17 @@ Started again on their real disks, all three erased them: 7,470 of 10,000 readin
 | Let any node judge | Had the control nodes once booted on old copies, the others would turn their real disks away. |
 | Count a peer's whole feeds as proof that it holds the data | An empty replica's blocks are whole too. |
 
-**Tests.** `RestoreTest`, from `aBackupOfAHistoryThatWasGivenUpIsRefilled` to `itIsTakenOnceAllNodesHaveIt`. Before the fix the first gave wrong sums, with the backup on a control node and on another.
-`intactDisksAreKeptAfterTheirNodesHaveOnceBootedWithoutThem` guards against the first fix's loss.
+**Tests.** `AbandonedHistoryTest`. Before the fix its first case gave wrong sums, with the backup on a control node and on another.
+`RestoreTest.intactDisksAreKeptAfterTheirNodesHaveOnceBootedWithoutThem` guards against the first fix's loss.
+
+A throwaway test ran 40 seeds of ten random backups and restores, of all nodes and of one, on three to six nodes, and found nothing.
+
+**An independent test of the fix** had a lead that the simulation confirmed: a later copy whose first join was admitted, but whose reply was lost, found itself listed at its second, and was taken for superseded.
+A process that is listed itself now passes. `RestoreTest.aLaterCopyJoinsAlthoughItsFirstReplyIsLost` shows it. One that is killed at that moment is still turned away, and loses nothing.
 
 **Cost.** Each node forces one small file every second or two. A restarted control node opens its replica one round trip later. What is set aside takes disk until the operator deletes it.
 
-**What is left.** From reading the code, these pass unnoticed: a later backup that an earlier release wrote, which has no `provenance`; one that was taken within a second or two of the one that was restored;
+**What is left.** These pass unnoticed: a later backup that an earlier release wrote, which has no `provenance` (`aBackupWithNoProvenanceIsRefilledToo` is expected to fail); one that was taken within a second or two of the one that was restored;
 and one whose node's clock was later then than at any start since, as "joined since" compares generations.
 
 An independent test also started a node that had replaced another after the backup, on its own disk, *together* with the restored ones. It refilled them, and the restore was undone.

@@ -6,7 +6,7 @@
 If slides had closed, the partition closed them again, empty, and only a hole in its rows or counts kept the nodes at 503.
 
 The same mistake elsewhere was worse. With the three *control* nodes empty, they took the cluster's identity from a seed and began a catalog with no streams.
-The other nodes joined it, and swept from their intact disks every partition that it did not list.
+The other nodes joined it, and swept from their intact disks every partition that it did not list. On real nodes of the last release, 500 of 1,000 readings were left, labelled exact.
 
 **Cause.** The [old-disk guard](old-disk-guard.md) asks the other voters how far they have got. If all say "nowhere", it took the group for new.
 
@@ -14,6 +14,9 @@ The other nodes joined it, and swept from their intact disks every partition tha
 For a partition, a node compares the version that made it with the one at which its directory first joined, which is in `provenance`. For the control group, the identity that it was given already has a version.
 
 A flag in the map, set once a survey has seen the group, would have left the first seconds open. The safe marks say nothing until a slide closes.
+
+**The fix first stranded new streams**, as an independent test suspected. A stream that is declared while the cluster forms can be placed on three nodes that have yet to join, and so was older than all their directories.
+A node that has never joined has had no other directory, so it may found anything that was made in an [era](abandoned-history.md). `EarlyStreamTest` shows it.
 
 **Test.** `RestoreTest.intactDisksAreKeptAfterTheirNodesHaveOnceBootedWithoutThem`. All three cases failed before.
 

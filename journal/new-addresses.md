@@ -32,5 +32,7 @@ Routes now leave such nodes out, and the status gives them an empty `url`.
 **Two nodes that swap hosts** each found the other still listed on its host, and neither could join. The controller now goes by where a member last asked to join from.
 
 **What is left.** A copy whose seeds name live nodes is a second process with a live id.
+So is a copy on the very address that its directory remembers, after its node has moved away, as an independent test showed. It looks like a plain restart. `aCopyOnTheMachineThatItsNodeHasLeftStaysApart` is expected to fail.
+Doubting whenever no seed is a listed address would catch it, but seeds are often other names for the same nodes, or long retired, and such a cluster would then not come back from a full stop.
 
 **Test.** `NewAddressesTest`. Its cases of a rolling restart, of a node that was down, and of a swap failed before the fix.

@@ -183,17 +183,19 @@ final class Member {
         if (!sweptDisk) {
             // What was deleted, or moved away, while this node was down.
             sweptDisk = true;
-            services.links().consensus().deleteUnopened();
+            services.links().consensus().deleteUnopenedBut(state.map()::isOfAnotherHistory);
             services.links()
                     .platform()
                     .controlLoop()
                     .execute(() -> services.feeds()
-                            .deleteAllBut(services.control().map().feeds().stream()
-                                    .filter(feed -> services.control()
-                                            .map()
-                                            .hostsOf(feed)
-                                            .contains(address.id()))
-                                    .toList()));
+                            .deleteAllBut(
+                                    services.control().map().feeds().stream()
+                                            .filter(feed -> services.control()
+                                                    .map()
+                                                    .hostsOf(feed)
+                                                    .contains(address.id()))
+                                            .toList(),
+                                    state.map()::isOfAnotherHistory));
         }
     }
 

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -116,7 +117,12 @@ public final class Consensus {
 
     /** Deletes what is stored for groups that are not open. */
     public void deleteUnopened() {
-        unopened.keySet().forEach(host::deleteStored);
+        deleteUnopenedBut(_ -> false);
+    }
+
+    /** The same, but leaves some on the disk for a later run. */
+    public void deleteUnopenedBut(Predicate<String> spared) {
+        unopened.keySet().stream().filter(spared.negate()).forEach(host::deleteStored);
         unopened.clear();
     }
 

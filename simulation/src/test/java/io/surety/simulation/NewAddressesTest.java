@@ -2,8 +2,11 @@ package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.cluster.Node;
+import io.surety.cluster.api.FileSizes;
 import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.NodeAddress;
+import io.surety.cluster.api.NodeSettings;
 import io.surety.platform.sim.SimulatedDisk;
 import io.surety.platform.sim.SimulatedMachine;
 import io.surety.protocol.StreamRoute;
@@ -16,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Data directories are started on other machines, with seeds that name those. */
 class NewAddressesTest {
@@ -153,6 +157,34 @@ class NewAddressesTest {
 
         cluster.awaitServing();
         assertThat(cluster.status(0).nodes().get(1).url()).isEqualTo("http://n3:7400");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a directory at the address that it remembers cannot tell that it is a copy",
+            withExceptions = AssertionError.class)
+    void aCopyOnTheMachineThatItsNodeHasLeftStaysApart() {
+        cluster = new SimulatedCluster(1, 3);
+        SimulatedMachine former = cluster.machine(2);
+        NodeAddress address = cluster.status(2).node();
+        former.kill();
+        copyToSpare(2);
+        cluster.restart(2);
+        cluster.awaitServing();
+
+        Node.start(
+                former.boot(),
+                new NodeSettings(
+                        address,
+                        List.of("copy1:7402", "copy2:7402"),
+                        ManifestCompiler::replan,
+                        FileSizes.DEFAULT,
+                        NodeSettings.FAN_OUT,
+                        NodeSettings.FAN_IN));
+        cluster.machine(2).pause(8_000);
+        cluster.simulation().runFor(20_000);
+
+        cluster.simulation().requireNoHalt();
     }
 
     /** A paused live node would lose its id to any copy that called the live cluster. */

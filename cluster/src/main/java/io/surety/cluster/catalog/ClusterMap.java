@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,6 +48,7 @@ public record ClusterMap(
         List<Era> eras,
         List<ClusterStatus.Decision> decisions) {
     private static final int NODES_TO_SPARE_CONTROL = 128;
+    private static final Pattern NAME_WITH_ID = Pattern.compile("[a-z]+-(\\d{1,18})-\\d+");
 
     /** A map that was stored in format 2 has no history. Every node has restarted since, and so knows all members. */
     public ClusterMap {
@@ -74,6 +77,16 @@ public record ClusterMap(
     /** As opposed to one that only a later map has. */
     public boolean taskWasDeleted(long id) {
         return id <= lastId && task(id).isEmpty();
+    }
+
+    /**
+     * Whether a group or feed, named KIND-ID-PART, has an id that this history never gave. Nobody has asked for it to be
+     * deleted: the control nodes may only have started on old copies.
+     */
+    public boolean isOfAnotherHistory(String name) {
+        Matcher parts = NAME_WITH_ID.matcher(name);
+        long id = parts.matches() ? Long.parseLong(parts.group(1)) : 0;
+        return id > lastId || eras.stream().anyMatch(era -> id > era.afterId() && id <= era.skippedThrough());
     }
 
     public Optional<NodeAddress> node(String id) {

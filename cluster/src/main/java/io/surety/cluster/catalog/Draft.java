@@ -108,12 +108,13 @@ public final class Draft {
                 .flatMap(stream -> stream.counts().stream())
                 .forEach(counts -> safe.put(
                         counts.id(), markOf(FeedId.counts(counts.id(), 0)).safe()));
-        eras.add(new Era(id, base.version(), safe));
-        if (eras.size() > KEPT_ERAS) {
-            eras.removeFirst();
-        }
+        long afterId = lastId;
         if (base.version() > 0) {
             lastId += SKIPPED_IDS + Math.floorMod(id, SKIPPED_IDS);
+        }
+        eras.add(new Era(id, base.version(), afterId, lastId, safe));
+        if (eras.size() > KEPT_ERAS) {
+            eras.removeFirst();
         }
     }
 

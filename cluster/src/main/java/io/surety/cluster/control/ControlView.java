@@ -52,6 +52,10 @@ public final class ControlView implements FeedDirectory {
     private final Removals removals;
     private final ProvenanceFile provenance;
     private final Vetting vetting;
+
+    /** Whether this node had never joined, so that no other directory of its can have held a part that was made in an era. */
+    private final boolean firstProcess;
+
     private final List<Runnable> listeners = new ArrayList<>();
     private long heardAtMs;
     private boolean catchingUp;
@@ -82,6 +86,8 @@ public final class ControlView implements FeedDirectory {
         links.rpc().serve(ControlCalls.CATCH_UP, version -> reached(version).thenApply(_ -> true));
         links.rpc().serve(ControlCalls.PEEK, version -> CompletableFuture.completedFuture(state.since(version)));
         this.removals = new Removals(links, formation, this);
+        this.firstProcess = formation.identity().nodes().stream()
+                .noneMatch(node -> node.id().equals(links.self()) && node.generation() != 0);
         this.provenance = new ProvenanceFile(links.platform(), links.self());
         this.vetting = new Vetting(links, formation, this, provenance, this::isGivenUpByControl);
     }
@@ -384,7 +390,11 @@ public final class ControlView implements FeedDirectory {
                 // This state is current. Other removals than its own may be from a history that was given up.
                 identity = identity.withoutRemovals();
             }
-            provenance.follow(state, joinVersion);
+            provenance.follow(
+                    state,
+                    firstProcess && !map.eras().isEmpty()
+                            ? map.eras().getFirst().afterVersion()
+                            : joinVersion);
             loop.when(
                     formation.update(identity.at(
                             state.version(), map.nodes(), map.control().hosts(), map.removed())),

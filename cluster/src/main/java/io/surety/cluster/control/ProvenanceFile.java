@@ -43,9 +43,9 @@ final class ProvenanceFile {
         return firstVersion;
     }
 
-    /** Takes each state from the one that this run joined at. */
-    void follow(ControlState state, long joinVersion) {
-        firstVersion = Math.min(firstVersion, joinVersion);
+    /** Takes each state from the one that this run joined at, and a version since which the node has used no other directory. */
+    void follow(ControlState state, long inUseSince) {
+        firstVersion = Math.min(firstVersion, inUseSince);
         unwritten = state;
         write();
     }

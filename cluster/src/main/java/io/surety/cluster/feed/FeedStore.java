@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -77,11 +78,11 @@ public final class FeedStore {
         return feed;
     }
 
-    /** Deletes what an earlier run left of feeds that are neither wanted nor open. */
-    public void deleteAllBut(List<FeedId> wanted) {
+    /** Deletes what an earlier run left of feeds that are not wanted, open or spared. */
+    public void deleteAllBut(List<FeedId> wanted, Predicate<String> spared) {
         Set<String> keep = wanted.stream().map(FeedId::toString).collect(Collectors.toSet());
         for (String name : disk().list(DIRECTORY)) {
-            if (!keep.contains(name) && !feeds.containsKey(name)) {
+            if (!keep.contains(name) && !feeds.containsKey(name) && !spared.test(name)) {
                 disk().delete(DIRECTORY + "/" + name);
             }
         }

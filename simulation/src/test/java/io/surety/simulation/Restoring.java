@@ -1,0 +1,154 @@
+package io.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.cluster.api.ResultQuery;
+import io.surety.platform.sim.SimulatedDisk;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamRoute;
+import io.surety.query.manifest.Manifest;
+import io.surety.sql.ManifestCompiler;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import tools.jackson.databind.JsonNode;
+
+/** A cluster with two tasks, whose nodes are backed up and restored. */
+abstract class Restoring {
+    static final long START = 1_800_000_000;
+    static final int HOMES = 20;
+    static final int WINDOW_SECONDS = 10;
+    static final String MANIFEST =
+            """
+            streams:
+              readings:
+                columns: {ts: TIMESTAMP, home: BIGINT, load: BIGINT}
+                time: ts
+                key: [home]
+                lateness: 1s
+                clock: manual
+            tasks:
+              total:
+                sql: SELECT SUM(load) AS s FROM WINDOWS GROUP BY window_end
+                contract: {ceiling: 30s}
+              homes:
+                sql: SELECT SUM(load) AS s, home FROM WINDOWS GROUP BY window_end, home
+                contract: {ceiling: 30s}
+            """.replace("WINDOWS", "HOP(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '10' SECOND)");
+
+    SimulatedCluster cluster;
+
+    void restore(int node, SimulatedDisk.Copy copy) {
+        if (cluster.machine(node).isUp()) {
+            cluster.machine(node).kill();
+        }
+        cluster.machine(node).disk().restore(copy);
+        cluster.restart(node);
+        cluster.awaitServing();
+    }
+
+    List<String> allReasons() {
+        return IntStream.range(0, cluster.size())
+                .boxed()
+                .flatMap(node -> cluster.status(node).reasons().stream())
+                .toList();
+    }
+
+    void deleteTasks() {
+        List.of("total", "homes")
+                .forEach(task -> cluster.simulation().await(cluster.gateway(0).deleteTask(task)));
+    }
+
+    void declare(String text) {
+        Manifest manifest = ManifestCompiler.compile(text, new Manifest(List.of(), List.of()));
+        cluster.simulation().await(cluster.gateway(0).apply(manifest, false));
+    }
+
+    void start(long seed, int nodes) {
+        start(new SimulatedCluster(seed, nodes));
+    }
+
+    void start(SimulatedCluster formed) {
+        start(formed, MANIFEST);
+    }
+
+    void start(SimulatedCluster formed, String manifest) {
+        cluster = formed;
+        declare(manifest);
+        closeThrough(0);
+        cluster.simulation().runFor(3_000);
+    }
+
+    /** Gives every home a load in each of the seconds (after, through], and closes them. */
+    void send(int after, int through, long load) {
+        for (int second = after + 1; second <= through; second++) {
+            save(second, load);
+            closeThrough(second);
+        }
+        // Time for the marks to follow.
+        cluster.simulation().runFor(5_000);
+        cluster.simulation().requireNoHalt();
+    }
+
+    void save(int second, long load) {
+        StreamRoute route = cluster.simulation().await(cluster.gateway(1).route("readings"));
+        for (int home = 0; home < HOMES; home++) {
+            ReadingBatch batch = new ReadingBatch(route.schema(), 1);
+            int row = batch.addRow();
+            batch.longs(0)[row] = (START + second) * 1000 - 500;
+            batch.longs(1)[row] = home;
+            batch.longs(2)[row] = load;
+            int partition = route.split(batch).getFirst().partition();
+            var verdicts = cluster.simulation().await(cluster.gateway(1).ingest(route.id(), partition, batch.encode()));
+            assertThat(verdicts.of(0).refused()).isFalse();
+        }
+    }
+
+    void closeThrough(int second) {
+        cluster.simulation().await(cluster.gateway(1).advanceClock("readings", (START + second + 1) * 1000));
+    }
+
+    List<SimulatedDisk.Copy> backUp() {
+        return IntStream.range(0, cluster.size())
+                .mapToObj(node -> cluster.machine(node).disk().copy())
+                .toList();
+    }
+
+    void restartAll(IntConsumer meanwhile) {
+        IntStream.range(0, cluster.size()).forEach(node -> cluster.machine(node).kill());
+        IntStream.range(0, cluster.size()).forEach(meanwhile);
+        IntStream.range(0, cluster.size()).forEach(cluster::restart);
+    }
+
+    void assertEveryNodeCountsLoadsOfOne(int through) {
+        assertEveryNodeGives(LongStream.rangeClosed(1, through)
+                .mapToObj(second -> HOMES * Math.min(second, WINDOW_SECONDS))
+                .toList());
+    }
+
+    void assertEveryNodeGives(List<Long> totals) {
+        for (int node = 0; node < cluster.size(); node++) {
+            for (String task : List.of("total", "homes")) {
+                assertThat(sums(node, task, totals.size()))
+                        .as("%s at %s", task, cluster.id(node))
+                        .isEqualTo(totals);
+            }
+        }
+    }
+
+    List<Long> sums(int node, String task, int through) {
+        ResultQuery query =
+                new ResultQuery(START + 1, START + through, ResultQuery.Rows.ALL, Long.MAX_VALUE, 1, List.of(), false);
+        return Results.read(cluster, node, task, query).stream()
+                .map(Restoring::sumOfRows)
+                .toList();
+    }
+
+    static long sumOfRows(JsonNode result) {
+        return result.get("rows")
+                .valueStream()
+                .mapToLong(row -> row.get(0).asLong())
+                .sum();
+    }
+}
