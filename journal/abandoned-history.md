@@ -39,10 +39,10 @@ Started again on their real disks, all three erased them: 7,470 of 10,000 readin
 
 A throwaway test ran 40 seeds of ten random backups and restores, of all nodes and of one, on three to six nodes, and found nothing.
 
-**An independent test of the fix** had a lead that the simulation confirmed: a later copy whose first join was admitted, but whose reply was lost, found itself listed at its second, and was taken for superseded.
-A process that is listed itself now passes. `RestoreTest.aLaterCopyJoinsAlthoughItsFirstReplyIsLost` shows it. One that is killed at that moment is still turned away, and loses nothing.
+**An independent test of the fix** found that a later copy whose first join was admitted, but whose reply was lost, found itself listed at its second, and was taken for superseded.
+Letting a listed process pass would have missed one that is killed at that moment, so a directory now notes each generation before it asks to join. `RestoreTest.aLaterCopyJoinsAlthoughItsFirstReplyIsLost` shows it.
 
-**Cost.** Each node forces one small file every second or two. A restarted control node opens its replica one round trip later. What is set aside takes disk until the operator deletes it.
+**Cost.** Each node forces one small file every second or two, and once before it joins. A restarted control node opens its replica one round trip later. What is set aside takes disk until the operator deletes it.
 
 **What is left.** These pass unnoticed: a later backup that an earlier release wrote, which has no `provenance` (`aBackupWithNoProvenanceIsRefilledToo` is expected to fail); one that was taken within a second or two of the one that was restored;
 and one whose node's clock was later then than at any start since, as "joined since" compares generations.

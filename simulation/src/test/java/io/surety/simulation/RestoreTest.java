@@ -211,8 +211,9 @@ class RestoreTest extends Restoring {
     }
 
     /** The controller lists it at its first request, which must not count as a run on another directory. */
-    @Test
-    void aLaterCopyJoinsAlthoughItsFirstReplyIsLost() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLaterCopyJoinsAlthoughItsFirstReplyIsLost(boolean restarts) {
         start(1, 6);
         List<SimulatedDisk.Copy> early = backUp();
         cluster.simulation().runFor(5_000);
@@ -231,6 +232,10 @@ class RestoreTest extends Restoring {
         });
         cluster.restart(5);
         cluster.simulation().runFor(8_000);
+        if (restarts) {
+            cluster.machine(5).kill();
+            cluster.restart(5);
+        }
         network.eavesdrop((_, _) -> {});
         network.healAll();
         cluster.awaitServing();

@@ -254,7 +254,8 @@ public final class ControlView implements FeedDirectory {
 
     private void join(NodeAddress self) {
         Generation generation = links.peers().generation();
-        if (!generation.store() || !mayTakeOver(self)) {
+        boolean stored = provenance.store(generation.value());
+        if (!generation.store() || !stored || !mayTakeOver(self)) {
             loop.schedule(JOIN_POLL_MS, () -> join(self));
             return;
         }

@@ -161,11 +161,7 @@ final class Controller {
 
     CompletableFuture<Long> join(ControlCalls.Join request) {
         NodeAddress node = request.node();
-        // A process whose reply was lost is listed already.
-        boolean admitted = replica.state().map().nodes().contains(node);
-        if (!admitted
-                && request.directory() != null
-                && Provenance.isSuperseded(request.directory(), node.id(), replica.state())) {
+        if (request.directory() != null && Provenance.isSuperseded(request.directory(), node.id(), replica.state())) {
             boolean spare = survey != null
                     && survey.runsWithout(node.id(), replica.state().map());
             return CompletableFuture.completedFuture(spare ? ControlCalls.SET_ASIDE : ControlCalls.STAY_OUT);

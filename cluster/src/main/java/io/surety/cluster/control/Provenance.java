@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The history that a data directory has taken part in, and how far.
@@ -16,8 +17,12 @@ import java.util.function.Predicate;
  * @param firstVersion the control state's version when the directory first joined. It may lack anything older.
  * @param version the latest that it has seen
  * @param generations of its node and the control nodes, at that version
+ * @param asked the generations that have since asked to join from this directory. One may be listed, and never have heard.
  */
-record Provenance(long firstVersion, long version, List<Start> eras, SortedMap<String, Long> generations) {
+record Provenance(
+        long firstVersion, long version, List<Start> eras, SortedMap<String, Long> generations, List<Long> asked) {
+    private static final int MAX_ASKED = 64;
+
     /** An {@link Era}, without its marks. */
     record Start(long id, long afterVersion) {}
 
@@ -45,8 +50,17 @@ record Provenance(long firstVersion, long version, List<Start> eras, SortedMap<S
      */
     boolean supersedes(Provenance directory, String node, boolean ifUnlisted) {
         Long listed = generations.get(node);
-        boolean replaced = listed == null ? ifUnlisted : listed > directory.generations.getOrDefault(node, 0L);
+        boolean replaced = listed == null
+                ? ifUnlisted
+                : listed > directory.generations.getOrDefault(node, 0L) && !directory.asked.contains(listed);
         return replaced && directory.leftAt(eras).isPresent();
+    }
+
+    Provenance askingAs(long generation) {
+        List<Long> latest = Stream.concat(Stream.of(generation), asked.stream())
+                .limit(MAX_ASKED)
+                .toList();
+        return new Provenance(firstVersion, version, eras, generations, latest);
     }
 
     /** By the clocks of the controllers that began them. */
@@ -83,7 +97,7 @@ record Provenance(long firstVersion, long version, List<Start> eras, SortedMap<S
                 generations.put(node.id(), node.generation());
             }
         }
-        return new Provenance(firstVersion, state.version(), startsOf(state.map()), generations);
+        return new Provenance(firstVersion, state.version(), startsOf(state.map()), generations, List.of());
     }
 
     private static List<Start> startsOf(ClusterMap map) {

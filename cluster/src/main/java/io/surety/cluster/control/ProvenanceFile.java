@@ -20,6 +20,7 @@ final class ProvenanceFile {
     private long firstVersion = Long.MAX_VALUE;
     private @Nullable ControlState unwritten;
     private boolean resting;
+    private long askingAs;
 
     ProvenanceFile(Platform platform, String self) {
         this.platform = platform;
@@ -37,6 +38,22 @@ final class ProvenanceFile {
     @Nullable
     Provenance found() {
         return found;
+    }
+
+    /** Whether the disk says that this generation asks to join from it. If not, it soon will. */
+    boolean store(long generation) {
+        if (found == null || found.asked().contains(generation)) {
+            return true;
+        }
+        if (askingAs != generation) {
+            askingAs = generation;
+            Provenance asking = found.askingAs(generation);
+            platform.mainLoop()
+                    .when(
+                            CheckedFile.write(platform.disk(), FILE, FORMAT_VERSION, CODEC.encode(asking)),
+                            _ -> found = asking);
+        }
+        return false;
     }
 
     long firstVersion() {
