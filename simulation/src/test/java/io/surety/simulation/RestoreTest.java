@@ -8,6 +8,7 @@ import io.surety.platform.sim.SimulatedNetwork;
 import io.surety.storage.SegmentLimits;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -115,6 +116,28 @@ class RestoreTest extends Restoring {
         cluster.awaitServing();
 
         send(closed + 1, 12, 1);
+        assertEveryNodeCountsLoadsOfOne(12);
+    }
+
+    /** Slides close meanwhile, and the counts that are made of them go with the empty directories. */
+    @Test
+    void tasksGoOnAfterARangesOwnersHaveOnceBootedWithoutTheirDisks() {
+        start(new SimulatedCluster(1, 6), MANIFEST.replace("clock: manual", "clock: manual\n    partitions: 1"));
+        send(0, 5, 1);
+        List<SimulatedDisk.Copy> intact = backUp();
+        restartAll(node -> {
+            if (node >= 3) {
+                cluster.machine(node).disk().wipe();
+            }
+        });
+        cluster.simulation().runFor(5_000);
+        send(5, 10, 1);
+        IntStream.range(3, 6).forEach(node -> cluster.machine(node).kill());
+        IntStream.range(3, 6).forEach(node -> cluster.machine(node).disk().restore(intact.get(node)));
+        IntStream.range(3, 6).forEach(cluster::restart);
+        cluster.awaitServing();
+
+        send(10, 12, 1);
         assertEveryNodeCountsLoadsOfOne(12);
     }
 

@@ -252,7 +252,11 @@ public final class Feed {
         if (deleted || mark == null) {
             return Async.unavailable(id + " is not here");
         }
-        return onceForced(new Holding(id, log().heldThrough(mark.safe()), waitingFor() == null));
+        // Counts go on from the mark even on an empty or old disk. Were it to follow them, the real disks could not.
+        boolean adrift = id.kind() == FeedId.Kind.COUNTS
+                && mark.safe() > mark.floor()
+                && log().heldThrough(mark.safe() - 1) < mark.safe();
+        return onceForced(new Holding(id, adrift ? mark.safe() : log().heldThrough(mark.safe()), waitingFor() == null));
     }
 
     boolean isDeleted() {
