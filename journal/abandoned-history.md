@@ -42,6 +42,11 @@ A throwaway test ran 40 seeds of ten random backups and restores, of all nodes a
 **An independent test of the fix** found that a later copy whose first join was admitted, but whose reply was lost, found itself listed at its second, and was taken for superseded.
 Letting a listed process pass would have missed one that is killed at that moment, so a directory now notes each generation before it asks to join. `RestoreTest.aLaterCopyJoinsAlthoughItsFirstReplyIsLost` shows it.
 
+**The same test found a loss that the fix had caused.** One node of three had been down, and the other two booted once without their volumes. The history went back to the first one's disk, and the two real disks were then set aside: 1,100 readings became 100.
+A restore puts a backup on every control node, and this slip does not. So nothing is set aside unless two control nodes came to the era on directories that it follows from. The real disks stay out, untouched, and their status says how to go back to them.
+`realDisksAreNotSetAsideAfterOneBootOfTwoNodesWithoutThem` shows it. I first let them in, as the last release did. Raft then went by terms, and truncated their readings for good in both cases of that test; the release had kept them in the independent one.
+Until the operator acts, the cluster serves the stale disk's history. That cannot be refused, since it is also how two lost machines are replaced.
+
 **Cost.** Each node forces one small file every second or two, and once before it joins. A restarted control node opens its replica one round trip later. What is set aside takes disk until the operator deletes it.
 
 **What is left.** These pass unnoticed: a later backup that an earlier release wrote, which has no `provenance` (`aBackupWithNoProvenanceIsRefilledToo` is expected to fail); one that was taken within a second or two of the one that was restored;

@@ -111,6 +111,52 @@ class AbandonedHistoryTest extends Restoring {
                 .allMatch(node -> node.state().equals("up"));
     }
 
+    /** The third node had been down, so the history goes back to its disk, although nobody has restored anything. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void realDisksAreNotSetAsideAfterOneBootOfTwoNodesWithoutThem(boolean together) {
+        start(1, 3);
+        save(1, 1);
+        cluster.machine(0).kill();
+        cluster.simulation().runFor(2_000);
+        save(2, 1);
+        cluster.simulation().runFor(8_000);
+        List<SimulatedDisk.Copy> real = backUp();
+        List.of(1, 2).forEach(node -> cluster.machine(node).kill());
+        List.of(1, 2).forEach(node -> cluster.machine(node).disk().wipe());
+        IntStream.range(0, 3).forEach(cluster::restart);
+        cluster.awaitServing();
+        cluster.simulation().runFor(2_000);
+
+        if (together) {
+            restartAll(node -> {
+                if (node > 0) {
+                    cluster.machine(node).disk().restore(real.get(node));
+                }
+            });
+        } else {
+            cluster.machine(1).kill();
+            cluster.machine(1).disk().restore(real.get(1));
+            cluster.restart(1);
+        }
+        cluster.simulation().runFor(20_000);
+        assertThat(cluster.status(1).reasons()).anyMatch(reason -> reason.contains("so keep it"));
+        restartAll(node -> {
+            if (node == 0) {
+                cluster.machine(node).disk().wipe();
+            } else if (node == 2) {
+                cluster.machine(node).disk().restore(real.get(node));
+            }
+        });
+        cluster.awaitServing();
+
+        for (int node = 0; node < 3; node++) {
+            assertThat(cluster.machine(node).disk().paths()).noneMatch(path -> path.startsWith("set-aside"));
+        }
+        send(2, 4, 1);
+        assertEveryNodeCountsLoadsOfOne(4);
+    }
+
     /** The operator may go forward to the later backup after all, one node at a time. */
     @Test
     void itIsTakenOnceAllNodesHaveIt() {

@@ -63,6 +63,17 @@ record Provenance(
         return new Provenance(firstVersion, version, eras, generations, latest);
     }
 
+    /** Whether a map's latest era follows from this directory, which has yet to take part in it. */
+    boolean leadsTo(ClusterMap map) {
+        return !map.eras().isEmpty()
+                && !knows(map.eras().getLast().id())
+                && leftAt(map).isEmpty();
+    }
+
+    private boolean knows(long eraId) {
+        return eras.stream().anyMatch(era -> era.id == eraId);
+    }
+
     /** By the clocks of the controllers that began them. */
     boolean beganAfter(Provenance other) {
         return !eras.isEmpty() && !other.eras.isEmpty() && eras.getLast().id > other.eras.getLast().id;
@@ -78,11 +89,11 @@ record Provenance(
             return Optional.empty();
         }
         int shared = later.size() - 1;
-        while (shared >= 0 && !eras.contains(later.get(shared))) {
+        while (shared >= 0 && !knows(later.get(shared).id)) {
             shared--;
         }
         int next = shared + 1;
-        if (shared >= 0 && later.get(shared).equals(eras.getLast())) {
+        if (shared >= 0 && later.get(shared).id == eras.getLast().id) {
             return next == later.size() || version <= later.get(next).afterVersion
                     ? Optional.empty()
                     : Optional.of(next);

@@ -33,9 +33,10 @@ final class Vetting {
     private static final int ENOUGH_WORDS = 2;
 
     static final long RETRY_MS = 250;
-    static final String SUPERSEDED = "on a directory from after a backup that the cluster has gone back to."
-            + " It sets that data aside once the other nodes are seen to run without it."
-            + " If it does not, start it on its latest directory, or else on an empty one";
+    static final String SUPERSEDED = "on a directory from after the point that the cluster has gone back to."
+            + " It may hold what the others lack, so keep it. If no backup was restored, stop every node,"
+            + " put back their own directories, and move away those that have served without this one."
+            + " If one was restored on purpose, move this directory away, and start the node again";
 
     record Question(String node, Provenance directory) {}
 
