@@ -8,6 +8,6 @@ It would usually halt at a newer entry of a Raft log, but only once that was rep
 **Fix.** Segments have version 2, and version 1 is still read. That is not enough, since a cut can stand beside old segments alone.
 So `identity` has version 2 as well. It is read first and now written at every start, so an earlier release stops before it has touched anything.
 
-**Tests.** `StoredDataTest` reads version 1 of both, and `CheckedFileTest` has the refusal of a later version. The release's refusal was checked by starting it on a new directory, which no test does.
+**Tests.** `StoredDataTest` reads version 1 of both, and `CheckedFileTest` has the refusal of a later version. No test starts the release on a new directory.
 
 **Cost.** One small forced write at each start.
