@@ -30,7 +30,7 @@
   Now a stored snapshot is always whole. That needs a leader to replace a snapshot that is declined, where it used to send the same bytes for ever.
 
 **On real processes.** Three nodes with 256 MB heaps took 200 seconds of 100,000 readings, a quarter of the keys at a time and newest first. Each node was killed in turn, and one lost its disk.
-None was refused, and every count and sum was right. The spills were 98 MB a node. That is one run, from before the second step above was mended.
+None was refused, and every count and sum was right. The spills were 98 MB a node. Two runs agreed, one before and one after the second step above was mended.
 
 **What stays.** The heap still takes about 0.45 bytes for each held reading of a fleet like Voltline's, where it took 4.4. By that reckoning 2 GB holds some 50 minutes, and past it senders get 429 as before.
 A spill that is lost on all three disks stops its partition at that second.
