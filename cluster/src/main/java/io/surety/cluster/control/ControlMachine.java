@@ -61,7 +61,7 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
 
         Decided(FeedId id, long through) {
             this.through = through;
-            this.feed = store.open(id, loop.forWork(new Work.Task(id.owner())), loop.upkeep(), this);
+            this.feed = store.open(id, loop.forWork(new Work.Task(id.owner())), loop.upkeep(), loop.history(), this);
         }
 
         @Override

@@ -19,6 +19,9 @@ final class SharedCommits {
     /** Changes are gathered for a millisecond for every so many members. */
     private static final int MEMBERS_PER_MS = 5;
 
+    /** Each new subscriber asks for one, and each costs every replica a step. So past this many in a second, they are spaced. */
+    private static final int MOST_A_SECOND = 20;
+
     private record Change(Consumer<Draft> edit, CompletableFuture<Boolean> made) {}
 
     private record Batch(List<Change> changes, CompletableFuture<Long> version) {}
@@ -26,6 +29,7 @@ final class SharedCommits {
     private final Loop loop;
     private final Function<Consumer<Draft>, CompletableFuture<Long>> commit;
     private @Nullable Batch open;
+    private int inLastSecond;
 
     SharedCommits(Loop loop, Function<Consumer<Draft>, CompletableFuture<Long>> commit) {
         this.loop = loop;
@@ -36,8 +40,10 @@ final class SharedCommits {
     CompletableFuture<Long> add(Consumer<Draft> edit, int members) {
         if (open == null || open.version.isDone()) {
             Batch fresh = new Batch(new ArrayList<>(), new CompletableFuture<>());
+            long gapMs = ++inLastSecond > MOST_A_SECOND ? 1_000 / MOST_A_SECOND : 0;
+            loop.schedule(1_000, () -> inLastSecond--);
             loop.schedule(
-                    members / MEMBERS_PER_MS,
+                    Math.max(gapMs, members / MEMBERS_PER_MS),
                     () -> loop.when(
                             Async.call(loop, () -> commit.apply(draft -> makeAll(draft, fresh))),
                             fresh.version::complete,

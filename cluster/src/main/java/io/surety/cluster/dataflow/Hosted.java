@@ -15,6 +15,11 @@ public interface Hosted {
         return loop();
     }
 
+    /** The way to its loop for a reader of old results. */
+    default Loop loopForHistory() {
+        return loop();
+    }
+
     /** Brings it in line with a new control state. */
     void update(ControlState state);
 

@@ -46,6 +46,7 @@ public final class Feed {
     private final FeedId id;
     private final Loop loop;
     private final Loop upkeep;
+    private final Loop history;
     private final Owner owner;
     private final FeedStore store;
     private final Waiters waiters;
@@ -62,10 +63,11 @@ public final class Feed {
     private boolean growing = true;
     private boolean deleted;
 
-    Feed(FeedId id, Loop loop, Loop upkeep, Owner owner, FeedStore store) {
+    Feed(FeedId id, Loop loop, Loop upkeep, Loop history, Owner owner, FeedStore store) {
         this.id = id;
         this.loop = loop;
         this.upkeep = upkeep;
+        this.history = history;
         this.owner = owner;
         this.store = store;
         this.waiters = new Waiters(loop);
@@ -240,6 +242,10 @@ public final class Feed {
 
     Loop loop() {
         return loop;
+    }
+
+    Loop history() {
+        return history;
     }
 
     Loop upkeep() {

@@ -66,14 +66,17 @@ public final class FeedStore {
         return reader;
     }
 
-    /** Opens this node's copy. From then on it is used only on the given loop. */
-    public Feed open(FeedId id, Loop loop, Feed.Owner owner) {
-        return open(id, loop, loop, owner);
+    /**
+     * Opens this node's copy. From then on it is used only on the given loop, which is reached through {@code upkeep} for the
+     * work that no reader waits for: forcing, trimming and copying.
+     */
+    public Feed open(FeedId id, Loop loop, Loop upkeep, Feed.Owner owner) {
+        return open(id, loop, upkeep, loop, owner);
     }
 
-    /** The same with a second way to that loop, for the work that no reader waits for: forcing, trimming and copying. */
-    public Feed open(FeedId id, Loop loop, Loop upkeep, Feed.Owner owner) {
-        Feed feed = new Feed(id, loop, upkeep, owner, this);
+    /** The same for a feed that subscribers read, with a third way to the loop for those who are back in its history. */
+    public Feed open(FeedId id, Loop loop, Loop upkeep, Loop history, Feed.Owner owner) {
+        Feed feed = new Feed(id, loop, upkeep, history, owner, this);
         feeds.put(id.toString(), feed);
         return feed;
     }
@@ -133,16 +136,14 @@ public final class FeedStore {
     private CompletableFuture<Span> read(FeedReader.Request request) {
         return onFeed(
                 request.feed(),
-                isHistory(request) ? Feed::upkeep : Feed::loop,
+                isHistory(request.feed(), request.after()) ? Feed::history : Feed::loop,
                 feed -> feed.read(request.after(), request.through()));
     }
 
     /** There can be a thousand readers of old results, and live ones must not queue behind them. */
-    private boolean isHistory(FeedReader.Request request) {
-        Mark mark = directory.mark(request.feed());
-        return request.feed().kind() != FeedId.Kind.BLOCKS
-                && mark != null
-                && request.after() + LIVE_SLIDES < mark.safe();
+    public boolean isHistory(FeedId feed, long after) {
+        Mark mark = directory.mark(feed);
+        return mark != null && after + LIVE_SLIDES < mark.safe();
     }
 
     private CompletableFuture<Copying.Start> copyFirst(Copying.First first) {

@@ -1,5 +1,8 @@
 package io.surety.cluster.hosting;
 
+import io.surety.cluster.feed.FeedStore;
+import io.surety.storage.Span;
+import io.surety.platform.Loop;
 import io.surety.cluster.control.PartitionOrders;
 import io.surety.cluster.dataflow.Hosted;
 import io.surety.cluster.dataflow.PartitionCalls;
@@ -20,21 +23,23 @@ import org.jspecify.annotations.Nullable;
 /** Hands other nodes' calls to the replica that they name, on its loop. Used on the main loop. */
 final class ReplicaCalls {
     private final LoadMeter meter;
+    private final FeedStore feeds;
     private final Map<String, Hosted> hosted;
 
-    ReplicaCalls(LoadMeter meter, Map<String, Hosted> hosted) {
+    ReplicaCalls(LoadMeter meter, FeedStore feeds, Map<String, Hosted> hosted) {
         this.meter = meter;
+        this.feeds = feeds;
         this.hosted = hosted;
     }
 
     void serve(Rpc rpc) {
         rpc.serve(
                 PartitionCalls.COUNTS,
-                request -> on(request.blocks(), countsOf(request), PartitionHost.class, host -> host.counts(request)));
+                request -> on(request.blocks(), at(countsOf(request)), PartitionHost.class, host -> host.counts(request)));
         rpc.serve(
                 PartitionCalls.EXTRACT,
-                request -> on(request.blocks(), null, PartitionHost.class, host -> host.extract(request)));
-        rpc.serve(PartitionOrders.TRAFFIC, blocks -> on(blocks, null, PartitionHost.class, PartitionHost::traffic));
+                request -> on(request.blocks(), Hosted::loop, PartitionHost.class, host -> host.extract(request)));
+        rpc.serve(PartitionOrders.TRAFFIC, blocks -> on(blocks, Hosted::loop, PartitionHost.class, PartitionHost::traffic));
         rpc.serve(
                 SpillFiles.READ,
                 request -> on(request.blocks(), null, PartitionHost.class, host -> host.spills(request.bytes())));
@@ -45,8 +50,8 @@ final class ReplicaCalls {
                         countsOf(request.counts()),
                         PartitionHost.class,
                         host -> host.openCounts(request)));
-        rpc.serve(PartitionCalls.ROWS_REACHED, request -> onRows(request, host -> host.rowsReached(request)));
-        rpc.serve(PartitionCalls.NEXT_ROWS, request -> onRows(request, host -> host.nextRows(request)));
+        rpc.serve(PartitionCalls.ROWS_REACHED, request -> on(request.blocks(), at(new Work.Task(request.taskId())), PartitionHost.class, host -> host.rowsReached(request)));
+        rpc.serve(PartitionCalls.NEXT_ROWS, this::nextRows);
         rpc.serve(
                 RangeCalls.OVERLAY,
                 request -> forEstimate(
@@ -61,33 +66,36 @@ final class ReplicaCalls {
         rpc.serve(RangeCalls.RANKS, request -> onWindow(request.window(), host -> host.ranks(request)));
         rpc.serve(
                 RangeCalls.LOAD,
-                ring -> on(ring, null, RangeHost.class, host -> CompletableFuture.completedFuture(host.load())));
+                ring -> on(ring, Hosted::loop, RangeHost.class, host -> CompletableFuture.completedFuture(host.load())));
     }
 
     private static Work countsOf(PartitionCalls.CountsRequest request) {
         return new Work.Counts(request.countsId());
     }
 
-    private <T> CompletableFuture<T> onRows(
-            PartitionCalls.RowsRequest request, Function<PartitionHost, CompletableFuture<T>> step) {
-        return on(request.blocks(), new Work.Task(request.taskId()), PartitionHost.class, step);
+    private static Function<Hosted, Loop> at(Work work) {
+        return host -> host.loopFor(work);
+    }
+
+    private CompletableFuture<Span> nextRows(PartitionCalls.RowsRequest request) {
+        boolean history = feeds.isHistory(FeedId.rows(request.taskId(), request.blocks().part()), request.after());
+        return on(request.blocks(), history ? Hosted::loopForHistory : at(new Work.Task(request.taskId())), PartitionHost.class, host -> host.nextRows(request));
     }
 
     private <T> CompletableFuture<T> onWindow(
             RangeCalls.Window window, Function<RangeHost, CompletableFuture<T>> step) {
-        return on(window.ring(), window.work(), RangeHost.class, step);
+        return on(window.ring(), at(window.work()), RangeHost.class, step);
     }
 
     private <H extends Hosted, T> CompletableFuture<T> forEstimate(
             FeedId id, Work work, Class<H> type, Function<H, CompletableFuture<T>> step) {
         return hosted.containsKey(id.toString()) && meter.isTooBusyForEstimates(id.toString(), work)
                 ? Async.unavailable(id + " is too busy for an estimate")
-                : on(id, work, type, step);
+                : on(id, at(work), type, step);
     }
 
-    /** With no {@code work}, the step is one of the replica's own. */
     private <H extends Hosted, T> CompletableFuture<T> on(
-            FeedId id, @Nullable Work work, Class<H> type, Function<H, CompletableFuture<T>> step) {
+            FeedId id, Function<Hosted, Loop> loop, Class<H> type, Function<H, CompletableFuture<T>> step) {
         String name = id.toString();
         Hosted host = hosted.get(name);
         if (host == null) {
@@ -95,7 +103,7 @@ final class ReplicaCalls {
         }
         // The replica's deletion may overtake a step that waits at a task's priority.
         return Async.call(
-                work == null ? host.loop() : host.loopFor(work),
+                loop.apply(host),
                 () -> host.equals(hosted.get(name)) ? step.apply(type.cast(host)) : notHere(id));
     }
 

@@ -1,5 +1,6 @@
 package io.surety.cluster.hosting;
 
+import java.util.concurrent.atomic.AtomicReference;
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.CountsEntry;
@@ -38,6 +39,7 @@ public final class Replicas {
     private final Map<String, Hosted> hosted = new ConcurrentSkipListMap<>();
     private final Set<String> inTransit = new HashSet<>();
     private final Map<String, PartLoop> unstarted = new HashMap<>();
+    private final Map<String, AtomicReference<@Nullable ControlState>> untold = new HashMap<>();
     private final LoadMeter meter;
     private final Combiners combiners;
     private final ReplicaHealth health;
@@ -51,7 +53,7 @@ public final class Replicas {
         this.combiners = new Combiners(services, meter);
         this.health = new ReplicaHealth(services, meter, hosted, inTransit);
         this.closes = new CloseTimer(services.links(), services.pace());
-        new ReplicaCalls(meter, hosted).serve(services.links().rpc());
+        new ReplicaCalls(meter, services.feeds(), hosted).serve(services.links().rpc());
     }
 
     public void update(ControlState state) {
@@ -62,16 +64,23 @@ public final class Replicas {
             combiners.mapChanged();
             closes.follow(state.map());
         }
-        hosted.forEach((name, host) -> {
-            Runnable update = () -> host.update(state);
-            PartLoop fresh = unstarted.remove(name);
-            if (fresh != null) {
-                // Nothing may touch its files before this, nor before the deletion of its last stay here.
-                fresh.executeBeforeAll(update);
-            } else {
-                host.loop().execute(update);
-            }
-        });
+        hosted.forEach((name, host) -> tell(name, host, state));
+    }
+
+    /** A replica takes only the newest state, since clients can have hundreds committed in a second. */
+    private void tell(String name, Hosted host, ControlState state) {
+        AtomicReference<@Nullable ControlState> newest = untold.computeIfAbsent(name, _ -> new AtomicReference<>());
+        if (newest.getAndSet(state) != null) {
+            return;
+        }
+        Runnable update = () -> host.update(Objects.requireNonNull(newest.getAndSet(null)));
+        PartLoop fresh = unstarted.remove(name);
+        if (fresh != null) {
+            // Nothing may touch its files before this, nor before the deletion of its last stay here.
+            fresh.executeBeforeAll(update);
+        } else {
+            host.loop().execute(update);
+        }
     }
 
     public ReplicaHealth health() {
@@ -135,6 +144,7 @@ public final class Replicas {
         placeKept(map.kept(), unwanted);
         for (String name : unwanted) {
             Hosted host = Objects.requireNonNull(hosted.remove(name));
+            untold.remove(name);
             if (host instanceof PartitionHost partition) {
                 partition.leaveGroup();
             } else if (host instanceof KeptHost kept) {

@@ -33,9 +33,12 @@ final class Worker {
     private volatile long steppedAtMs;
 
     // Owned by the loop.
-    private final PartSteps parts = new PartSteps();
+    private final Lanes parts = new Lanes();
     private final TaskSteps tasks = new TaskSteps();
-    private final Queue<Step> upkeep = new ArrayDeque<>();
+    private final Lanes upkeep = new Lanes();
+    private final Lanes.Lane maintenance = new Lanes.Lane();
+    private final Lanes.Lane history = new Lanes.Lane();
+    private final Lanes.Lane overdueRequests = new Lanes.Lane();
     private long now;
     private long partsDue;
     private long upkeepDue;
@@ -76,12 +79,12 @@ final class Worker {
         return 0;
     }
 
-    void submit(PartSteps.Lane lane, Step step) {
+    void submit(Lanes.Lane lane, Step step) {
         arrive(() -> parts.add(lane, step));
     }
 
     /** No task's step and no upkeep runs before this one has. */
-    void submitBarrier(PartSteps.Lane lane, Step step) {
+    void submitBarrier(Lanes.Lane lane, Step step) {
         arrive(() -> {
             barriers++;
             parts.add(lane, () -> {
@@ -96,7 +99,11 @@ final class Worker {
     }
 
     void submitUpkeep(Step step) {
-        arrive(() -> upkeep.add(step));
+        arrive(() -> upkeep.add(maintenance, step));
+    }
+
+    void submitHistory(Step step) {
+        arrive(() -> upkeep.add(history, step));
     }
 
     private void arrive(Runnable enqueue) {
@@ -117,7 +124,7 @@ final class Worker {
         }
         Step overdue = tasks.takeOverdue(clock.monotonicMs());
         if (overdue != null) {
-            upkeep.add(overdue);
+            upkeep.add(overdueRequests, overdue);
         }
         runNext();
         steppedAtMs = clock.monotonicMs();
@@ -141,7 +148,7 @@ final class Worker {
         } else if (now == tasksAt) {
             tasks.runNext(now, TASK_PRICE);
         } else {
-            upkeepDue = now + UPKEEP_PRICE * upkeep.remove().run();
+            upkeepDue = now + UPKEEP_PRICE * upkeep.runNext();
         }
     }
 }

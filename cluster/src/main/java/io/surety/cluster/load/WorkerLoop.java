@@ -17,7 +17,7 @@ public sealed class WorkerLoop implements Loop permits PartLoop {
 
     private final Worker worker;
     private final Platform platform;
-    private final PartSteps.Lane lane = new PartSteps.Lane();
+    private final Lanes.Lane lane = new Lanes.Lane();
 
     WorkerLoop(Worker worker, Platform platform) {
         this.worker = worker;
@@ -57,6 +57,11 @@ public sealed class WorkerLoop implements Loop permits PartLoop {
     /** For what no live result waits for, but which must go on through any overload, such as forcing and copying. */
     public Loop upkeep() {
         return loopOf(task -> worker.submitUpkeep(() -> charge(task, false)));
+    }
+
+    /** For readers of old results. They share the time of {@link #upkeep}, but cannot hold it up. */
+    public Loop history() {
+        return loopOf(task -> worker.submitHistory(() -> charge(task, false)));
     }
 
     /** Like {@link #forWork} while a condition holds, and else like {@link #upkeep}. Any loop may test the condition. */

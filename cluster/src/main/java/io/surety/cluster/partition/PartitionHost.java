@@ -129,6 +129,11 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
     }
 
     @Override
+    public Loop loopForHistory() {
+        return loop.history();
+    }
+
+    @Override
     public void update(ControlState state) {
         long clockBeforeMs = context.clockMs();
         context.update(state);

@@ -23,6 +23,7 @@ final class ResultSubscription implements Subscription {
     private static final long LONGEST_LOAD_MS = 1_000;
 
     private final NodeServices services;
+    private final Recency recency;
     private final Loop loop;
     private final TaskViews views;
     private final long taskId;
@@ -53,11 +54,13 @@ final class ResultSubscription implements Subscription {
             Consumer<ResultSubscription> onClose) {
         this.services = services;
         this.views = views;
-        this.loop = views.loop();
+        this.recency = new Recency(services.control(), taskId);
+        this.loop = views.loopFor(recency);
         this.taskId = taskId;
         this.query = query;
         this.from = from;
         this.onClose = onClose;
+        recency.wants(from);
         this.progress = new ProgressLines(query, taskId, from);
         this.serve = new Nudge(loop, this::serve);
         this.queue = views.unsent().new Queue(() -> {
@@ -151,6 +154,7 @@ final class ResultSubscription implements Subscription {
         } catch (SuretyException failure) {
             end(failure);
         }
+        recency.wants(reader == null ? from : reader.next());
         views.unsent().charge();
     }
 

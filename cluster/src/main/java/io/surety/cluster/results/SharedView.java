@@ -34,6 +34,7 @@ final class SharedView {
     private final NodeServices services;
     private final TaskViews views;
     private final TaskEntry task;
+    private final Recency recency;
     private final Nudge advance;
     private final ResultAssembler assembler;
     private final HeapBudget.Claim claim;
@@ -46,9 +47,10 @@ final class SharedView {
         this.services = services;
         this.views = views;
         this.task = task;
-        this.advance = new Nudge(views.loop(), this::advance);
-        this.assembler =
-                new ResultAssembler(new TaskFeeds(services, views.loop(), task.id(), advance), task, share, readsRows);
+        this.recency = new Recency(services.control(), task.id());
+        Loop loop = views.loopFor(recency);
+        this.advance = new Nudge(loop, this::advance);
+        this.assembler = new ResultAssembler(new TaskFeeds(services, loop, task.id(), advance), task, share, readsRows);
         this.claim = services.links()
                 .platform()
                 .heap()
@@ -85,6 +87,7 @@ final class SharedView {
 
     Selection join(Reader reader, List<String> key, @Nullable NetChanges sum) {
         readers.add(reader);
+        recency.wants(target());
         wake();
         return assembler.view().select(key, sum);
     }
@@ -105,6 +108,7 @@ final class SharedView {
     private void advance() {
         try {
             makeWanted();
+            recency.wants(target());
         } catch (ViewTooLargeException _) {
             giveUp();
         } catch (RuntimeException defect) {

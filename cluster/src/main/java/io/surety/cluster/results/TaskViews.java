@@ -12,16 +12,12 @@ import io.surety.protocol.SuretyException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 
 /**
  * This node's views of one share of a task's rows. Live subscribers all read one. Those who are elsewhere in the history
  * need another, for as long as there is room, and give it up once they have caught up. Used on its loop.
  */
 final class TaskViews {
-    /** A subscriber joins a view that is at most this many results behind it, which is quicker than loading one. */
-    private static final int NEAR_RESULTS = 16;
-
     private static final long STARVED_MS = 2_000;
 
     /** A loop that is in one long step, such as a large first line, may be working for this very task. */
@@ -49,19 +45,14 @@ final class TaskViews {
         return loop;
     }
 
-    /** The way to the loop for one view. While that is back in the history, it goes after the views that are live. */
-    Loop loopFor(BooleanSupplier live) {
-        return loop.forWorkWhile(work, live);
+    /** The way to the loop for a view or a subscriber. While that is back in the history, it goes after the live ones. */
+    Loop loopFor(Recency recency) {
+        return loop.forWorkWhile(work, recency::isLive);
     }
 
     /** Whether the loop has long been too busy with other work for this task's live results. Safe on any loop. */
     boolean isStarved() {
         return loop.lagMs(work) > STARVED_MS && loop.sinceLastTaskMs() < LONG_STEP_MS;
-    }
-
-    /** Whether a view that makes this result next is one that live subscribers would join. */
-    static boolean isLive(long target, ControlState.StartedTask task) {
-        return isNear(target, Long.MAX_VALUE, task);
     }
 
     UnsentLines unsent() {
@@ -117,14 +108,7 @@ final class TaskViews {
     }
 
     private static boolean suits(SharedView view, long wanted, ControlState.StartedTask task) {
-        return view.canMake(wanted) && isNear(view.target(), wanted, task);
-    }
-
-    /** Whoever waits for a later result is as near as the newest. */
-    private static boolean isNear(long target, long wanted, ControlState.StartedTask task) {
-        long nearest = Math.min(wanted, task.results().safe())
-                - NEAR_RESULTS * task.entry().plan().slideSeconds();
-        return target >= nearest;
+        return view.canMake(wanted) && Recency.isNear(view.target(), wanted, task);
     }
 
     private SharedView open(TaskEntry task, long wanted) {

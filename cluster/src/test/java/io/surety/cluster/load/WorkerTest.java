@@ -46,16 +46,16 @@ class WorkerTest {
 
     @Test
     void aQuietReplicaWaitsForNoBacklog() {
-        PartSteps.Lane busy = new PartSteps.Lane();
+        Lanes.Lane busy = new Lanes.Lane();
         Collections.nCopies(100, step("busy")).forEach(step -> worker.submit(busy, step));
-        worker.submit(new PartSteps.Lane(), step("quiet"));
+        worker.submit(new Lanes.Lane(), step("quiet"));
         simulation.runFor(100);
         assertThat(ran.indexOf("quiet")).isEqualTo(1);
     }
 
     @Test
     void ingestGetsMostOfTheTimeAndNothingGetsNone() {
-        PartSteps.Lane lane = new PartSteps.Lane();
+        Lanes.Lane lane = new Lanes.Lane();
         for (int each = 0; each < 200; each++) {
             worker.submit(lane, step("ingest"));
             worker.submit(HIGH, Urgency.PROMPT, step("task"));
@@ -69,7 +69,7 @@ class WorkerTest {
 
     @Test
     void aHighPriorityDoesNotPayForTheTimeOfALowOne() {
-        PartSteps.Lane lane = new PartSteps.Lane();
+        Lanes.Lane lane = new Lanes.Lane();
         Collections.nCopies(100, step("ingest")).forEach(step -> worker.submit(lane, step));
         worker.submit(LOW, Urgency.AWAITED, () -> {
             worker.submit(HIGH, Urgency.AWAITED, step("high"));
@@ -80,8 +80,16 @@ class WorkerTest {
     }
 
     @Test
+    void readersOfHistoryHoldUpNoUpkeep() {
+        Collections.nCopies(100, step("history")).forEach(worker::submitHistory);
+        worker.submitUpkeep(step("upkeep"));
+        simulation.runFor(100);
+        assertThat(ran.indexOf("upkeep")).isEqualTo(1);
+    }
+
+    @Test
     void nothingOvertakesABarrier() {
-        PartSteps.Lane lane = new PartSteps.Lane();
+        Lanes.Lane lane = new Lanes.Lane();
         worker.submit(lane, step("deletion"));
         worker.submitBarrier(lane, step("start"));
         worker.submit(HIGH, Urgency.PROMPT, step("request"));

@@ -6,11 +6,11 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 
 /**
- * The replicas' own steps that wait at a worker, which are nearly all ingest. Each replica's run in order, and replicas get
- * equal time, so a quiet one never waits for a busy one's backlog. Used on the worker's loop.
+ * Steps that wait at a worker in lanes, such as one for each replica's ingest. A lane's steps run in order, and lanes get equal
+ * time, so a quiet one never waits for a busy one's backlog. Used on the worker's loop.
  */
-final class PartSteps {
-    /** One replica's steps. */
+final class Lanes {
+    /** Steps that keep their order. */
     static final class Lane {
         private final Queue<Step> steps = new ArrayDeque<>();
         private long due;
@@ -45,7 +45,7 @@ final class PartSteps {
         return nanos;
     }
 
-    /** A replica saves up no time while it is idle. */
+    /** A lane saves up no time while it is idle. */
     private void makeReady(Lane lane) {
         lane.due = Math.max(lane.due, now);
         lane.number = readied++;
