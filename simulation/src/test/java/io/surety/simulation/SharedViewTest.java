@@ -222,7 +222,7 @@ class SharedViewTest {
         homes.run(20);
 
         for (Follower follower : followers) {
-            List<JsonNode> changes = follower.lines.subList(1, follower.lines.size());
+            List<JsonNode> changes = List.copyOf(follower.lines.subList(1, follower.lines.size()));
             List<JsonNode> withheld = changes.stream()
                     .flatMap(line -> line.required("withheld").valueStream())
                     .toList();
