@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What must go on while other work takes all the CPU. Each case has a twin, on the same machines, with no crowd. */
 class CrowdingTest {
@@ -89,6 +90,41 @@ class CrowdingTest {
     @Test
     void nodesAddedInAnOverloadRefuseNoReading() {
         assertThat(refusedInAnOverload(3)).isZero();
+    }
+
+    @Test
+    void aFewPartitionsRefuseNoReading() {
+        assertThat(refusedWithPartitions(6)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail("apply weighs the heap that partitions need, and not the CPU that they take when idle")
+    void partitionsThatApplyAcceptsRefuseNoReading() {
+        assertThat(refusedWithPartitions(500)).isZero();
+    }
+
+    /** Cold code is many times slower at first. */
+    @Test
+    @ExpectedToFail("a reading is judged when a worker takes it in, however long it has been pushed back")
+    void aColdStartRefusesNoReading() {
+        LiveCluster live = new LiveCluster(1, 3);
+        live.start("a priority: 0");
+        setCosts(live.cluster, 300_000, 300_000);
+        live.simulation.runFor(10_000);
+        setCosts(live.cluster, 0, 0);
+        live.simulation.runFor(10_000);
+        assertThat(live.refused()).isZero();
+    }
+
+    private static int refusedWithPartitions(int partitions) {
+        LiveCluster live = new LiveCluster(1, 3);
+        live.streamField = "partitions: " + partitions;
+        live.start("a priority: 0");
+        setCosts(live.cluster, 5_000, 5_000);
+        live.simulation.runFor(10_000);
+        setCosts(live.cluster, 0, 0);
+        live.simulation.runFor(3_000);
+        return live.refused();
     }
 
     private static void requireHighPriorityOnTimeAmong(int others) {

@@ -88,7 +88,8 @@ class SmallHeapTest {
         createMeters("");
         addTask("median", "SELECT MEDIAN(load) AS m FROM %s GROUP BY window_end");
         addTask("total", "SELECT COUNT(load) AS n FROM %s GROUP BY window_end");
-        for (int second = 0; second < 80; second++) {
+        // A tree of 80 seconds can just fit at one node, which then carries the median on.
+        for (int second = 0; second < 110; second++) {
             // Eleven seconds are open, which is more of the budget than ingest is sure of from the start.
             advanceTo(Math.max(0, second - 9));
             assertThat(send(second, 13_000, row -> row)).isEqualTo(13_000);

@@ -1,13 +1,11 @@
 package io.surety.cluster.hosting;
 
-import io.surety.cluster.feed.FeedStore;
-import io.surety.storage.Span;
-import io.surety.platform.Loop;
 import io.surety.cluster.control.PartitionOrders;
 import io.surety.cluster.dataflow.Hosted;
 import io.surety.cluster.dataflow.PartitionCalls;
 import io.surety.cluster.dataflow.RangeCalls;
 import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.feed.FeedStore;
 import io.surety.cluster.load.LoadMeter;
 import io.surety.cluster.load.Work;
 import io.surety.cluster.net.Async;
@@ -15,10 +13,11 @@ import io.surety.cluster.net.Rpc;
 import io.surety.cluster.partition.PartitionHost;
 import io.surety.cluster.partition.SpillFiles;
 import io.surety.cluster.range.RangeHost;
+import io.surety.platform.Loop;
+import io.surety.storage.Span;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Hands other nodes' calls to the replica that they name, on its loop. Used on the main loop. */
 final class ReplicaCalls {
@@ -35,11 +34,14 @@ final class ReplicaCalls {
     void serve(Rpc rpc) {
         rpc.serve(
                 PartitionCalls.COUNTS,
-                request -> on(request.blocks(), at(countsOf(request)), PartitionHost.class, host -> host.counts(request)));
+                request ->
+                        on(request.blocks(), at(countsOf(request)), PartitionHost.class, host -> host.counts(request)));
         rpc.serve(
                 PartitionCalls.EXTRACT,
                 request -> on(request.blocks(), Hosted::loop, PartitionHost.class, host -> host.extract(request)));
-        rpc.serve(PartitionOrders.TRAFFIC, blocks -> on(blocks, Hosted::loop, PartitionHost.class, PartitionHost::traffic));
+        rpc.serve(
+                PartitionOrders.TRAFFIC,
+                blocks -> on(blocks, Hosted::loop, PartitionHost.class, PartitionHost::traffic));
         rpc.serve(
                 SpillFiles.READ,
                 request -> on(request.blocks(), null, PartitionHost.class, host -> host.spills(request.bytes())));
@@ -50,7 +52,13 @@ final class ReplicaCalls {
                         countsOf(request.counts()),
                         PartitionHost.class,
                         host -> host.openCounts(request)));
-        rpc.serve(PartitionCalls.ROWS_REACHED, request -> on(request.blocks(), at(new Work.Task(request.taskId())), PartitionHost.class, host -> host.rowsReached(request)));
+        rpc.serve(
+                PartitionCalls.ROWS_REACHED,
+                request -> on(
+                        request.blocks(),
+                        at(new Work.Task(request.taskId())),
+                        PartitionHost.class,
+                        host -> host.rowsReached(request)));
         rpc.serve(PartitionCalls.NEXT_ROWS, this::nextRows);
         rpc.serve(
                 RangeCalls.OVERLAY,
@@ -66,7 +74,8 @@ final class ReplicaCalls {
         rpc.serve(RangeCalls.RANKS, request -> onWindow(request.window(), host -> host.ranks(request)));
         rpc.serve(
                 RangeCalls.LOAD,
-                ring -> on(ring, Hosted::loop, RangeHost.class, host -> CompletableFuture.completedFuture(host.load())));
+                ring -> on(
+                        ring, Hosted::loop, RangeHost.class, host -> CompletableFuture.completedFuture(host.load())));
     }
 
     private static Work countsOf(PartitionCalls.CountsRequest request) {
@@ -78,8 +87,13 @@ final class ReplicaCalls {
     }
 
     private CompletableFuture<Span> nextRows(PartitionCalls.RowsRequest request) {
-        boolean history = feeds.isHistory(FeedId.rows(request.taskId(), request.blocks().part()), request.after());
-        return on(request.blocks(), history ? Hosted::loopForHistory : at(new Work.Task(request.taskId())), PartitionHost.class, host -> host.nextRows(request));
+        boolean history =
+                feeds.isHistory(FeedId.rows(request.taskId(), request.blocks().part()), request.after());
+        return on(
+                request.blocks(),
+                history ? Hosted::loopForHistory : at(new Work.Task(request.taskId())),
+                PartitionHost.class,
+                host -> host.nextRows(request));
     }
 
     private <T> CompletableFuture<T> onWindow(
@@ -103,8 +117,7 @@ final class ReplicaCalls {
         }
         // The replica's deletion may overtake a step that waits at a task's priority.
         return Async.call(
-                loop.apply(host),
-                () -> host.equals(hosted.get(name)) ? step.apply(type.cast(host)) : notHere(id));
+                loop.apply(host), () -> host.equals(hosted.get(name)) ? step.apply(type.cast(host)) : notHere(id));
     }
 
     private static <T> CompletableFuture<T> notHere(FeedId id) {

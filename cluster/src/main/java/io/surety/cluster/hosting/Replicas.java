@@ -1,6 +1,5 @@
 package io.surety.cluster.hosting;
 
-import java.util.concurrent.atomic.AtomicReference;
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.CountsEntry;
@@ -30,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

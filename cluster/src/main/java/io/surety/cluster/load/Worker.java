@@ -2,7 +2,6 @@ package io.surety.cluster.load;
 
 import io.surety.platform.Clock;
 import io.surety.platform.Loop;
-import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;

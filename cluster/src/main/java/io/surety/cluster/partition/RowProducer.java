@@ -111,7 +111,8 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         this.windowSeconds = Objects.requireNonNull(task.plan().keyed()).longestWindowSeconds();
         // A replica that is slow to answer its copiers passes for stuck, and they would all compute again.
         Loop rowsLoop = loop.forWorkWhile(work, () -> !lightened);
-        this.rows = services.feeds().open(FeedId.rows(task.id(), entry.number()), rowsLoop, loop.upkeep(), loop.history(), this);
+        this.rows = services.feeds()
+                .open(FeedId.rows(task.id(), entry.number()), rowsLoop, loop.upkeep(), loop.history(), this);
         this.run = new Run(resumePoint());
         this.preview = new BasePreview(taskLoop);
         this.reports = new RowReports(rows, partition, task, start);
