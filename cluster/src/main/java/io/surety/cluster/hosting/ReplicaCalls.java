@@ -44,7 +44,8 @@ final class ReplicaCalls {
                 blocks -> on(blocks, Hosted::loop, PartitionHost.class, PartitionHost::traffic));
         rpc.serve(
                 SpillFiles.READ,
-                request -> on(request.blocks(), null, PartitionHost.class, host -> host.spills(request.bytes())));
+                request ->
+                        on(request.blocks(), Hosted::loop, PartitionHost.class, host -> host.spills(request.bytes())));
         rpc.serve(
                 PartitionCalls.OPEN_COUNTS,
                 request -> forEstimate(
