@@ -126,7 +126,7 @@ class OverloadTest {
         setCost(TOO_SLOW_US * 4 / 3);
         live.runUntil("the fallback", 60, () -> !live.actions("moved tolerant").isEmpty());
         live.run(10);
-        setCost(TOO_SLOW_US);
+        setCost(60_000);
         live.run(40);
 
         assertThat(live.actions("").stream().filter(action -> action.matches("(moved|returned) tolerant .*")))
