@@ -46,11 +46,16 @@ Letting a listed process pass would have missed one that is killed at that momen
 A restore puts a backup on every control node, and this slip does not. So nothing is set aside unless two control nodes came to the era on directories that it follows from. The real disks stay out, untouched, and their status says how to go back to them.
 `realDisksAreNotSetAsideAfterOneBootOfTwoNodesWithoutThem` shows it. I first let them in, as the last release did. Raft then went by terms, and truncated their readings for good in both cases of that test; the release had kept them in the independent one.
 Until the operator acts, the cluster serves the stale disk's history. That cannot be refused, since it is also how two lost machines are replaced.
+`UnnoticedRestoresTest.aStaleNodeBesideTwoEmptyOnesIsNotTakenForCurrent` shows the wrong sums, and is expected to fail.
 
 **Cost.** Each node forces one small file every second or two, and once before it joins. A restarted control node opens its replica one round trip later. What is set aside takes disk until the operator deletes it.
 
-**What is left.** These pass unnoticed: a later backup that an earlier release wrote, which has no `provenance` (`aBackupWithNoProvenanceIsRefilledToo` is expected to fail); one that was taken within a second or two of the one that was restored;
+**What is left.** These pass unnoticed: a later backup that an earlier release wrote, which has no `provenance` (`aBackupWithNoProvenanceIsRefilledToo` is expected to fail); one that was taken within a second or two of the one that was restored (so is `UnnoticedRestoresTest.aBackupFromJustAfterTheRestoredOneIsRefilled`, which shows a wrong sum at 200 ms, and none at 5 s);
 and one whose node's clock was later then than at any start since, as "joined since" compares generations.
 
 An independent test also started a node that had replaced another after the backup, on its own disk, *together* with the restored ones. It refilled them, and the restore was undone.
 Before an era has begun, that cannot be told from two old disks, which must be refilled. So the docs now say to empty such a node. If it starts later, it is set aside.
+`UnnoticedRestoresTest.aNodeThatJoinedAfterTheBackupDoesNotUndoTheRestore` is expected to fail. The given-up results came back with all of three seeds, and with two of them some partitions also waited for lost readings.
+
+Control nodes that boot once on copies from before a partition was *moved* make its new hosts delete it, since only what is newer than the map is spared. If all three replicas had moved, and none to a control node, no copy is left.
+`aMovedPartitionOutlivesOneBootOfTheControlNodesOnCopiesFromBeforeTheMove`, in the same class, is expected to fail. My first version moved two replicas to control nodes, whose returning disks brought them back, and so showed no loss.

@@ -22,3 +22,4 @@ A node that has never joined has had no other directory, so it may found anythin
 
 **Cost.** If all three disks are really gone, the stream must be deleted, or for the control group the cluster formed again. Before, both went on as if they were new.
 The group of kept messages is still founded again: it feeds no result, and cannot be deleted.
+So what it keeps meanwhile is lost when the real disks return. `UnnoticedRestoresTest.messagesThatAreKeptWhileTheirNodesRunEmptyOutliveTheReturnOfTheDisks` is expected to fail.

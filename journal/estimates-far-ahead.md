@@ -18,6 +18,7 @@ An estimate reads only the 16 to 32 slides that are later still. Each asks the p
 **Estimates piled up.** Another independent test had 19 minutes open, 24 partitions and three tasks. Reading 1,140 slides afresh took longer than the root waits, so it asked again, and the builds starved another stream.
 The first fix had allowed that. No estimate now reads more than 200 slides afresh, and those who ask for a slide while it is being built share the answer.
 The same load then gave no delayed result, on 0.7 cores for three nodes. No automated test times this, since the simulation does not charge for the size of a step.
+`LongLatenessTest.tasksThatAskForOneEstimateShareItsBuild` counts builds instead, and fails with 3169b0e8 undone. Repeating one request on the network showed nothing, since a node runs each request once. The limit of 200 slides and the combiners' charge have no test.
 
 **The same mistake elsewhere.** A combiner forgot every slide older than the newest request, and would have fetched the older ones again at each turn. It now keeps them for longer the older they are, and charges them to the heap.
 

@@ -16,5 +16,6 @@ They now count sets, and a task for whose own there is no room shares, and start
 the running tasks would make them late. I also designed joining two sets once one is whole for all their tasks. The tasks that moved would miss ceilings while their trees loaded, only to save CPU, so I left it.
 
 **Tests.** `LaterTaskTest.itStartsAtTheFirstSlideThoughItSharesItsCounts` failed before, and now checks the medians too. `eitherOfTwoSetsOfCountsCanGoWithItsTask` deletes each in turn. `withNoRoomForMoreCountsItSharesAndStartsLater` failed with the first fix.
+`neitherSetOfCountsDelaysAHigherPriority` fails with 9f2ffe88 undone: results of priority 10 then come up to 31 s after their windows, and with it after 3.1 s.
 
 **Cost.** Such a task costs what one with another expression does, for as long as both live, though a dry run still lists its counts as shared. Under a manual clock that is most tasks that are added after a backfill.

@@ -24,3 +24,4 @@ The first two replace tests that expected the cluster to go on unaided.
 **Cost.** After such a restore, a partition that has lost counted readings refuses new ones until the operator acts. Before, it saved them.
 
 **What is left.** The marks trail the closed slides by a few seconds, so a loss of only those is not noticed.
+`UnnoticedRestoresTest.copiesThatLackOnlyTheLastSecondAreNoticed` is expected to fail: every node serves, and two tasks give 120 and 119 for one sum. With the copies 5 s apart, the loss is reported.

@@ -13,7 +13,7 @@ it could hold the sum that had failed too. The accumulators always had it, in 12
 Any other use fails as before. No plan changes. I did not limit this to old plans: that would have taken a flag in three places, only to turn a right answer into an error.
 
 **Still open.** That release also negated each reading for a `DESC` percentile, which overflows on -2^63, and brought both operands of `+` to one scale first. These are inside a measure, so a mend would change
-what a reading adds while it is in the window, and what the stored counts mean. They fail aloud. `FirstReleasePlansTest.aDescendingPercentileTakesTheLowestNumber` is expected to fail.
+what a reading adds while it is in the window, and what the stored counts mean. They fail aloud. `FirstReleasePlansTest.aDescendingPercentileTakesTheLowestNumber` and `onlyTheSumOfTwoScalesHasToFit` are expected to fail.
 
 **Tests.** `FirstReleasePlansTest.aMeanDoesNotOverflowWithItsSum`, which failed before, and `onlyTheAnswerHasToFit`, with five more plans of that release.
 

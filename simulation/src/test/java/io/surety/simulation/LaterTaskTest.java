@@ -95,6 +95,36 @@ class LaterTaskTest {
         assertThat(cluster.status(0).streams().getFirst().valueRanges()).hasSizeLessThan((32 << 10) / 67);
     }
 
+    /** Every step is made slow, so that the workers cannot keep up with a backfill. */
+    @Test
+    void neitherSetOfCountsDelaysAHigherPriority() {
+        String medians =
+                IntStream.range(1, 9).mapToObj(step -> "load + " + step).collect(Collectors.joining("), MEDIAN("));
+        addMedian("first", medians, 10);
+        simulation.runFor(20_000);
+        assertThat(addMedian("later", medians, 10)).isEqualTo(START);
+        Homes homes = new Homes(cluster);
+        homes.count = 1;
+        homes.apply(
+                ", partitions: 1",
+                Homes.task("urgent", "SELECT MEDIAN(load) AS m FROM HOP GROUP BY window_end", ", priority: 10"));
+        homes.keepSending();
+        homes.run(10);
+
+        long from = homes.now();
+        for (int node = 0; node < cluster.size(); node++) {
+            cluster.machine(node).setLightTaskCostUs(5_000);
+            cluster.machine(node).setTaskCostUs(20_000);
+        }
+        for (int second = 1; second <= 30; second++) {
+            var _ = gateway().advanceClock("meters", (START + 601 + 20L * second) * 1000);
+            homes.run(1);
+        }
+
+        assertThat(homes.results("urgent", from, from + 20))
+                .noneMatch(result -> result.at("/quality/delayed").asBoolean());
+    }
+
     private long median(String task, long windowEnd) {
         return Results.read(cluster, 1, task, Homes.query(windowEnd, windowEnd, ResultQuery.Rows.ALL))
                 .getFirst()

@@ -11,8 +11,12 @@ import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
 import io.surety.query.manifest.Manifest;
 import io.surety.sql.ManifestCompiler;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +68,39 @@ class LongLatenessTest {
         simulation.runFor(60_000);
 
         List.of(2, 7, 300).forEach(ceiling -> assertOnTime(ceiling, 60));
+    }
+
+    /** Each build begins by asking the partition what has changed. */
+    @Test
+    void tasksThatAskForOneEstimateShareItsBuild() {
+        // So that some owners ask over the network.
+        IntStream.range(0, 3).forEach(_ -> cluster.addNode());
+        cluster.awaitServing();
+        start(300, 60, 1, 2);
+        int forOneTask = requestsForOpenCounts();
+
+        Gateway gateway = cluster.gateway(0);
+        String more = IntStream.range(0, 7)
+                .mapToObj(task -> TASK.formatted(2, 60).replace("after2", "also" + task))
+                .collect(Collectors.joining("", "tasks:\n", ""));
+        simulation.await(gateway.apply(ManifestCompiler.compile(more, simulation.await(gateway.manifest())), false));
+
+        // Eight builds would take eight times as many. A task that asks just after a build has ended starts another.
+        assertThat(requestsForOpenCounts()).isPositive().isLessThan(4 * forOneTask);
+        assertOnTime(2, 60);
+    }
+
+    /** Those of two slides, once the tasks have settled. */
+    private int requestsForOpenCounts() {
+        simulation.runFor(20_000);
+        AtomicInteger requests = new AtomicInteger();
+        simulation.network().eavesdrop((_, message) -> {
+            if (new String(message, StandardCharsets.ISO_8859_1).contains("partition.open-counts")) {
+                requests.incrementAndGet();
+            }
+        });
+        simulation.runFor(20_000);
+        return requests.get();
     }
 
     private void start(int latenessSeconds, int windowMinutes, int partitions, int... ceilings) {

@@ -72,6 +72,16 @@ class FirstReleasePlansTest {
         assertThat(rows(task.plan(), lowest, 102)).isEqualTo(rows(Reading.plan(task.sql()), lowest, 102));
     }
 
+    /** The level does not fit in hundredths, but the sum does. */
+    @Test
+    @ExpectedToFail("the plan brings both operands to one scale first, and a measure cannot change")
+    void onlyTheSumOfTwoScalesHasToFit() {
+        TaskDefinition task = stored("two-scales");
+        List<Reading> large = List.of(new Reading(100_000, "a", 1, 1, -100, Long.MAX_VALUE / 100 + 1));
+
+        assertThat(rows(task.plan(), large, 102)).isEqualTo(rows(Reading.plan(task.sql()), large, 102));
+    }
+
     private static TaskDefinition stored(String name) {
         return Json.MAPPER.readValue(
                 Path.of("src/test/resources/first-release-plans", name + ".json"), TaskDefinition.class);
