@@ -7,6 +7,8 @@
 | `max_rate`, `lateness` and contracts in the simulation | either value, over a range of slides | one value for each slide |
 | `ahead` | either value, for the whole run | either only while the call that changes it is under way |
 | `remember` | the lesser, for the whole run | the earlier one only for what it had forgotten by the reply |
+| `TaskIsolationTest` | slowed the machines for 5 s (fdf6455a) | for 15 s again, which passes since work is ordered by priority |
+| a first load in `LoadingFilesTest` | any counts of saved rows and duplicates (e3b8381d) | they add up to six |
 | a save past the lateness, under `outage` | always accepted | `OnlyShortSecondsAreHeld` asks for a second of that partition that can have been short |
 | the audit, for a change whose reply was lost | either value for 15 s on both sides | the slide that the next reply names |
 | a degraded result more than 1 s before its ceiling | always a failure | accepted if a status shows that the task was moved to its fallback in an overload, its cause says so, it has all its rows, and its slide has closed |

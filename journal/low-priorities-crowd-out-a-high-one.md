@@ -35,7 +35,7 @@ Those reads are upkeep now, and so is the loading of a range's window, which a r
 The manual let a cheap lower priority be on time while a higher one was late, and then barred the higher one from its fallback. A lower priority with a ceiling of five minutes
 barred it for five minutes, though it got no CPU at all. Now only a task on the same stream, with a ceiling and a slide no longer, does so. It runs only when the higher one has nothing to do, so its being on time shows that the higher one can be too.
 
-The audit allowed any single slide out of order, and looked only at one pair of tasks and at degraded results. It now looks at every pair, and at late results too. It allows no exception
+The audit allowed any single slide out of order, and looked only at one pair of tasks and at degraded results. It now looks at every pair of tasks of one shape, and at late results too. It allows no exception
 to the rule that the lower task waited first: its result for that slide, or the one before, was late.
 
 We did not make a lower priority wait where that frees nothing for the higher one, as on another worker. That would break its own contract to emit by the ceiling if it can.

@@ -14,4 +14,6 @@ At first the others left the view and loaded another. The same test then saw eac
 While others need it for other rows, a view now asks whether a line has a chance before it takes more, and a refusal evicts nobody.
 Asking that at every growth failed a test of small heaps, in which a view had fitted by the budget's leniency.
 
+**What is left.** A third test saw each such call still delay the others by 2 s. By reading, that is the time to render 340,000 wide rows before the refusal, and a line that fits takes as long. The manual now says so.
+
 **Test.** `LargeLinesTest.aLineThatDoesNotFitEndsNoSubscriberOfOtherRows` and `aFirstLineThatDoesNotFitEndsNoSubscriberWhoNeedsOnlyChanges` failed before.

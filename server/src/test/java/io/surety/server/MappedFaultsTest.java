@@ -362,6 +362,13 @@ class MappedFaultsTest {
     }
 
     @Test
+    @ExpectedToFail("a node that started after the first send cannot tell what its client did in between")
+    void soDoesOneThatIsSentToANodeThatStartedSince() throws IOException {
+        publishWithNoRelease();
+        assertThat(countAfterDup(connect(startNode()))).isOne();
+    }
+
+    @Test
     void soDoesOneThatTheFirstNodeIsStillSaving() throws Exception {
         CompletableFuture<Void> judging = new CompletableFuture<>();
         gateway.beforeIngest = () -> judging;

@@ -27,10 +27,7 @@ class TaskIsolationTest {
                 ", partitions: 1, ahead: 12h, clock: wall",
                 sum,
                 Homes.task("middle", "SELECT MEDIAN(load) AS m FROM HOP GROUP BY window_end", ""));
-        // Any longer, and machines this slow would fall behind with no loading at all.
-        homes.run(5);
-        IntStream.range(0, 3).forEach(node -> homes.cluster.machine(node).setLightTaskCostUs(0));
-        homes.run(10);
+        homes.run(15);
 
         assertThat(homes.results("total", from - 2, from + 10))
                 .noneMatch(result -> result.at("/quality/delayed").asBoolean());

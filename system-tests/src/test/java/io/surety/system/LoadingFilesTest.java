@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -89,7 +90,12 @@ class LoadingFilesTest {
     /** A row that was resent during an election may be reported as a duplicate, so the results show what counted. */
     private void loadNewStream(Site site) throws IOException, InterruptedException {
         site.api().apply(MANIFEST, false);
-        assertThat(run(site, LOAD))
+        String report = run(site, LOAD);
+        assertThat(report)
+                .matches(
+                        text -> IntStream.rangeClosed(0, 6)
+                                .anyMatch(saved -> text.startsWith(saved + " saved, " + (6 - saved) + " duplicate")),
+                        "six rows are saved or duplicates")
                 .contains(", 1 refused", "1 late, first at b.csv line 3: ts: 1970-01-21", "time_unit is s");
         assertThat(run(site, "results hourly --from 1800003600 --until 1800007200 --format csv")
                         .lines())

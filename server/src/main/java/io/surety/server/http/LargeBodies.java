@@ -25,6 +25,9 @@ final class LargeBodies {
     /** So that a few huge bodies do not shut out the rest. */
     private static final long MOST_BYTES_OF_ONE = MOST_BYTES / 4;
 
+    /** Those that wait hold the budget that all streams' requests share. */
+    private static final long MOST_WAITING_BYTES = 2 * MOST_BYTES;
+
     private static final long LEAST_PATIENCE_MS = 1_000;
     private static final int LATENESS_PER_PATIENCE = 4;
 
@@ -33,7 +36,13 @@ final class LargeBodies {
     /** One stream's bodies. */
     private static final class Line {
         final Queue<Waiting> waiting = new ArrayDeque<>();
+        final Queue<Waiting> refused = new ArrayDeque<>();
         long begunBytes;
+
+        void join(Waiting body) {
+            boolean fits = waiting.stream().mapToLong(Waiting::bytes).sum() + body.bytes <= MOST_WAITING_BYTES;
+            (fits ? waiting : refused).add(body);
+        }
     }
 
     private final LongSupplier monotonicMs;
@@ -50,7 +59,7 @@ final class LargeBodies {
                 Math.min(bytes, MOST_BYTES_OF_ONE), monotonicMs.getAsLong() + patienceMs, new CompletableFuture<>());
         CompletableFuture<T> saved = body.turn.thenCompose(_ ->
                 Failures.attempt(save).whenComplete((_, _) -> change(streamId, line -> line.begunBytes -= body.bytes)));
-        change(streamId, line -> line.waiting.add(body));
+        change(streamId, line -> line.join(body));
         return saved;
     }
 
@@ -63,8 +72,7 @@ final class LargeBodies {
             for (Waiting next = line.waiting.peek(); next != null; next = line.waiting.peek()) {
                 CompletableFuture<Boolean> turn = next.turn;
                 if (monotonicMs.getAsLong() > next.deadlineMs) {
-                    calls.add(() -> turn.completeExceptionally(new SuretyException(
-                            ErrorCode.OVERLOADED, "this stream gets more readings than it can save; send them again")));
+                    line.refused.add(next);
                 } else if (line.begunBytes + next.bytes <= MOST_BYTES) {
                     line.begunBytes += next.bytes;
                     calls.add(() -> turn.complete(true));
@@ -73,6 +81,9 @@ final class LargeBodies {
                 }
                 line.waiting.remove();
             }
+            line.refused.forEach(body -> calls.add(() -> body.turn.completeExceptionally(new SuretyException(
+                    ErrorCode.OVERLOADED, "this stream gets more readings than it can save; send them again"))));
+            line.refused.clear();
             if (line.begunBytes == 0) {
                 lines.remove(streamId);
             }

@@ -73,8 +73,11 @@ public final class MemoryBudget {
          */
         public void requireRoomToSpare(long bytes) {
             synchronized (MemoryBudget.this) {
-                long othersBytes = totalBytes - freeBytes - heldBytes;
-                if (othersBytes > totalBytes / 4 && freeBytes - bytes < totalBytes / 4) {
+                long takenBytes = totalBytes - freeBytes;
+                long roomBytes = roomBytes();
+                // Of what there is, which is less than the total when readings have filled the heap.
+                long quarter = (takenBytes + roomBytes) / 4;
+                if (takenBytes - heldBytes > quarter && roomBytes - bytes < quarter) {
                     throw exhausted();
                 }
             }

@@ -14,13 +14,23 @@ import io.surety.server.request.MemoryBudget;
 import org.junit.jupiter.api.Test;
 
 class BodyTest {
-    private final MemoryBudget budget = new MemoryBudget(new HeapBudget(1L << 30), 8 << 20);
+    private MemoryBudget budget = new MemoryBudget(new HeapBudget(1L << 30), 8 << 20);
 
     @Test
     void largeBodiesLeaveRoomForSmallOnes() {
         receive(5 << 20);
         assertThatThrownBy(() -> receive(2 << 20)).hasMessageContaining("send it again");
         assertThat(receive(60_000).bytes()).isEqualTo(60_000);
+    }
+
+    @Test
+    void theyDoSoWhenReadingsHaveFilledTheHeapToo() {
+        HeapBudget heap = new HeapBudget(160 << 20);
+        heap.charge(HeapBudget.Use.READINGS, heap.mostForIngest());
+        budget = new MemoryBudget(heap, 64 << 20);
+        assertThat(heap.room(HeapBudget.Use.REQUESTS)).isEqualTo(8 << 20);
+
+        largeBodiesLeaveRoomForSmallOnes();
     }
 
     @Test

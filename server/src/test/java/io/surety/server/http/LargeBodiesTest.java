@@ -41,6 +41,17 @@ class LargeBodiesTest {
         assertThat(fresh).isCompletedWithValue("fresh");
     }
 
+    /** Those that wait hold the budget that all streams' requests share. */
+    @Test
+    void aLineThatIsFullRefusesAtOnce() {
+        var replies = Stream.generate(() -> post(1)).limit(13).toList();
+        assertThat(replies.subList(0, 12)).noneMatch(CompletableFuture::isDone);
+        assertThat(Failures.explain(replies.getLast().exceptionNow()).code()).isEqualTo(ErrorCode.OVERLOADED);
+
+        begun.getFirst().complete("saved");
+        assertThat(post(1)).isNotDone();
+    }
+
     private CompletableFuture<String> post(long stream) {
         return bodies.inTurn(stream, 5_000, 30 << 20, () -> {
             begun.add(new CompletableFuture<>());
