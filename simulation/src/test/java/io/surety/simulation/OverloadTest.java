@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Three tasks on machines whose operators are made to cost more than they can afford. */
@@ -132,6 +133,24 @@ class OverloadTest {
         assertThat(live.actions("").stream().filter(action -> action.matches("(moved|returned) tolerant .*")))
                 .containsExactly("moved tolerant to its fallback", "returned tolerant to its declared quality");
         requireOrderUntilBackgroundCatchesUp();
+    }
+
+    /** At 78 ms a calm start leaves tolerant exact and on time, though near its ceiling, and background late. */
+    @Test
+    @ExpectedToFail("a task leaves its fallback only once there is far more room than it needs")
+    void aTaskLeavesItsFallbackOnceItJustFits() {
+        setCost(106_000);
+        live.run(30);
+        assertThat(live.actions("moved tolerant")).hasSize(1);
+        setCost(78_000);
+        live.runUntil("the return", 90, () -> !live.actions("returned tolerant").isEmpty());
+        live.run(5);
+        live.forgetClosedSlides();
+        live.run(45);
+
+        assertThat(live.checkedLabels("tolerant")).hasSizeGreaterThan(40).containsOnly("exact");
+        assertThat(live.checkedLabels("strict")).containsOnly("exact");
+        assertThat(live.actions("moved tolerant")).hasSize(1);
     }
 
     @Test
