@@ -65,7 +65,7 @@ final class ClosedCounts {
 
     /** Call it just before the store closes these slides. */
     void closing(long through) {
-        begunAt = cutoffs.liveFrom() == Long.MAX_VALUE ? NOT_BEGUN : begunAt;
+        begunAt = cutoffs.isBackfilling() ? NOT_BEGUN : begunAt;
         long keptAfter = keptAfter(through);
         for (long slide = Math.max(keptAfter, store.closedThrough()) + 1; slide <= through; slide++) {
             counts.add(store.rowsIn(slide));
@@ -109,7 +109,8 @@ final class ClosedCounts {
         if (cutoffs.oldRules()) {
             return through;
         }
-        return through - (cutoffs.declaresOutage() ? UsualCount.SECONDS : SLIDES_THAT_LEND);
+        // The change that ends a backfill may also be the one that declares an outage.
+        return through - (cutoffs.isBackfilling() ? UsualCount.SECONDS : SLIDES_THAT_LEND);
     }
 
     private boolean isFleet(int[] some) {

@@ -44,10 +44,9 @@ final class Cutoffs {
         return timetable.timing();
     }
 
-    /** Whether the stream has {@code outage}, though its clock may be manual. */
-    boolean declaresOutage() {
-        Timing newest = terms.isEmpty() ? null : terms.getLast().timing();
-        return newest != null && newest.outage() != null;
+    /** Whether the clock is manual, by entries that note it. */
+    boolean isBackfilling() {
+        return liveFrom == Long.MAX_VALUE;
     }
 
     /** The slide in which a manual clock became the wall's: Long.MAX_VALUE until then, and Long.MIN_VALUE if it never was manual. */

@@ -274,6 +274,34 @@ class OutageTest {
         Replay.check(stream, 0);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {8, PLUGS_A_SECOND})
+    void aStreamThatGainsOutageAsItGoesLiveSavesTheBacklogThatFollowsItsBackfill(int plugs) {
+        long first = backfill(Timing.of(PLUGS, null), _ -> plugs);
+        stream.host.simulation().runFor(100_300);
+        stream.wall = true;
+        change(HOLDING);
+        run(10, _ -> 0);
+        for (long slide = first; slide < slide(); slide++) {
+            assertThat(stream.send(readings(slide, 0, plugs))).isEqualTo(Verdicts.allSaved(plugs));
+        }
+        run(7, _ -> plugs);
+        assertClosesOnTime();
+        Replay.check(stream, 0);
+    }
+
+    @Test
+    void aStreamThatGoesLiveWithoutOutageForgetsItsBackfill() {
+        var _ = backfill(Timing.of(PLUGS, null), _ -> PLUGS_A_SECOND);
+        stream.host.simulation().runFor(70_300);
+        stream.wall = true;
+        run(12, _ -> 300);
+        change(HOLDING);
+        run(10, _ -> 300);
+        assertClosesOnTime();
+        Replay.check(stream, 0);
+    }
+
     @Test
     void aStreamThatGoesLiveLongAfterItsBackfillBeginsAfresh() {
         var _ = backfill(_ -> PLUGS_A_SECOND);
@@ -286,10 +314,14 @@ class OutageTest {
         Replay.check(stream, 0);
     }
 
-    /** Returns the slide after the last. */
     private long backfill(IntUnaryOperator count) {
+        return backfill(HOLDING, count);
+    }
+
+    /** Returns the slide after the last. */
+    private long backfill(Timing timing, IntUnaryOperator count) {
         stream = new TestStream(1, PLUGS, 1);
-        stream.limits.add(new Terms(Long.MIN_VALUE, 0, HOLDING));
+        stream.limits.add(new Terms(Long.MIN_VALUE, 0, timing));
         for (int second = 0; second < 70; second++) {
             stream.send(readings(slide(), 0, count.applyAsInt(second)));
             stream.advance(1_000);
