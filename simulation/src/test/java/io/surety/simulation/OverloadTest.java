@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Three tasks on machines whose operators are made to cost more than they can afford. */
@@ -137,7 +136,6 @@ class OverloadTest {
 
     /** At 78 ms a calm start leaves tolerant exact and on time, though near its ceiling, and background late. */
     @Test
-    @ExpectedToFail("a task leaves its fallback only once there is far more room than it needs")
     void aTaskLeavesItsFallbackOnceItJustFits() {
         setCost(106_000);
         live.run(30);

@@ -108,6 +108,31 @@ class ReliefTest {
     }
 
     @Test
+    void eachFailedTrialDoublesTheWaitForTheNextAndPutsOffNothingElse() {
+        surveysUntil(Scene.STARVED, this::onFallback);
+        List<Integer> waits = new ArrayList<>();
+        for (int trial = 0; trial < 6; trial++) {
+            waits.add(surveysUntil(Scene.SCRAPING_BY, () -> !onFallback()));
+            assertThat(surveysUntil(Scene.STARVED, this::onFallback)).isEqualTo(4);
+        }
+        assertThat(waits).containsExactly(32, 64, 128, 256, 512, 512);
+
+        assertThat(surveysUntil(Scene.CALM, () -> !onFallback())).isOne();
+        assertThat(surveysUntil(Scene.CALM, () -> !lightened(tolerant))).isEqualTo(4);
+        surveysUntil(Scene.STARVED, this::onFallback);
+        assertThat(surveysUntil(Scene.SCRAPING_BY, () -> !onFallback())).isEqualTo(32);
+    }
+
+    @Test
+    void aTaskThatIsLateOnItsFallbackIsNotTriedWithoutIt() {
+        surveysUntil(Scene.STARVED, this::onFallback);
+        survey(Scene.STARVED, 600);
+
+        assertThat(draft.map().decisions())
+                .noneMatch(decision -> decision.action().startsWith("returned"));
+    }
+
+    @Test
     void aLowerPriorityThatIsBehindOnlyNowAndThenDoesNotStartTheFallback() {
         for (int round = 0; round < 25; round++) {
             survey(Scene.STARVED, 3);

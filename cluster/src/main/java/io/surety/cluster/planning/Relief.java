@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which tasks give way when CPU is short, and when they come back. It takes one step at a time and then looks
  * again. A task comes back only if its measured cost would fit. A mistake doubles both the wait for the next try and
- * the room that it needs, since waiting alone would repeat the mistake.
+ * the room that it needs, since waiting alone would repeat the mistake. Only a task's quality is also {@linkplain Trials tried}
+ * with no room to spare.
  */
 final class Relief {
     private static final int SURVEYS_PER_STEP = 2;
@@ -48,6 +49,8 @@ final class Relief {
     /** A lower priority that is behind only now and then has not given way. */
     private final Streaks nextStreaks = new Streaks(MOST_LATE_SURVEYS);
 
+    private final Trials trials = new Trials();
+
     private int lateNeeded = LEAST_LATE_SURVEYS;
     private int shortSurveys;
     private int surveysGivenToMoves;
@@ -60,6 +63,7 @@ final class Relief {
 
     void plan(Draft draft, Loads loads, Shortfall shortfall, long nowMs) {
         Headroom headroom = new Headroom(draft.map(), loads);
+        trials.survey(draft.map());
         List<String> shortNodes = headroom.shortNodes();
         List<TaskEntry> starved = shortNodes.isEmpty() ? List.of() : shortfall.strained();
         List<TaskEntry> stillLate = lateStreaks.extend(shortfall.late(), lateNeeded);
@@ -135,6 +139,7 @@ final class Relief {
         String cause = "overload: " + lateTasks(starved);
         if (overload.lightens(task.id())) {
             draft.setOverload(overload.degrading(task.id(), true));
+            trials.movedToFallback(task);
             draft.record("moved " + task.name() + " to its fallback", cause);
         } else {
             draft.setOverload(overload.lightening(task.id(), true));
@@ -154,7 +159,11 @@ final class Relief {
         return task.definition().canHoldQuantiles()
                 && !map.overload().degrades(task.id())
                 && map.stream(task.streamId()).orElseThrow().definition().wallClock()
-                && late.stream().anyMatch(other -> other.plan().keyed() != null && yields(task, other));
+                && isInTheWay(task, late);
+    }
+
+    private static boolean isInTheWay(TaskEntry task, List<TaskEntry> late) {
+        return late.stream().anyMatch(other -> other.plan().keyed() != null && yields(task, other));
     }
 
     private void returnQuality(Draft draft, TaskEntry task, boolean fits, Shortfall shortfall, long nowMs) {
@@ -168,10 +177,15 @@ final class Relief {
         } else if (staysCalm(fits, calmNeeded)) {
             relapseUntilMs = nowMs + RELAPSE_MS;
             cause = "there is CPU for it again";
+        } else if (trials.isDue(task) && !isInTheWay(task, shortfall.late())) {
+            lateStreaks.reset();
+            calmSurveys = 0;
+            cause = "it is on time, and may be so without its fallback";
         } else {
             return;
         }
         draft.setOverload(draft.map().overload().degrading(task.id(), false));
+        trials.restartWait();
         draft.record("returned " + task.name() + " to its declared quality", cause);
     }
 
