@@ -12,7 +12,7 @@
 | need | how |
 | --- | --- |
 | Finding a resend | The leader searches its own copy before it proposes, and the entry names the last spill searched. A row that may be in a later one is handed back. |
-| Closing a second | The leader proposes its pages again, 8 to 16 seconds ahead of the close. |
+| Closing a second | The leader proposes its pages again, up to 8 seconds ahead of the close [if there is room](recalled-spills-fill-the-room.md). |
 | Taking a snapshot | The receiver first copies and forces all the spills that it names. |
 | Damage | It is scrubbed for, and copied from a peer. Until then the replica says that it is not caught up. |
 

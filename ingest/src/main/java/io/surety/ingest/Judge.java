@@ -155,6 +155,11 @@ final class Judge {
         return openReadings + weightOfAccounts() < room.openReadings();
     }
 
+    /** Whether one more second would leave the reserve free, however large it is. */
+    boolean hasRoomForRecall() {
+        return openReadings + weightOfAccounts() < room.openReadings() / 2;
+    }
+
     /** In open readings. */
     private long weightOfAccounts() {
         return cutoffs.oldRules() ? 0 : allowances.heapBytes() / Room.bytesPerOpenReading(schema);

@@ -98,13 +98,16 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         return unnamedByLastTwo;
     }
 
+    /** Pages that come back early must leave room for the backlog of older slides. Else they wait until theirs can close. */
     boolean needsRecall() {
-        return spills.oldestSlide() <= store.closedThrough() + SLIDES_ON_THE_HEAP / 2;
+        long next = store.closedThrough() + 1;
+        return (spills.oldestSlide() < next + SLIDES_ON_THE_HEAP / 2 && judge.hasRoomForRecall())
+                || (spills.oldestSlide() <= next && releaseAtMs() <= clockMs);
     }
 
     /** At the leader. Throws {@link MissingSlidesException} if its copy of a spill awaits repair. */
     Command.Recall recall() {
-        return new Command.Recall(spills.readThrough(store.closedThrough() + SLIDES_ON_THE_HEAP));
+        return new Command.Recall(spills.readThrough(spills.oldestSlide()));
     }
 
     Allowances allowances() {

@@ -351,6 +351,31 @@ class OutageTest {
     }
 
     @Test
+    void aBurstThatHasSpilledLeavesRoomForTheBacklogBeforeIt() {
+        change(Timing.of(PLUGS, new Outage(0.95, 900_000)));
+        stream.room = new Room(Integer.MAX_VALUE, 12_000);
+        run(30, _ -> 200);
+        long first = slide();
+        run(70, _ -> 0);
+        Random noise = new Random(1);
+        for (long slide = first + 40; slide < first + 60; slide++) {
+            ReadingBatch burst = readings(slide, 0, 2_900);
+            Arrays.setAll(burst.longs(3), _ -> noise.nextLong(1_000_000_000));
+            assertThat(stream.send(burst)).isEqualTo(Verdicts.allSaved(2_900));
+        }
+        // As when other partitions take their share of the heap.
+        stream.room = new Room(Integer.MAX_VALUE, 4_000);
+        for (long slide = first; slide < first + 40; slide++) {
+            assertThat(stream.send(readings(slide, 0, 200))).isEqualTo(Verdicts.allSaved(200));
+            run(7, _ -> 0);
+        }
+        assertThat(partition().closedThrough()).isEqualTo(first + 59);
+        assertThat(LongStream.range(first + 40, first + 60).map(stream::readingsIn))
+                .containsOnly(2_900L);
+        Replay.check(stream, 0);
+    }
+
+    @Test
     void readingsThatHaveSpilledAreFoundByTheirResendsAndEndInTheSameBlocks() {
         List<byte[]> blocks = blocksOfABacklogByPlug();
         assertThat(stream.spills.getFirst().log().heldThrough(0)).isZero();
