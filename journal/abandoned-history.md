@@ -45,6 +45,10 @@ Letting a listed process pass would have missed one that is killed at that momen
 **The same test found a loss that the fix had caused.** One node of three had been down, and the other two booted once without their volumes. The history went back to the first one's disk, and the two real disks were then set aside: 1,100 readings became 100.
 A restore puts a backup on every control node, and this slip does not. So nothing is set aside unless two control nodes came to the era on directories that it follows from. The real disks stay out, untouched, and their status says how to go back to them.
 `realDisksAreNotSetAsideAfterOneBootOfTwoNodesWithoutThem` shows it. I first let them in, as the last release did. Raft then went by terms, and truncated their readings for good in both cases of that test; the release had kept them in the independent one.
+A test of that repair, on six nodes, found that the other three joined the slip. They cut their counts back and erased later partitions, so after the documented cure a sum was 100 of 1,100, labelled exact, where the release was right.
+A node that is ahead of an era with no witnesses now waits to join it. `otherNodesTakeNoPartInThatBoot` failed before. A second start of the control nodes is witnessed, which is the way on if their disks are gone, so a second such boot is not caught.
+The same test found two more forms, both still open. On a partition's nodes there is no era: the stale node is elected by the empty two, and its term truncates the real logs when they return.
+And if the three stopped within a second or two, `provenance` does not show that the real disks are ahead. The root is that an empty node votes once it has heard from all the others, even if only a stale one has any log.
 Until the operator acts, the cluster serves the stale disk's history. That cannot be refused, since it is also how two lost machines are replaced.
 `UnnoticedRestoresTest.aStaleNodeBesideTwoEmptyOnesIsNotTakenForCurrent` shows the wrong sums, and is expected to fail.
 

@@ -157,6 +157,48 @@ class AbandonedHistoryTest extends Restoring {
         assertEveryNodeCountsLoadsOfOne(4);
     }
 
+    @Test
+    void otherNodesTakeNoPartInThatBoot() {
+        List<SimulatedDisk.Copy> real = bootTwoControlNodesOfSixWithoutTheirDisks();
+        assertThat(cluster.status(3).reasons()).anyMatch(reason -> reason.contains("control nodes have gone back"));
+        restartAll(node -> {
+            if (node == 0) {
+                cluster.machine(node).disk().wipe();
+            } else if (node < 3) {
+                cluster.machine(node).disk().restore(real.get(node));
+            }
+        });
+        cluster.awaitServing();
+
+        send(3, 5, 1);
+        assertEveryNodeCountsLoadsOfOne(5);
+    }
+
+    /** That is the way on if the two disks are gone for good. */
+    @Test
+    void theyDoOnceTheControlNodesAreStartedAgainAsTheyAre() {
+        var _ = bootTwoControlNodesOfSixWithoutTheirDisks();
+        restartAll(_ -> {});
+        cluster.simulation().runFor(20_000);
+
+        assertThat(allReasons()).noneMatch(reason -> reason.contains("control nodes have gone back"));
+        deleteTasks();
+        cluster.awaitServing();
+    }
+
+    private List<SimulatedDisk.Copy> bootTwoControlNodesOfSixWithoutTheirDisks() {
+        start(1, 6);
+        cluster.machine(0).kill();
+        cluster.simulation().runFor(2_000);
+        send(0, 3, 1);
+        List<SimulatedDisk.Copy> real = backUp();
+        IntStream.range(1, 6).forEach(node -> cluster.machine(node).kill());
+        List.of(1, 2).forEach(node -> cluster.machine(node).disk().wipe());
+        IntStream.range(0, 6).forEach(cluster::restart);
+        cluster.simulation().runFor(20_000);
+        return real;
+    }
+
     /** The operator may go forward to the later backup after all, one node at a time. */
     @Test
     void itIsTakenOnceAllNodesHaveIt() {

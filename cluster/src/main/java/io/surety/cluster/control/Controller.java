@@ -171,6 +171,11 @@ final class Controller {
                     && survey.runsWithout(node.id(), replica.state().map());
             return CompletableFuture.completedFuture(spare ? ControlCalls.SET_ASIDE : ControlCalls.STAY_OUT);
         }
+        if (request.directory() != null
+                && request.directory()
+                        .awaitsWitnesses(node.id(), replica.state().map())) {
+            return Async.unavailable(Vetting.UNWITNESSED);
+        }
         List<String> members =
                 replica.state().map().nodes().stream().map(NodeAddress::id).toList();
         if (!admissions.admit(

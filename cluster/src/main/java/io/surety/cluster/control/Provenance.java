@@ -70,6 +70,16 @@ record Provenance(
                 && leftAt(map).isEmpty();
     }
 
+    /**
+     * Whether it is ahead of a history that may be only a slip of the control nodes'. By joining that, it would drop its later
+     * counts and partitions. The control nodes themselves must join, or there could be no witness.
+     */
+    boolean awaitsWitnesses(String node, ClusterMap map) {
+        return leftAt(map).isPresent()
+                && !map.eras().getLast().isWitnessed()
+                && !map.control().hosts().contains(node);
+    }
+
     private boolean knows(long eraId) {
         return eras.stream().anyMatch(era -> era.id == eraId);
     }

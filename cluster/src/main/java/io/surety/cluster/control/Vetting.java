@@ -38,6 +38,10 @@ final class Vetting {
             + " put back their own directories, and move away those that have served without this one."
             + " If one was restored on purpose, move this directory away, and start the node again";
 
+    static final String UNWITNESSED = "the control nodes have gone back to before this node's data, and most had none"
+            + " of their own. If they started without their disks, stop every node, put those back, and move away the"
+            + " directory of a control node that had been down. If the disks are gone, stop and start all control nodes together";
+
     record Question(String node, Provenance directory) {}
 
     /** @param current whether the node that answers has joined, so that its word is enough */
