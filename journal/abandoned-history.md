@@ -46,7 +46,9 @@ Letting a listed process pass would have missed one that is killed at that momen
 A restore puts a backup on every control node, and this slip does not. So nothing is set aside unless two control nodes came to the era on directories that it follows from. The real disks stay out, untouched, and their status says how to go back to them.
 `realDisksAreNotSetAsideAfterOneBootOfTwoNodesWithoutThem` shows it. I first let them in, as the last release did. Raft then went by terms, and truncated their readings for good in both cases of that test; the release had kept them in the independent one.
 A test of that repair, on six nodes, found that the other three joined the slip. They cut their counts back and erased later partitions, so after the documented cure a sum was 100 of 1,100, labelled exact, where the release was right.
-A node that is ahead of an era with no witnesses now waits to join it. `otherNodesTakeNoPartInThatBoot` failed before. A second start of the control nodes is witnessed, which is the way on if their disks are gone, so a second such boot is not caught.
+A node that is ahead of an era with no witnesses now waits to join it. `otherNodesTakeNoPartInThatBoot` failed before.
+My first version passed its one seed and failed on real nodes: it asked the committed map, and the first joins share a change with the era's beginning. Two seeds of six show that.
+A second start of the control nodes is witnessed, which is the way on if their disks are gone, so a second such boot is not caught.
 The same test found two more forms, both still open. On a partition's nodes there is no era: the stale node is elected by the empty two, and its term truncates the real logs when they return.
 And if the three stopped within a second or two, `provenance` does not show that the real disks are ahead. The root is that an empty node votes once it has heard from all the others, even if only a stale one has any log.
 Until the operator acts, the cluster serves the stale disk's history. That cannot be refused, since it is also how two lost machines are replaced.

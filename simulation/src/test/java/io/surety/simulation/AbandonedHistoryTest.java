@@ -157,10 +157,15 @@ class AbandonedHistoryTest extends Restoring {
         assertEveryNodeCountsLoadsOfOne(4);
     }
 
-    @Test
-    void otherNodesTakeNoPartInThatBoot() {
-        List<SimulatedDisk.Copy> real = bootTwoControlNodesOfSixWithoutTheirDisks();
-        assertThat(cluster.status(3).reasons()).anyMatch(reason -> reason.contains("control nodes have gone back"));
+    /** In some seeds a node's join is in the very change that begins the era. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void otherNodesTakeNoPartInThatBoot(long seed) {
+        List<SimulatedDisk.Copy> real = bootTwoControlNodesOfSixWithoutTheirDisks(seed);
+        for (int node = 3; node < 6; node++) {
+            assertThat(cluster.status(node).reasons())
+                    .anyMatch(reason -> reason.contains("control nodes have gone back"));
+        }
         restartAll(node -> {
             if (node == 0) {
                 cluster.machine(node).disk().wipe();
@@ -177,7 +182,7 @@ class AbandonedHistoryTest extends Restoring {
     /** That is the way on if the two disks are gone for good. */
     @Test
     void theyDoOnceTheControlNodesAreStartedAgainAsTheyAre() {
-        var _ = bootTwoControlNodesOfSixWithoutTheirDisks();
+        var _ = bootTwoControlNodesOfSixWithoutTheirDisks(1);
         restartAll(_ -> {});
         cluster.simulation().runFor(20_000);
 
@@ -186,8 +191,8 @@ class AbandonedHistoryTest extends Restoring {
         cluster.awaitServing();
     }
 
-    private List<SimulatedDisk.Copy> bootTwoControlNodesOfSixWithoutTheirDisks() {
-        start(1, 6);
+    private List<SimulatedDisk.Copy> bootTwoControlNodesOfSixWithoutTheirDisks(long seed) {
+        start(seed, 6);
         cluster.machine(0).kill();
         cluster.simulation().runFor(2_000);
         send(0, 3, 1);

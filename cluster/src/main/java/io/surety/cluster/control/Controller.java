@@ -171,11 +171,6 @@ final class Controller {
                     && survey.runsWithout(node.id(), replica.state().map());
             return CompletableFuture.completedFuture(spare ? ControlCalls.SET_ASIDE : ControlCalls.STAY_OUT);
         }
-        if (request.directory() != null
-                && request.directory()
-                        .awaitsWitnesses(node.id(), replica.state().map())) {
-            return Async.unavailable(Vetting.UNWITNESSED);
-        }
         List<String> members =
                 replica.state().map().nodes().stream().map(NodeAddress::id).toList();
         if (!admissions.admit(
@@ -193,6 +188,10 @@ final class Controller {
 
     private void admit(Draft draft, ControlCalls.Join request) {
         String id = request.node().id();
+        // By the draft, which may be the one that begins the era.
+        if (request.directory() != null && request.directory().awaitsWitnesses(id, draft.map())) {
+            throw SuretyException.unavailable(Vetting.UNWITNESSED);
+        }
         NodeEdits.admit(draft, request.node(), admissions::whereNow);
         if (request.directory() != null
                 && replica.state().map().control().hosts().contains(id)
