@@ -32,9 +32,9 @@ The first two passed twice on that build before they could see anything.
 
 The simulation's check accepts either limit between the intended slide and the named one ([why](catalog-lease.md)). That is weaker than the promise. With five simulated nodes, `ahead: 2s`,
 400 readings a second and two nodes cut off for 6 s, the reply named slide 8 for a change from 5,000 to 20, and slide 7 refused 380 readings as `over_rate`. After a cut of 8 s the
-reply was 503, and the second apply named no slide. Bounds stay sound. This is **not fixed**. A partition could answer "send again" for the rows between the two limits until it knows the named slide.
+reply was 503, and the second apply named no slide. Bounds stay sound. It was [fixed later](change-begins-early.md).
 
-The audit's check is strict, but its probes keep the default `ahead`, with which only a fault of about 14 s could do this. With `ahead: 2s` it would fail now and then.
+The audit's check is strict, but its probes keep the default `ahead`, with which only a fault of about 14 s could do this. We expected it to fail now and then with `ahead: 2s`, but `657357e` passed three runs of three so, and that change was dropped. It has still been seen to fail only on doctored records.
 
 ## Starved runs
 

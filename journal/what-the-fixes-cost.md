@@ -16,6 +16,17 @@
 So a result takes about 10 ms more, and the nodes about 4% more CPU. The likely cause of the first is [the second commit of each live result](late-commits.md); the fixes were not timed apart.
 The runs are short, with a two-minute window. The README's figures are for the full hour, and were not measured again. MQTT, Kafka and flat-out ingest were not timed.
 
+The same comparison was repeated on `663d67cd`, with the new order of work, eras and spills:
+
+| | `657357e` | `663d67cd` |
+| --- | --- | --- |
+| median result delay, ms | 39, 37, 37 | 47, 49, 45 |
+| worst result delay, ms | 199, 463, 245 | 246, 231, 207 |
+| cores, restarts included | 1.93, 1.80, 1.83 | 1.91, 2.00, 1.88 |
+| wrong or refused; exact results delayed | none | none |
+
+Those fixes added nothing that three runs can show.
+
 ## An audit needs idle cores
 
 The first whole run of `.ci/run` on these fixes shared its 32 cores with other work, at a load average near 190. Two of ten `faults` seeds failed, with both `wide` seeds and `scaling`.
@@ -28,6 +39,9 @@ Independent tests of the first fixes found four new faults, all at the edges: [t
 Each came of a rule that was fitted to its first script. They also found that a Java writer which stays open across the upgrade takes no new route, and that a replay's notes move, since stream ids now carry their cluster's mark. Those two are upgrade steps in the changelog.
 
 A later test found the worst: [a fix for restored backups erased intact disks](abandoned-history.md). It was undone.
+
+The later fixes went the same way. Independent tests found new faults in those for [holds](backlogs-that-are-not-held.md), [spills](backlog-past-the-heap.md), [resends](arrival-resends.md), [restores](abandoned-history.md) and [drains](what-a-cluster-can-hold.md), and several of them lost readings that the release kept.
+The project's own tests and seeds had passed on each. Comparing every find with the release told a regression from an old bug, and was the most useful thing that a tester did.
 
 Maven skips the linter for a module whose classes are up to date, so a lint run after a test run proves nothing. `.ci/run` lints a fresh copy.
 
