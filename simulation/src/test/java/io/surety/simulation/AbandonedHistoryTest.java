@@ -204,6 +204,30 @@ class AbandonedHistoryTest extends Restoring {
         return real;
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "a directory that shares none of the last 16 eras is taken for a later one",
+            withExceptions = AssertionError.class)
+    void aDiskFromBeforeManyStartsOfTheClusterIsRefilled() {
+        start(1, 3);
+        send(0, 2, 1);
+        SimulatedDisk.Copy old = backUp().get(2);
+        for (int start = 0; start < 17; start++) {
+            restartAll(_ -> {});
+            cluster.awaitServing();
+            cluster.simulation().runFor(3_000);
+        }
+        restartAll(node -> {
+            if (node == 2) {
+                cluster.machine(node).disk().restore(old);
+            }
+        });
+        cluster.simulation().runFor(30_000);
+
+        assertThat(allReasons()).isEmpty();
+        assertEveryNodeCountsLoadsOfOne(2);
+    }
+
     /** The operator may go forward to the later backup after all, one node at a time. */
     @Test
     void itIsTakenOnceAllNodesHaveIt() {
