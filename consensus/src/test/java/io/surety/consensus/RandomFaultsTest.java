@@ -92,7 +92,7 @@ class RandomFaultsTest {
         } else if (backups.containsKey(forgetful)) {
             disk.restore(backups.get(forgetful));
         } else {
-            disk.wipe();
+            var _ = cluster.empty(forgetful);
         }
         cluster.start(forgetful, false);
         cluster.steer(members, members.getFirst());

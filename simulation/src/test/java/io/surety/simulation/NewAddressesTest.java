@@ -50,6 +50,14 @@ class NewAddressesTest {
         }
 
         List.of(1, 2).forEach(cluster::restart);
+        cluster.simulation().runFor(20_000);
+        for (int node : List.of(1, 2)) {
+            assertThat(cluster.status(node).reasons()).anyMatch(reason -> reason.contains("have started empty"));
+        }
+        cluster.machine(2).kill();
+        cluster.simulation().runFor(3_000);
+        cluster.simulation().await(cluster.gateway(0).removeNode(cluster.id(2)));
+        cluster.addNode();
 
         cluster.awaitServing();
         assertThat(cluster.status(1).serving()).isTrue();

@@ -22,16 +22,8 @@ class UnnoticedRestoresTest extends Restoring {
             withExceptions = AssertionError.class)
     void aNodeThatJoinedAfterTheBackupDoesNotUndoTheRestore() {
         start(2, 3);
-        send(0, 5, 1);
-        List<SimulatedDisk.Copy> kept = backUp();
-        cluster.machine(2).kill();
-        int added = cluster.addNode();
-        send(5, 15, 1_000);
-        cluster.simulation().await(cluster.gateway(0).removeNode(cluster.id(2)));
-        cluster.simulation().runFor(60_000);
-        List.of(0, 1, added).forEach(node -> cluster.machine(node).kill());
-        IntStream.range(0, 3).forEach(node -> cluster.machine(node).disk().restore(kept.get(node)));
-        IntStream.range(0, cluster.size()).forEach(cluster::restart);
+        goBackToBeforeANodeWasReplaced();
+        cluster.restart(3);
         cluster.simulation().runFor(30_000);
 
         assertThat(cluster.status(0).tasks())
@@ -51,7 +43,7 @@ class UnnoticedRestoresTest extends Restoring {
         closeThrough(6);
         cluster.simulation().runFor(200);
         SimulatedDisk.Copy givenUp = backUp().getFirst();
-        restartAll(node -> cluster.machine(node).disk().restore(kept.get(node)));
+        restoreAll(kept);
         cluster.awaitServing();
         send(5, 8, 1);
         restore(0, givenUp);
@@ -77,29 +69,11 @@ class UnnoticedRestoresTest extends Restoring {
 
     @Test
     @ExpectedToFail(
-            value = "two empty directories look like two machines that were replaced",
-            withExceptions = AssertionError.class)
-    void aStaleNodeBesideTwoEmptyOnesIsNotTakenForCurrent() {
-        start(1, 3);
-        save(1, 1);
-        cluster.machine(0).kill();
-        cluster.simulation().runFor(2_000);
-        save(2, 1);
-        cluster.simulation().runFor(8_000);
-        List.of(1, 2).forEach(node -> cluster.machine(node).kill());
-        List.of(1, 2).forEach(node -> cluster.machine(node).disk().wipe());
-        IntStream.range(0, 3).forEach(cluster::restart);
-
-        assertWaitsOrCountsTheFirst(2);
-    }
-
-    @Test
-    @ExpectedToFail(
             value = "a node deletes the partitions that the map gives to others, however old the map is",
             withExceptions = AssertionError.class)
     void aMovedPartitionOutlivesOneBootOfTheControlNodesOnCopiesFromBeforeTheMove() {
         cluster = new SimulatedCluster(1, 9);
-        declare(MANIFEST.substring(0, MANIFEST.indexOf("tasks:")) + "    partitions: 2");
+        declare(withoutTasks(withPartitions(2)));
         closeThrough(0);
         cluster.simulation().runFor(3_000);
         List<SimulatedDisk.Copy> old = backUp();
@@ -110,16 +84,12 @@ class UnnoticedRestoresTest extends Restoring {
         save(1, 1);
         List<SimulatedDisk.Copy> real = backUp();
         for (List<SimulatedDisk.Copy> copies : List.of(old, real)) {
-            restartAll(node -> {
-                if (node < 3) {
-                    cluster.machine(node).disk().restore(copies.get(node));
-                }
-            });
+            restartAllWith(copies, 0, 1, 2);
             cluster.simulation().runFor(20_000);
         }
 
         assertThat(allReasons()).isEmpty();
-        declare(MANIFEST.replace("clock: manual", "clock: manual\n    partitions: 2"));
+        declare(withPartitions(2));
         send(1, 3, 1);
         assertEveryNodeCountsLoadsOfOne(3);
     }
@@ -129,7 +99,7 @@ class UnnoticedRestoresTest extends Restoring {
             value = "three empty replicas found the group of kept messages again",
             withExceptions = AssertionError.class)
     void messagesThatAreKeptWhileTheirNodesRunEmptyOutliveTheReturnOfTheDisks() {
-        start(new SimulatedCluster(1, 9), MANIFEST.substring(0, MANIFEST.indexOf("tasks:")) + "    partitions: 1");
+        start(new SimulatedCluster(1, 9), withoutTasks(withPartitions(1)));
         keep(1);
         List<Integer> hosts = IntStream.range(0, cluster.size())
                 .filter(node ->

@@ -112,14 +112,10 @@ public final class Draft {
         if (base.version() > 0) {
             lastId += SKIPPED_IDS + Math.floorMod(id, SKIPPED_IDS);
         }
-        eras.add(new Era(id, base.version(), afterId, lastId, safe, List.of()));
+        eras.add(new Era(id, base.version(), afterId, lastId, safe));
         if (eras.size() > KEPT_ERAS) {
             eras.removeFirst();
         }
-    }
-
-    public void witnessEra(String node) {
-        eras.add(eras.removeLast().witnessedBy(node));
     }
 
     boolean has(NodeAddress node) {

@@ -5,7 +5,6 @@ import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.catalog.CatalogEdits;
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.Draft;
-import io.surety.cluster.catalog.Era;
 import io.surety.cluster.catalog.NodeEdits;
 import io.surety.cluster.catalog.Placement;
 import io.surety.cluster.catalog.Request;
@@ -163,11 +162,7 @@ final class Controller {
     CompletableFuture<Long> join(ControlCalls.Join request) {
         NodeAddress node = request.node();
         if (request.directory() != null && Provenance.isSuperseded(request.directory(), node.id(), replica.state())) {
-            boolean spare = request.directory()
-                            .leftAt(replica.state().map())
-                            .filter(Era::isWitnessed)
-                            .isPresent()
-                    && survey != null
+            boolean spare = survey != null
                     && survey.runsWithout(node.id(), replica.state().map());
             return CompletableFuture.completedFuture(spare ? ControlCalls.SET_ASIDE : ControlCalls.STAY_OUT);
         }
@@ -183,21 +178,7 @@ final class Controller {
         if (members.contains(node.id())) {
             admissions.noteAsked(node);
         }
-        return joins.add(draft -> admit(draft, request), members.size());
-    }
-
-    private void admit(Draft draft, ControlCalls.Join request) {
-        String id = request.node().id();
-        // By the draft, which may be the one that begins the era.
-        if (request.directory() != null && request.directory().awaitsWitnesses(id, draft.map())) {
-            throw SuretyException.unavailable(Vetting.UNWITNESSED);
-        }
-        NodeEdits.admit(draft, request.node(), admissions::whereNow);
-        if (request.directory() != null
-                && replica.state().map().control().hosts().contains(id)
-                && request.directory().leadsTo(draft.map())) {
-            draft.witnessEra(id);
-        }
+        return joins.add(draft -> NodeEdits.admit(draft, node, admissions::whereNow), members.size());
     }
 
     /** Completes with a version that was committed after this call. */

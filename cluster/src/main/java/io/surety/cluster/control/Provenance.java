@@ -63,23 +63,6 @@ record Provenance(
         return new Provenance(firstVersion, version, eras, generations, latest);
     }
 
-    /** Whether a map's latest era follows from this directory, which has yet to take part in it. */
-    boolean leadsTo(ClusterMap map) {
-        return !map.eras().isEmpty()
-                && !knows(map.eras().getLast().id())
-                && leftAt(map).isEmpty();
-    }
-
-    /**
-     * Whether it is ahead of a history that may be only a slip of the control nodes'. By joining that, it would drop its later
-     * counts and partitions. The control nodes themselves must join, or there could be no witness.
-     */
-    boolean awaitsWitnesses(String node, ClusterMap map) {
-        return leftAt(map).isPresent()
-                && !map.eras().getLast().isWitnessed()
-                && !map.control().hosts().contains(node);
-    }
-
     private boolean knows(long eraId) {
         return eras.stream().anyMatch(era -> era.id == eraId);
     }

@@ -35,12 +35,8 @@ final class Vetting {
     static final long RETRY_MS = 250;
     static final String SUPERSEDED = "on a directory from after the point that the cluster has gone back to."
             + " It may hold what the others lack, so keep it. If no backup was restored, stop every node,"
-            + " put back their own directories, and move away those that have served without this one."
+            + " and start each on its latest directory."
             + " If one was restored on purpose, move this directory away, and start the node again";
-
-    static final String UNWITNESSED = "the control nodes have gone back to before this node's data, and most had none"
-            + " of their own. If they started without their disks, stop every node, put those back, and move away the"
-            + " directory of a control node that had been down. If the disks are gone, stop and start all control nodes together";
 
     record Question(String node, Provenance directory) {}
 
