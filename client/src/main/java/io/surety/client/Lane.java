@@ -32,7 +32,8 @@ final class Lane {
     /** A batch with no verdicts yet. The first answer counts, whichever attempt it belongs to. */
     private static final class Flight {
         final MergedBatch batch;
-        final Message.Ingest request;
+        final byte[] encoded;
+        final long latestMs;
         final long startedNs;
 
         @Nullable
@@ -40,12 +41,17 @@ final class Lane {
 
         int attempt;
 
+        /** The first request for a sighting that is made after its rows were taken, or after its last failure. */
+        long sightingRequest;
+
         /** Attempts that could still be judged: all but those that were turned away unread. */
         int atLarge;
 
-        Flight(MergedBatch batch, Message.Ingest request, long startedNs) {
+        Flight(MergedBatch batch, byte[] encoded, long startedNs, long sightingRequest) {
             this.batch = batch;
-            this.request = request;
+            this.encoded = encoded;
+            this.latestMs = batch.readings.latestMs();
+            this.sightingRequest = sightingRequest;
             this.startedNs = startedNs;
         }
 
@@ -59,6 +65,7 @@ final class Lane {
     private final int partition;
     private final HashRange keys;
     private final Outbox outbox;
+    private final Horizon horizon;
     private final Nodes nodes;
     private final ClientOptions options;
     private final List<Flight> flights = new ArrayList<>();
@@ -76,11 +83,12 @@ final class Lane {
     private long backoffUntilNs;
     private String lastFailure = "no node answered";
 
-    Lane(long streamId, StreamRoute.Target target, Outbox outbox, Nodes nodes, ClientOptions options) {
+    Lane(long streamId, StreamRoute.Target target, Outbox outbox, Horizon horizon, Nodes nodes, ClientOptions options) {
         this.streamId = streamId;
         this.partition = target.number();
         this.keys = target.keys();
         this.outbox = outbox;
+        this.horizon = horizon;
         this.nodes = nodes;
         this.options = options;
         this.leader = target.leader();
@@ -102,7 +110,7 @@ final class Lane {
         }
         for (Flight flight : flights) {
             if (!flight.isOut()) {
-                windowRows = LEAST_WINDOW_ROWS;
+                windowRows = flight.attempt > 0 ? LEAST_WINDOW_ROWS : windowRows;
                 if (rowsOut() < windowRows) {
                     send(flight);
                 }
@@ -114,7 +122,7 @@ final class Lane {
             if (batch == null) {
                 break;
             }
-            flights.add(new Flight(batch, new Message.Ingest(streamId, partition, outbox.encode(batch)), nowNs));
+            flights.add(new Flight(batch, outbox.encode(batch), nowNs, horizon.nextRequest()));
             nextBatchNs = nowNs + options.batchInterval().toNanos();
             send(flights.getLast());
         }
@@ -182,11 +190,19 @@ final class Lane {
 
     private void send(Flight flight) {
         NodeLink node = chooseNode();
-        if (node != null) {
+        Horizon.Seen seen = horizon.covering(flight.latestMs, flight.sightingRequest);
+        if (node != null && seen != null) {
             flight.node = node;
             int attempt = ++flight.attempt;
             flight.atLarge++;
-            node.request(flight.request, reply -> receive(flight, attempt, node, reply));
+            node.request(
+                    new Message.Ingest(
+                            streamId,
+                            partition,
+                            flight.encoded,
+                            seen.sighting(),
+                            seen.asked() >= flight.sightingRequest),
+                    reply -> receive(flight, attempt, node, reply));
         }
     }
 
@@ -241,6 +257,7 @@ final class Lane {
                     + BACKOFF_NS_A_ROW * flight.batch.size();
         }
         lastFailure = failure.detail();
+        flight.sightingRequest = horizon.nextRequest();
         flight.node = null;
     }
 }

@@ -91,7 +91,21 @@ final class Offsets {
             }
             notesOf(partition).add(record.originalKafkaOffset());
         }
-        return attempt(consumer, () -> consumer.commitSync(committable(partitions), PATIENCE));
+        return commit(consumer, partitions);
+    }
+
+    /** Whether no other task has taken over a partition of which this one holds records. A broker would refuse its commit. */
+    boolean proveOwnership() {
+        return consumer == null || (!finished.isEmpty() && commit(consumer, finished.keySet()));
+    }
+
+    private boolean commit(Consumer<?, ?> member, Collection<TopicPartition> partitions) {
+        return attempt(member, () -> member.commitSync(committable(partitions), PATIENCE));
+    }
+
+    /** The first record that a task is given of a partition comes after all that is finished. */
+    void begin(TopicPartition partition, long offset) {
+        finished.putIfAbsent(partition, offset);
     }
 
     void finish(TopicPartition partition, long end) {

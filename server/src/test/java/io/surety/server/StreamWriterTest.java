@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.client.ClientOptions;
+import io.surety.client.LeasedWriter;
 import io.surety.client.Rows;
 import io.surety.client.StreamWriter;
 import io.surety.client.SuretyClient;
+import io.surety.cluster.api.Waited;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.Sighting;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
@@ -139,6 +142,51 @@ class StreamWriterTest {
         while (!cluster.saved.containsKey(List.of(2000L, 1L))) {
             Thread.sleep(10);
         }
+    }
+
+    @Test
+    void aBatchWithARowPastTheLastSightingOfTheClockCarriesANewOne() throws Exception {
+        StreamWriter writer = open(ClientOptions.DEFAULTS.withSilence(Duration.ofMinutes(1)));
+        ReadingBatch batch = readings(1, 1);
+        for (long horizonMs : List.of(20_000L, 30_000L)) {
+            cluster.gateways.forEach(gateway -> gateway.horizonMs = horizonMs);
+            batch.longs(0)[0] = horizonMs + 1;
+            assertThat(writer.send(batch).join().of(0)).isEqualTo(Verdict.FUTURE);
+        }
+        assertThat(cluster.gateways.getFirst().waits)
+                .containsExactly(
+                        new Waited.OnTheWay(new Sighting(10_000, 0), true),
+                        new Waited.OnTheWay(new Sighting(20_000, 0), true));
+    }
+
+    @Test
+    void aLeasedWriterSendsByTheClockOfItsLastRenewal() throws Exception {
+        open(ClientOptions.DEFAULTS.withSilence(Duration.ofMinutes(1)));
+        cluster.gateways.forEach(gateway -> gateway.horizonMs = 20_000);
+        LeasedWriter leased = client.leasedWriter("readings");
+        ReadingBatch batch = readings(1, 1);
+        CompletableFuture<Verdicts> first = leased.writer().send(batch);
+        while (!first.isDone()) {
+            leased.renewIf(() -> true);
+            Thread.sleep(1);
+        }
+
+        cluster.gateways.forEach(gateway -> gateway.horizonMs = 30_000);
+        batch.longs(0)[0] = 25_000;
+        CompletableFuture<Verdicts> lost = leased.writer().send(batch);
+        for (AtomicInteger refusals = new AtomicInteger(); refusals.get() < 100; Thread.sleep(2)) {
+            leased.renewIf(() -> refusals.incrementAndGet() < 0);
+        }
+        leased.abandonSends();
+        assertThatThrownBy(lost::join).hasMessageContaining("abandoned");
+
+        batch.longs(0)[0] = 26_000;
+        CompletableFuture<Verdicts> next = leased.writer().send(batch);
+        while (!next.isDone()) {
+            leased.renewIf(() -> true);
+            Thread.sleep(1);
+        }
+        assertThat(cluster.saved).containsOnlyKeys(List.of(0L, 1L), List.of(26_000L, 1L));
     }
 
     @Test

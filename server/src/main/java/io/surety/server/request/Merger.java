@@ -153,7 +153,7 @@ public final class Merger {
             }
             batch = lane.unsent.remove();
             Arrival aheadAt = aheadSince.remove(batch);
-            waited = aheadAt == null ? null : new Waited(aheadAt.streams(), false);
+            waited = aheadAt == null ? null : new Waited.InNode(aheadAt.streams(), false);
             lane.lastSentRows = batch.size();
             nextNs = System.nanoTime() + (lane.prompt || !lane.unsent.isEmpty() ? 0 : INTERVAL_NS);
             lane.prompt = false;
