@@ -1,6 +1,7 @@
 package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.cluster.api.ClusterStatus;
 import io.surety.protocol.ReadingBatch;
@@ -94,13 +95,36 @@ class CrowdingTest {
 
     @Test
     void aFewPartitionsRefuseNoReading() {
-        assertThat(refusedWithPartitions(6)).isZero();
+        assertThat(refusedWithPartitions(6, 5_000)).isZero();
     }
 
     @Test
-    @ExpectedToFail("apply weighs the heap that partitions need, and not the CPU that they take when idle")
-    void partitionsThatApplyAcceptsRefuseNoReading() {
-        assertThat(refusedWithPartitions(500)).isZero();
+    void partitionsThatTheCoresCannotKeepUpAreRefusedAtApply() {
+        assertThatThrownBy(() -> refusedWithPartitions(500, 5_000))
+                .hasMessageContaining("500 partitions, and the limit is 256, at 128 for each core");
+    }
+
+    /** A real step of an idle replica takes under 0.1 ms. */
+    @Test
+    void asManyPartitionsAsApplyAcceptsRefuseNoReading() {
+        assertThat(refusedWithPartitions(256, 500)).isZero();
+    }
+
+    @Test
+    void aClusterThatHasTooManyPartitionsForItsCoresStillOpens() {
+        LiveCluster live = new LiveCluster(1, 3);
+        live.streamField = "partitions: 130";
+        live.start("a priority: 0");
+        for (int node : List.of(1, 2)) {
+            live.cluster.machine(node).kill();
+            live.cluster.machine(node).setCores(1);
+            live.cluster.restart(node);
+            live.cluster.awaitServing();
+        }
+        live.apply("a priority: 1");
+        live.run(8);
+
+        assertThat(live.checkedLabels("a")).allMatch(label -> label.startsWith("exact"));
     }
 
     /** Cold code is many times slower at first. */
@@ -116,11 +140,11 @@ class CrowdingTest {
         assertThat(live.refused()).isZero();
     }
 
-    private static int refusedWithPartitions(int partitions) {
+    private static int refusedWithPartitions(int partitions, int stepUs) {
         LiveCluster live = new LiveCluster(1, 3);
         live.streamField = "partitions: " + partitions;
         live.start("a priority: 0");
-        setCosts(live.cluster, 5_000, 5_000);
+        setCosts(live.cluster, stepUs, stepUs);
         live.simulation.runFor(10_000);
         setCosts(live.cluster, 0, 0);
         live.simulation.runFor(3_000);

@@ -37,7 +37,7 @@ public final class Draft {
     private final List<String> draining;
     private final List<Era> eras;
     private List<String> unreachable = List.of();
-    private Map<String, Long> heapBytes = Map.of();
+    private Map<String, NodeSize> sizes = Map.of();
     private Overload overload;
     private Placement control;
     private CatalogHistory history;
@@ -193,16 +193,13 @@ public final class Draft {
         unreachable = nodeIds;
     }
 
-    /** The heaps of the nodes that have reported one. Like the unreachable nodes, they are not committed. */
-    public void setHeapBytes(Map<String, Long> byNode) {
-        heapBytes = byNode;
+    /** Of the nodes that have reported theirs. Like the unreachable nodes, they are not committed. */
+    public void setSizes(Map<String, NodeSize> byNode) {
+        sizes = byNode;
     }
 
-    long leastHeapBytes(List<NodeAddress> nodes) {
-        return nodes.stream()
-                .mapToLong(node -> heapBytes.getOrDefault(node.id(), Long.MAX_VALUE))
-                .min()
-                .orElse(Long.MAX_VALUE);
+    NodeSize leastSize(List<NodeAddress> some) {
+        return NodeSize.leastOf(some, List.copyOf(nodes.values()), sizes);
     }
 
     public List<String> unreachable() {

@@ -6,6 +6,7 @@ import io.surety.cluster.catalog.CatalogEdits;
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.Draft;
 import io.surety.cluster.catalog.NodeEdits;
+import io.surety.cluster.catalog.NodeSize;
 import io.surety.cluster.catalog.Placement;
 import io.surety.cluster.catalog.Request;
 import io.surety.cluster.catalog.UserEdits;
@@ -19,6 +20,7 @@ import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -216,8 +218,12 @@ final class Controller {
             throw SuretyException.unavailable("too few nodes agree on the time");
         }
         Draft draft = draftAt(nowMs);
-        draft.setHeapBytes(
-                survey == null ? Map.of(links.self(), links.platform().heapBytes()) : survey.heapBytes());
+        Map<String, NodeSize> sizes = new HashMap<>(survey == null ? Map.of() : survey.sizes());
+        sizes.put(
+                links.self(),
+                new NodeSize(
+                        links.platform().heapBytes(), links.platform().cpu().cores()));
+        draft.setSizes(sizes);
         draft.setUnreachable(replica.state().map().nodes().stream()
                 .map(NodeAddress::id)
                 .filter(node -> !links.peers().reachable(node))
