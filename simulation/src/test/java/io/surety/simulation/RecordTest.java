@@ -296,11 +296,7 @@ class RecordTest {
     }
 
     private int controller() {
-        String id = cluster.status(0).controller();
-        return IntStream.range(0, 3)
-                .filter(node -> cluster.id(node).equals(id))
-                .findFirst()
-                .orElseThrow();
+        return cluster.indexOf(cluster.status(0).controller());
     }
 
     private RecordReport record(long first, long last) {

@@ -128,7 +128,7 @@ class StuckTaskTest {
         homes.sendSeconds(START, 10_000);
         homes.run(1);
         HeapBudget heap = homes.cluster
-                .gateway(homes.indexOf(homes.cluster.status(0).controller()))
+                .gateway(homes.cluster.indexOf(homes.cluster.status(0).controller()))
                 .heap();
         long chargedBytes = heap.limitBytes() * 95 / 100 - heap.usedBytes();
         heap.charge(HeapBudget.Use.REQUESTS, chargedBytes);
