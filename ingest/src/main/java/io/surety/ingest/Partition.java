@@ -141,6 +141,11 @@ public final class Partition {
         return commit(new Command.Inherit(parentFence));
     }
 
+    /** Answers an ancestor's {@link PartitionContext#askHeirs}. */
+    public CompletableFuture<Sequel> answer(Sequel.Question question) {
+        return commit(new Command.Answer(question)).thenApply(Sequel.class::cast);
+    }
+
     /** Closes a child's next slides with its parent's readings. */
     public CompletableFuture<?> takeIn(Extract extract) {
         return commit(new Command.Import(extract));

@@ -31,4 +31,9 @@ public interface PartitionContext {
 
     /** Calls {@link Partition#lend} at the leader of another partition of the stream. May fail, or run twice. */
     CompletableFuture<byte[]> borrow(int partition, byte[] request);
+
+    /** Calls {@link Partition#answer} at the leader of each partition that this one's keys have been split into. Any may fail. */
+    default List<CompletableFuture<Sequel>> askHeirs(Sequel.Question question) {
+        return List.of();
+    }
 }

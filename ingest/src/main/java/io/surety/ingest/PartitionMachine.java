@@ -135,6 +135,10 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         return releaseAtMs() == Long.MAX_VALUE || judge.waitsOnlyForLoan(clockMs) ? null : holds.current();
     }
 
+    Sequel.Question questionForHeirs() {
+        return holds.questionForHeirs();
+    }
+
     Timing timing() {
         return cutoffs.timing();
     }
@@ -338,6 +342,11 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
                 tenure.inherit(parentFence);
                 cutoffs.refusals().inherit(endMs);
             }
+            case Command.Answer(Sequel.Question question) -> {
+                // Batches later in this entry may have come before its end, so the clock stays.
+                return holds.answer(question, clockMs);
+            }
+            case Command.Foresee(Sequel sequel) -> holds.foresee(sequel, endMs);
             case Command.Import(Extract extract) -> takeIn(extract);
             case Command.Recall(List<Spills.Returned> pages) -> {
                 pages.forEach(spills::takeBack);

@@ -5,6 +5,7 @@ import io.surety.cluster.net.Codec;
 import io.surety.cluster.net.Method;
 import io.surety.ingest.Extract;
 import io.surety.ingest.Receipt;
+import io.surety.ingest.Sequel;
 import io.surety.ingest.Stamp;
 import io.surety.operators.Globals;
 import io.surety.operators.counts.ValueRange;
@@ -74,6 +75,12 @@ public final class PartitionCalls {
 
     public static final Method<byte[], byte[]> LEND =
             new Method<>("lend", Network.Lane.URGENT, Codec.BYTES, Codec.BYTES);
+
+    public static final Method<Sequel.Question, Sequel> SEQUEL = new Method<>(
+            "sequel",
+            Network.Lane.URGENT,
+            new Codec<>((out, question) -> question.write(out), Sequel.Question::read),
+            new Codec<>((out, sequel) -> sequel.write(out), Sequel::read));
 
     public static final Method<CountsRequest, Span> COUNTS = new Method<>(
             "partition.counts",

@@ -14,9 +14,11 @@ import io.surety.cluster.net.Async;
 import io.surety.cluster.net.ClusterClock;
 import io.surety.cluster.net.Leaders;
 import io.surety.cluster.net.Links;
+import io.surety.cluster.net.Method;
 import io.surety.ingest.Hold;
 import io.surety.ingest.PartitionContext;
 import io.surety.ingest.Room;
+import io.surety.ingest.Sequel;
 import io.surety.ingest.Terms;
 import io.surety.query.plan.KeyedPlan;
 import java.util.List;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a partition needs of the control state. The clock and the terms always come from the same version. */
 final class ClusterContext implements PartitionContext {
-    private static final long BORROW_PATIENCE_MS = 600;
+    private static final long PEER_PATIENCE_MS = 600;
 
     private final Links links;
     private final PartitionHeap.Account heap;
@@ -191,12 +193,25 @@ final class ClusterContext implements PartitionContext {
 
     @Override
     public CompletableFuture<byte[]> borrow(int partition, byte[] request) {
+        return askLeader(partition, PartitionCalls.LEND, request);
+    }
+
+    @Override
+    public List<CompletableFuture<Sequel>> askHeirs(Sequel.Question question) {
+        return stream.partition(number).stream()
+                .flatMap(own -> stream.partitions().stream()
+                        .filter(other -> other.number() > number && own.keys().contains(other.keys())))
+                .map(heir -> askLeader(heir.number(), PartitionCalls.SEQUEL, question))
+                .toList();
+    }
+
+    private <Q, A> CompletableFuture<A> askLeader(int partition, Method<Q, A> method, Q request) {
         List<String> replicas = state.map().replicasOf(FeedId.blocks(stream.id(), partition));
         if (replicas.isEmpty()) {
             return Async.unavailable("partition " + partition + " is gone");
         }
         return links.leaders()
-                .call(stream.groupOf(partition), replicas, BORROW_PATIENCE_MS, PartitionCalls.LEND, request)
+                .call(stream.groupOf(partition), replicas, PEER_PATIENCE_MS, method, request)
                 .thenApply(Leaders.Reply::value);
     }
 }

@@ -110,6 +110,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         });
         office.serve(PartitionOrders.FENCE, handover::fence);
         office.serve(PartitionCalls.LEND, partition::lend);
+        office.serve(PartitionCalls.SEQUEL, partition::answer);
         office.serve(
                 PartitionOrders.SYNC,
                 version -> Async.then(loop, services.control().reached(version), state -> {
