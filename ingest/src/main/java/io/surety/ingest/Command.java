@@ -24,6 +24,7 @@ sealed interface Command {
             case Recall.TAG -> new Recall(Formats.readList(in, Spills.Returned::read));
             case Answer.TAG -> new Answer(Sequel.Question.read(in));
             case Foresee.TAG -> new Foresee(Sequel.read(in));
+            case Recount.TAG -> new Recount(in.getSigned(), Formats.readCounts(in));
             default -> throw new MalformedBytesException("a partition's log has the unknown command " + tag);
         };
     }
@@ -128,6 +129,16 @@ sealed interface Command {
         @Override
         public void write(ByteWriter out) {
             sequel.write(out.putByte(TAG));
+        }
+    }
+
+    /** Gives the counts of the closed slides up to one, which entries of an older format did not keep. */
+    record Recount(long through, List<Integer> counts) implements Command {
+        static final int TAG = 11;
+
+        @Override
+        public void write(ByteWriter out) {
+            Formats.writeCounts(out.putByte(TAG).putSigned(through), counts);
         }
     }
 

@@ -43,6 +43,14 @@ final class Formats {
         return items;
     }
 
+    static void writeCounts(ByteWriter out, List<Integer> counts) {
+        writeList(out, counts, count -> out.putVarint(count));
+    }
+
+    static List<Integer> readCounts(ByteReader in) {
+        return readList(in, _ -> in.getCount(Integer.MAX_VALUE));
+    }
+
     static void writeTerms(ByteWriter out, List<Terms> terms) {
         writeList(out, terms, each -> {
             out.putSigned(each.fromSlide()).putVarint(each.readingsPerSlide()).putBoolean(each.timing() != null);

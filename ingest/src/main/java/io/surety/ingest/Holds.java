@@ -159,7 +159,11 @@ final class Holds {
         waiting.headMap(through, true).clear();
     }
 
-    /** The slides past this one are open, or their counts are known. */
+    ClosedCounts closedCounts() {
+        return closed;
+    }
+
+    /** The slides past this one are open, or their counts have been known since they closed. */
     long countedAfter() {
         return closed.after();
     }

@@ -75,13 +75,7 @@ public final class Partition {
         spillKeeper = new SpillKeeper(loop, spills, machine);
         machine.secureSpillsBy(spillKeeper::secure);
         group = openGroup.apply(machine);
-        proposer = new Proposer(
-                loop,
-                platform.clock(),
-                group,
-                context,
-                machine.allowances(),
-                () -> machine.store().keys().weight());
+        proposer = new Proposer(loop, platform.clock(), group, context, machine);
         borrower = new Borrower(loop, context, machine, proposer);
         intake = new Intake(loop, machine, proposer, borrower);
         closer = new Closer(loop, group, context, machine, proposer);

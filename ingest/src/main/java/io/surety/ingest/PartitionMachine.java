@@ -110,6 +110,12 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         return new Command.Recall(spills.readThrough(spills.oldestSlide()));
     }
 
+    /** At the leader, what must come first in its next entry, since that may end a backfill. Null for nothing. */
+    @Nullable
+    Command preamble() {
+        return holds.closedCounts().recount(spec.origin());
+    }
+
     Allowances allowances() {
         return allowances;
     }
@@ -347,6 +353,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
                 return holds.answer(question, clockMs);
             }
             case Command.Foresee(Sequel sequel) -> holds.foresee(sequel, endMs);
+            case Command.Recount recount -> holds.closedCounts().takeIn(recount);
             case Command.Import(Extract extract) -> takeIn(extract);
             case Command.Recall(List<Spills.Returned> pages) -> {
                 pages.forEach(spills::takeBack);

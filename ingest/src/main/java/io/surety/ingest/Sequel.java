@@ -50,11 +50,11 @@ public record Sequel(long dueThrough, List<Integer> counts) {
     }
 
     public void write(ByteWriter out) {
-        Formats.writeList(out.putLong(dueThrough), counts, count -> out.putVarint(count));
+        Formats.writeCounts(out.putLong(dueThrough), counts);
     }
 
     public static Sequel read(ByteReader in) {
-        return new Sequel(in.getLong(), Formats.readList(in, _ -> in.getCount(Integer.MAX_VALUE)));
+        return new Sequel(in.getLong(), Formats.readCounts(in));
     }
 
     private List<Integer> combine(Sequel other, IntBinaryOperator both) {
