@@ -128,10 +128,9 @@ final class Cutoffs {
         if (oldRules && stamp.clockMs() < aheadRaisedAtMs) {
             aheadMs = Math.min(aheadMs, shorterAheadMs);
         }
-        for (int index = stamp.adopted(); index < terms.size(); index++) {
+        for (Terms since : Terms.since(terms, stamp.adopted())) {
             aheadMs = Math.min(
-                    aheadMs,
-                    Objects.requireNonNullElse(terms.get(index).timing(), first).aheadMs());
+                    aheadMs, Objects.requireNonNullElse(since.timing(), first).aheadMs());
         }
         return Math.min(stamp.clockMs(), clockMs) + aheadMs;
     }

@@ -57,7 +57,7 @@ final class Formats {
             if (each.timing() != null) {
                 each.timing().write(out);
             }
-            out.putBoolean(each.tentative());
+            out.putBoolean(each.tentative()).putVarint(each.forgotten());
         });
     }
 
@@ -68,7 +68,8 @@ final class Formats {
                         in.getSigned(),
                         in.getVarint(),
                         version > OLDEST_VERSION && in.getBoolean() ? Timing.read(in) : null,
-                        version >= SETTLED_TERMS && in.getBoolean()));
+                        version >= SETTLED_TERMS && in.getBoolean(),
+                        version < SETTLED_TERMS ? 0 : in.getCount(Integer.MAX_VALUE)));
     }
 
     /** Of an entry or a snapshot. */

@@ -12,7 +12,7 @@ public interface PartitionContext {
     /** Whether the clock moves by itself. If not, {@link Partition#sync} is called when it has moved. */
     boolean wallClock();
 
-    /** In slide order. Terms are only ever added or settled. Tentative ones may come after their first slide has taken readings. */
+    /** In slide order. Terms are added or settled, and forgotten once long past. Tentative ones may come after their first slide has taken readings. */
     List<Terms> terms();
 
     /** Nothing needs the blocks up to this slide any more. */
