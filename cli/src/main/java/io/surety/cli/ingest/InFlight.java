@@ -44,10 +44,14 @@ final class InFlight {
     private void reportOldest() throws IOException {
         Pending oldest = pending.remove();
         pendingRows -= oldest.batch().size();
+        Verdicts verdicts = await(oldest.verdicts());
+        oldest.listener().accept(verdicts);
+        report.add(oldest.batch(), verdicts);
+    }
+
+    static Verdicts await(CompletableFuture<Verdicts> verdicts) {
         try {
-            Verdicts verdicts = oldest.verdicts().join();
-            oldest.listener().accept(verdicts);
-            report.add(oldest.batch(), verdicts);
+            return verdicts.join();
         } catch (CompletionException e) {
             throw e.getCause() instanceof SuretyException cause ? cause : e;
         }
