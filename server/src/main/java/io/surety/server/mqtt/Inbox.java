@@ -142,7 +142,7 @@ final class Inbox {
 
     private Keeping.Worth worthOf(Message message, Refusal refusal) {
         return refusal.stray()
-                ? port.publisher.topicsOf(port.publisher.gateway.streams()).worthOfStray(message.payload())
+                ? port.publisher.topicsOf(port.publisher.gateway.streams()).worthOfStray(message.topic(), message.payload())
                 : Keeping.Worth.READING;
     }
 
