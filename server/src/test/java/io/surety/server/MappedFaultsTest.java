@@ -281,14 +281,61 @@ class MappedFaultsTest {
         assertThat(gateway.saved).containsOnlyKeys(List.of(7_000L, 1L), List.of(7_001L, 1L), List.of(7_002L, 1L));
     }
 
-    @Test
-    @ExpectedToFail("after a lost reply, a reading that another node stamped cannot be told from this one's own copy")
-    void soDoesOneWhoseFirstAttemptGotNoReply() throws IOException {
-        // Here that reading is another node's, and the first attempt saved nothing.
-        loseFirstReply(() -> setClock(7_001));
+    /** Sends equal readings through two nodes in one millisecond. The second's first attempt gets no reply. */
+    private int countThroughTwoNodes(Server second) throws IOException {
+        gateway.servers.ranked = true;
         client.publish(1, "meter", "1,1");
         assertSaved(client);
-        assertThat(gateway.saved).hasSize(2);
+        gateway.beforeIngest = () -> {
+            gateway.beforeIngest = () -> completedFuture(null);
+            return failedFuture(SuretyException.unavailable("no reply"));
+        };
+        MqttClient another = connect(second);
+        another.publish(1, "meter", "1,1");
+        assertSaved(another);
+        return gateway.saved.size();
+    }
+
+    @Test
+    void soDoTwoThatComeThroughTwoNodes() throws IOException {
+        assertThat(countThroughTwoNodes(other)).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail("past 16 nodes, some share their milliseconds")
+    void soDoTwoThatComeThroughTwoOfSeventeenNodes() throws IOException {
+        for (int node = 3; node < 17; node++) {
+            var _ = gateway.servers.add(question -> question.clone());
+        }
+        assertThat(countThroughTwoNodes(startNode())).isEqualTo(2);
+    }
+
+    /** Its first attempt saves home 1's reading, and the node gives up since it cannot tell. */
+    private void publishUntilGivenUp(String payload) throws IOException {
+        gateway.lateDetail = "long closed, " + Verdicts.MAY_HAVE_COUNTED;
+        loseFirstReply(() -> closeAllBefore(20_000));
+        client.publish(1, "meter", payload);
+        assertThat(client.readDisconnect()).isEqualTo(MqttReasonCodes.Disconnect.SERVER_BUSY);
+        gateway.lateDetail = "closed";
+    }
+
+    @Test
+    void aMessageThatItsNodeGaveUpCountsOnceWhenItIsSentToAnother() throws IOException {
+        publishUntilGivenUp("1,1\n2,1");
+        MqttClient again = connect(other);
+        again.publishAgain(1, AT_LEAST_ONCE, "meter", "1,1\n2,1");
+        assertSaved(again);
+        assertThat(gateway.saved).containsOnlyKeys(List.of(7_000L, 1L), List.of(20_000L, 2L));
+    }
+
+    @Test
+    void itsTimeIsNotGivenToOneThatComesAfterAConnectionInBetween() throws IOException {
+        publishUntilGivenUp("1,1\n2,1");
+        connect(other);
+        MqttClient again = connect(other);
+        again.publishAgain(1, AT_LEAST_ONCE, "meter", "1,1\n2,1");
+        assertSaved(again);
+        assertThat(gateway.saved).hasSize(3);
     }
 
     @Test

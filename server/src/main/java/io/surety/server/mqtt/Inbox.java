@@ -16,6 +16,7 @@ import io.surety.server.request.Failures;
 import io.surety.server.request.MemoryBudget;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -109,7 +110,7 @@ final class Inbox {
         if (visit.acknowledged()) {
             new Recognition(port, sender, packetId, message, visit, delivery).start(header.isDup());
         } else {
-            delivery.start(List.of());
+            delivery.start(List.of(), Map.of());
         }
         return delivery.result;
     }
@@ -142,7 +143,9 @@ final class Inbox {
 
     private Keeping.Worth worthOf(Message message, Refusal refusal) {
         return refusal.stray()
-                ? port.publisher.topicsOf(port.publisher.gateway.streams()).worthOfStray(message.topic(), message.payload())
+                ? port.publisher
+                        .topicsOf(port.publisher.gateway.streams())
+                        .worthOfStray(message.topic(), message.payload())
                 : Keeping.Worth.READING;
     }
 

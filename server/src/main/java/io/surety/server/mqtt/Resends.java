@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -38,10 +39,16 @@ final class Resends {
     /**
      * How far a message got.
      *
+     * @param timesMs see {@link Delivery#timesMs}
      * @param answer null if its outcome is unknown
      * @param presentMs when its client was still on that connection
      */
-    record Progress(List<Parcel> stamped, @Nullable List<Refusal> answer, Connection connection, long presentMs) {}
+    record Progress(
+            List<Parcel> stamped,
+            Map<Long, Long> timesMs,
+            @Nullable List<Refusal> answer,
+            Connection connection,
+            long presentMs) {}
 
     /** What the other nodes are asked about a message with the DUP flag. */
     record Question(long client, int packetId, long digest, boolean cleanStart, long connectedAgoMs) {}
@@ -50,9 +57,11 @@ final class Resends {
      * @param absentMs for how long the client has made no connection to the node
      * @param busy whether the node is still saving the message
      * @param answer its refusals, if the node has saved it and it came on the client's last connection there
+     * @param timesMs that the node gave it, if it came on that connection
      * @param presentAgoMs how long ago the client was still on that connection
      */
-    record Reply(long absentMs, boolean busy, @Nullable List<Refusal> answer, long presentAgoMs) {}
+    record Reply(
+            long absentMs, boolean busy, @Nullable List<Refusal> answer, Map<Long, Long> timesMs, long presentAgoMs) {}
 
     private record Id(long client, int packetId) {}
 
@@ -184,15 +193,16 @@ final class Resends {
         Sent sent = oldestFirst.get(new Id(question.client, question.packetId));
         long nowMs = others.nowMs();
         last.left |= nowMs - last.atMs > question.connectedAgoMs;
-        Reply nothing = new Reply(nowMs - last.atMs, false, null, 0);
+        Reply nothing = new Reply(nowMs - last.atMs, false, null, Map.of(), 0);
         if (sent == null || !lastsPast(sent, last, question.cleanStart) || sent.message.digest() != question.digest) {
             return nothing;
         } else if (!sent.progress.isDone()) {
-            return new Reply(nothing.absentMs, true, null, 0);
+            return new Reply(nothing.absentMs, true, null, Map.of(), 0);
         }
         return sent.progress
                 .resultNow()
-                .map(reached -> new Reply(nothing.absentMs, false, reached.answer, nowMs - reached.presentMs))
+                .map(reached ->
+                        new Reply(nothing.absentMs, false, reached.answer, reached.timesMs, nowMs - reached.presentMs))
                 .orElse(nothing);
     }
 
