@@ -491,6 +491,44 @@ class MappedFaultsTest {
     }
 
     @Test
+    void aConnectionThatItsClientSeemsToHaveLeftAnswersNothing() throws Exception {
+        CompletableFuture<Void> judging = new CompletableFuture<>();
+        gateway.beforeIngest = () -> judging;
+        client.publish(1, "meter", "1,1");
+        ping(client);
+        MqttClient again = connect(other);
+        again.publishAgain(1, AT_LEAST_ONCE, "meter", "1,1");
+        // A question is counted once it has been answered.
+        while (gateway.servers.questions.get() == 0) {
+            Thread.sleep(1);
+        }
+        judging.complete(null);
+
+        // A PUBACK would free an id that the node goes on remembering.
+        assertThat(client.read().fixedHeader().messageType()).isEqualTo(MqttMessageType.DISCONNECT);
+        assertSaved(again);
+        assertThat(gateway.saved).hasSize(1);
+    }
+
+    @Test
+    void twoNodesThatAskAboutOneResendDoNotWaitForEachOther() throws IOException {
+        CompletableFuture<Void> majority = new CompletableFuture<>();
+        gateway.beforeUpdate = () -> majority;
+        client.publishAgain(1, AT_LEAST_ONCE, "meter", "1,1");
+        ping(client);
+        MqttClient again = connect(other);
+        again.publishAgain(1, AT_LEAST_ONCE, "meter", "1,1");
+        ping(again);
+        majority.complete(null);
+
+        assertSaved(again);
+        assertThat(gateway.servers.questions)
+                .as("ten a second at each, until one gives up")
+                .hasValueLessThan(50);
+        assertThat(gateway.saved).hasSize(1);
+    }
+
+    @Test
     void aNodeThatHasOnlyPausedIsAskedAgain() throws IOException {
         publishWithNoRelease();
         gateway.servers.unansweredQuestions = 1;

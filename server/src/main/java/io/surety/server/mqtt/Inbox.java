@@ -89,8 +89,18 @@ final class Inbox {
     }
 
     private void complete(int packetId) {
-        port.resends.forget(sender, packetId);
-        client.complete(packetId);
+        if (mayAnswer(packetId, true)) {
+            client.complete(packetId);
+        }
+    }
+
+    /** Ends the connection if not. */
+    private boolean mayAnswer(int packetId, boolean freesId) {
+        boolean may = port.resends.answer(sender, packetId, freesId);
+        if (!may) {
+            end.accept(Disconnect.SERVER_BUSY, Resends.LEFT);
+        }
+        return may;
     }
 
     private CompletableFuture<List<Refusal>> save(
@@ -189,13 +199,10 @@ final class Inbox {
         Refusal first = outcome.refusals().isEmpty() ? null : outcome.refusals().getFirst();
         if (acknowledged && outcome.mayAcknowledge()) {
             boolean releaseFollows = message.qos() == MqttQoS.EXACTLY_ONCE && (first == null || !client.version5);
-            if (client.channel.isActive() && releaseFollows) {
-                port.resends.received(sender, message.packetId());
-            } else if (client.channel.isActive()) {
-                port.resends.forget(sender, message.packetId());
+            if (client.channel.isActive() && mayAnswer(message.packetId(), !releaseFollows)) {
+                acknowledgedAny = true;
+                client.acknowledge(message.packetId(), message.qos(), first);
             }
-            acknowledgedAny = true;
-            client.acknowledge(message.packetId(), message.qos(), first);
         } else if (first != null && first.forbidden()) {
             end.accept(Disconnect.NOT_AUTHORIZED, first.reason());
         } else if (acknowledged && !resendAsked) {

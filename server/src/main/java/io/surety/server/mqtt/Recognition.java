@@ -150,8 +150,9 @@ final class Recognition {
         }
     }
 
+    /** Not once the client has moved on, since the node that it moved to is waiting for this one. */
     private void askAgain(SuretyException failure) {
-        if (!visit.retry(Visit.RETRY_MS, this::ask)) {
+        if (visit.abandoned() || resends.hasLeft(sender) || !visit.retry(Visit.RETRY_MS, this::ask)) {
             publisher.giveUp(delivery.result, Topics.streamNamedBy(message.topic()), failure);
         }
     }

@@ -22,6 +22,8 @@ import tools.jackson.core.JacksonException;
  * it for a new message with the same content. So a message is known again only on the very next one. Thread-safe.
  */
 final class Resends {
+    static final String LEFT = "a client with this id has connected to another node";
+
     private static final long KEEP_MS = Duration.ofMinutes(10).toMillis();
 
     /** How long before a node reads a packet its client may have left. */
@@ -134,8 +136,7 @@ final class Resends {
         synchronized (this) {
             if (sender.connection.left) {
                 // Another node has been told what came on it, and saves the rest.
-                return CompletableFuture.failedFuture(
-                        SuretyException.unavailable("a client with this id has connected to another node"));
+                return CompletableFuture.failedFuture(SuretyException.unavailable(LEFT));
             }
             earlier = oldestFirst.get(id);
             boolean holdsItsId = earlier != null
@@ -154,19 +155,28 @@ final class Resends {
                 : CompletableFuture.completedFuture(Optional.empty());
     }
 
-    /** The client has been sent a PUBREC. */
-    synchronized void received(Sender sender, int packetId) {
-        Sent sent = oldestFirst.get(new Id(sender.client, packetId));
-        if (sent != null && !sender.connection.left) {
+    /**
+     * Notes an answer that is about to be sent, and says whether it may be. On a connection that has been left it may not:
+     * another node is to be told of the message, and the client may be there after all and use the id again.
+     *
+     * @param freesId false for a PUBREC that a PUBREL is to follow
+     */
+    synchronized boolean answer(Sender sender, int packetId, boolean freesId) {
+        Id id = new Id(sender.client, packetId);
+        Sent sent = oldestFirst.get(id);
+        if (sender.connection.left) {
+            return false;
+        } else if (freesId) {
+            sender.freed.add(packetId);
+            forget(id);
+        } else if (sent != null) {
             sent.received = true;
         }
+        return true;
     }
 
-    synchronized void forget(Sender sender, int packetId) {
-        sender.freed.add(packetId);
-        if (!sender.connection.left) {
-            forget(new Id(sender.client, packetId));
-        }
+    synchronized boolean hasLeft(Sender sender) {
+        return sender.connection.left;
     }
 
     /** A client that starts clean owes no PUBREL. Many still send again what had no answer. */
