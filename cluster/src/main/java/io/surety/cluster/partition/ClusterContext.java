@@ -10,6 +10,7 @@ import io.surety.cluster.dataflow.PartitionCalls;
 import io.surety.cluster.dataflow.PartitionHeap;
 import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.load.BatchQueue;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.ClusterClock;
 import io.surety.cluster.net.Leaders;
@@ -35,6 +36,7 @@ final class ClusterContext implements PartitionContext {
     private final Links links;
     private final PartitionHeap.Account heap;
     private final int number;
+    private final BatchQueue batches;
     private final LongSupplier closedThrough;
     private ControlState state;
     private StreamEntry stream;
@@ -54,8 +56,10 @@ final class ClusterContext implements PartitionContext {
             ControlState state,
             StreamEntry stream,
             int number,
+            BatchQueue batches,
             LongSupplier closedThrough) {
         this.closedThrough = closedThrough;
+        this.batches = batches;
         this.heap = heap;
         this.number = number;
         this.links = links;
@@ -89,12 +93,15 @@ final class ClusterContext implements PartitionContext {
         return closedThrough.getAsLong() < knownClosed;
     }
 
-    /** With no clock a partition decides nothing, so it cannot close such a slide again with fewer readings. */
+    /**
+     * A wall clock does not overtake the batches that wait, or a busy leader would call them late. With no clock a partition
+     * decides nothing, so it cannot close a lost slide again with fewer readings.
+     */
     @Override
     public long clockMs() {
         return hasLostSlides()
                 ? ClusterClock.UNKNOWN
-                : state.clockMs(stream, links.clock().nowMs());
+                : state.clockMs(stream, links.clock().atMs(batches.takenBeforeMs()));
     }
 
     @Override

@@ -69,12 +69,14 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         this.index = entry.number();
         this.groupName = stream.groupOf(index);
         Links links = services.links();
+        BatchQueue batches = new BatchQueue(groupName, loop, links.platform().clock());
         this.context = new ClusterContext(
                 links,
                 services.partitionHeap().new Account(),
                 services.control().state(),
                 stream,
                 index,
+                batches,
                 this::writtenThrough);
         this.blocks = services.feeds().open(FeedId.blocks(stream.id(), index), loop, loop.upkeep(), this);
         this.spills = new SpillFiles(services, loop, blocks);
@@ -99,7 +101,6 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         this.handover = new Handover(services, loop, stream.id(), entry, partition);
         loop.execute(this::shrinkIfIdle);
         Leaders.Office office = links.leaders().open(groupName, partition.group(), loop);
-        BatchQueue batches = new BatchQueue(groupName, loop, links.platform().clock());
         office.serve(PartitionCalls.INGEST, batches::call, send -> {
             DiskWatch.requireRoom(partition.group().status());
             String loss = loss();
