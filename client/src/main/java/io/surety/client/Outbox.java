@@ -22,8 +22,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Where callers' threads meet the client's loop: a stream's readings, merged by partition, within a memory bound. */
 final class Outbox {
-    /** A batch of this many rows is worth a log entry of its own. */
-    private static final int PROMPT_ROWS = 1 << 15;
+    /**
+     * A batch of this many rows is worth a log entry of its own, and takes no further send. A backlog in larger ones would
+     * keep a struggling cluster busy with carrying them, and turning them away.
+     */
+    private static final int FULL_ROWS = 1 << 14;
 
     private static final String AHEAD =
             "a reading is too far ahead of the clock, but an unanswered attempt might still save it later";
@@ -95,7 +98,7 @@ final class Outbox {
             int range = routing.rangeOf(batch.hashOf(row));
             ArrayDeque<MergedBatch> queue = byRange.get(range);
             MergedBatch last = queue.peekLast();
-            if (last == null || last.sealed()) {
+            if (last == null || last.sealed() || (last.size() >= FULL_ROWS && !last.endsWith(send))) {
                 last = new MergedBatch(
                         schema,
                         64 + Math.min(maxBatchRows, batch.size() / partitions * 9 / 8),
@@ -112,7 +115,7 @@ final class Outbox {
                 last.seal();
             }
         }
-        if (batch.size() >= PROMPT_ROWS) {
+        if (batch.size() >= FULL_ROWS) {
             wakeDispatcher.run();
         }
         return send.future;
@@ -127,7 +130,7 @@ final class Outbox {
     synchronized @Nullable MergedBatch take(int partition, boolean due, boolean idle) {
         MergedBatch next = queueOf(partition).peek();
         boolean ready =
-                next != null && (due || next.sealed() || next.size() >= PROMPT_ROWS) && (idle || !next.continuation);
+                next != null && (due || next.sealed() || next.size() >= FULL_ROWS) && (idle || !next.continuation);
         return ready ? queueOf(partition).poll() : null;
     }
 
