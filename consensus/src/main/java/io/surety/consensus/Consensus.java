@@ -115,6 +115,14 @@ public final class Consensus {
         return replica;
     }
 
+    /** The groups that are not open, and of which this node has entries or a snapshot. */
+    public List<String> unopenedLogs() {
+        return unopened.entrySet().stream()
+                .filter(group -> group.getValue().hasLog())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
     /** Deletes what is stored for groups that are not open. */
     public void deleteUnopened() {
         deleteUnopenedBut(_ -> false);

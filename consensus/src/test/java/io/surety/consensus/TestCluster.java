@@ -150,7 +150,7 @@ final class TestCluster {
     Node open(String id, Platform platform, Consensus consensus, boolean brandNew) {
         Chain chain = new Chain();
         Group<Long> group = consensus.open(
-                new GroupSpec("g", founders, brandNew, holders, !withNewDisks.contains(id)),
+                new GroupSpec("g", founders, brandNew, holders, () -> !withNewDisks.contains(id)),
                 chain,
                 platform.workerLoop(0));
         group.onLeaderChange(() -> {

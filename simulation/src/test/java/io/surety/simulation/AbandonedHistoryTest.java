@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a cluster has gone back to a backup, a node starts on a directory from after that backup. */
 class AbandonedHistoryTest extends Restoring {
@@ -101,12 +100,10 @@ class AbandonedHistoryTest extends Restoring {
                 .allMatch(node -> node.state().equals("up"));
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a directory that shares none of the last 16 eras is taken for a later one",
-            withExceptions = AssertionError.class)
-    void aDiskFromBeforeManyStartsOfTheClusterIsRefilled() {
-        start(1, 3);
+    @ParameterizedTest
+    @CsvSource({"3, 2", "4, 3"})
+    void aDiskFromBeforeManyStartsOfTheClusterIsRefilled(int nodes, int node) {
+        start(1, nodes);
         send(0, 2, 1);
         List<SimulatedDisk.Copy> old = backUp();
         for (int start = 0; start < 17; start++) {
@@ -114,7 +111,7 @@ class AbandonedHistoryTest extends Restoring {
             cluster.awaitServing();
             cluster.simulation().runFor(3_000);
         }
-        restartAllWith(old, 2);
+        restartAllWith(old, node);
         cluster.simulation().runFor(30_000);
 
         assertThat(allReasons()).isEmpty();
@@ -134,17 +131,29 @@ class AbandonedHistoryTest extends Restoring {
         assertThat(sums(0, "total", 15).getLast()).isEqualTo(1_000L * HOMES * WINDOW_SECONDS);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a backup that an earlier release wrote does not say which history it is of",
-            withExceptions = AssertionError.class)
-    void aBackupWithNoProvenanceIsRefilledToo() {
-        start(1, 3);
-        SimulatedDisk.Copy givenUp = giveUpAHistory().getFirst();
-        restore(0, givenUp.with("provenance", givenUp.only("nothing/")));
+    @ParameterizedTest
+    @CsvSource({"3, 0", "5, 4"})
+    void aBackupThatAnEarlierReleaseWroteIsRefilledToo(int nodes, int node) {
+        start(1, nodes);
+        SimulatedDisk.Copy givenUp = giveUpAHistory().get(node);
+        stop(node);
+        cluster.machine(node).disk().restore(givenUp);
+        EarlierIdentityTest.writeAsAnEarlierRelease(cluster, node);
+        cluster.restart(node);
+        cluster.awaitServing();
 
         send(17, 20, 1);
         assertEveryNodeCountsLoadsOfOne(20);
+    }
+
+    /** Its version does not show that it is later. */
+    @Test
+    void soIsABackupFromJustAfterTheRestoredOne() {
+        start(1, 3);
+        restore(0, giveUpOneSecond());
+
+        send(8, 10, 1);
+        assertEveryNodeCountsLoadsOfOne(10);
     }
 
     private void assertStayOut(int... nodes) {

@@ -189,24 +189,6 @@ class RestoreTest extends Restoring {
         assertEveryNodeCountsLoadsOfOne(5);
     }
 
-    @Test
-    void aStreamOutlivesOneBootOfTheControlNodesOnCopiesFromBeforeIt() {
-        cluster = new SimulatedCluster(1, 6);
-        cluster.simulation().runFor(3_000);
-        List<SimulatedDisk.Copy> old = backUp();
-        start(cluster);
-        save(1, 1);
-        List<SimulatedDisk.Copy> real = backUp();
-        for (List<SimulatedDisk.Copy> copies : List.of(old, real)) {
-            restartAllWith(copies, 0, 1, 2);
-            cluster.awaitServing();
-            cluster.simulation().runFor(5_000);
-        }
-
-        send(1, 5, 1);
-        assertEveryNodeCountsLoadsOfOne(5);
-    }
-
     /** The controller lists it at its first request, which must not count as a run on another directory. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

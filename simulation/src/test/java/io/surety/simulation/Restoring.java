@@ -91,6 +91,20 @@ abstract class Restoring {
         return early;
     }
 
+    /** Goes back to a backup after second 5, runs to second 8, and returns the first node's disk from 200 ms after that backup. */
+    SimulatedDisk.Copy giveUpOneSecond() {
+        send(0, 5, 1);
+        List<SimulatedDisk.Copy> kept = backUp();
+        save(6, 1_000);
+        closeThrough(6);
+        cluster.simulation().runFor(200);
+        SimulatedDisk.Copy givenUp = backUp().getFirst();
+        restoreAll(kept);
+        cluster.awaitServing();
+        send(5, 8, 1);
+        return givenUp;
+    }
+
     /** Goes back to three nodes' backup, from a history in which a fourth has replaced the third. That stays down. */
     void goBackToBeforeANodeWasReplaced() {
         send(0, 5, 1);
@@ -182,6 +196,15 @@ abstract class Restoring {
         IntStream.range(0, cluster.size()).forEach(node -> cluster.machine(node).kill());
         IntStream.range(0, cluster.size()).forEach(meanwhile);
         IntStream.range(0, cluster.size()).forEach(cluster::restart);
+    }
+
+    /** A status that says what the cluster waits for will do as well as right results. */
+    void assertWaitsOrCountsTheFirst(int seconds) {
+        cluster.simulation().runFor(30_000);
+        if (allReasons().isEmpty()) {
+            send(seconds, seconds + 1, 1);
+            assertEveryNodeCountsLoadsOfOne(seconds + 1);
+        }
     }
 
     void assertEveryNodeCountsLoadsOfOne(int through) {

@@ -104,10 +104,9 @@ public final class Draft {
             return;
         }
         SortedMap<Long, Long> safe = new TreeMap<>();
-        streams.values().stream()
-                .flatMap(stream -> stream.counts().stream())
-                .forEach(counts -> safe.put(
-                        counts.id(), markOf(FeedId.counts(counts.id(), 0)).safe()));
+        map().feeds().stream()
+                .filter(feed -> feed.isDerived() && marks.containsKey(feed.family()))
+                .forEach(feed -> safe.put(feed.owner(), markOf(feed).safe()));
         long afterId = lastId;
         if (base.version() > 0) {
             lastId += SKIPPED_IDS + Math.floorMod(id, SKIPPED_IDS);

@@ -9,6 +9,6 @@ import java.util.SortedMap;
  * @param id the generation of the controller that began it
  * @param afterVersion the last version of the era before
  * @param afterId the last id that had been given. It skipped those from there up to {@code skippedThrough}.
- * @param safe the safe marks of the counts at that version, by their id
+ * @param safe the safe marks of the counts and rows at that version, by their owner's id
  */
 public record Era(long id, long afterVersion, long afterId, long skippedThrough, SortedMap<Long, Long> safe) {}

@@ -24,7 +24,10 @@ public final class ControlCalls {
     /** The same, while the cluster is not known to do without it. */
     static final long STAY_OUT = -2;
 
-    record Join(NodeAddress node, @Nullable Provenance directory) {}
+    /** The answer to a node that takes itself for new, and has joined before. */
+    static final long NOT_NEW = -3;
+
+    record Join(NodeAddress node, @Nullable Provenance directory, boolean firstProcess) {}
 
     /** A manifest to apply, or only to try. */
     public record Apply(Manifest manifest, boolean dryRun, Request request) {}

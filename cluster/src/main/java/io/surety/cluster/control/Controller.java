@@ -163,13 +163,23 @@ final class Controller {
 
     CompletableFuture<Long> join(ControlCalls.Join request) {
         NodeAddress node = request.node();
-        if (request.directory() != null && Provenance.isSuperseded(request.directory(), node.id(), replica.state())) {
-            boolean spare = survey != null
-                    && survey.runsWithout(node.id(), replica.state().map());
-            return CompletableFuture.completedFuture(spare ? ControlCalls.SET_ASIDE : ControlCalls.STAY_OUT);
+        ClusterMap map = replica.state().map();
+        Provenance directory = request.directory();
+        if (directory != null && Provenance.isSuperseded(directory, node.id(), replica.state())) {
+            boolean spare = survey != null && survey.runsWithout(node.id(), map);
+            if (spare || (directory.isDated() && directory.isOlderThan(map.eras()))) {
+                return CompletableFuture.completedFuture(ControlCalls.SET_ASIDE);
+            }
+            // One of an earlier release may as well be the only copy, whose node has once booted without it.
+            if (directory.isDated()) {
+                return CompletableFuture.completedFuture(ControlCalls.STAY_OUT);
+            }
         }
-        List<String> members =
-                replica.state().map().nodes().stream().map(NodeAddress::id).toList();
+        long listed = map.node(node.id()).map(NodeAddress::generation).orElse(0L);
+        if (request.firstProcess() && listed != 0 && listed != node.generation()) {
+            return CompletableFuture.completedFuture(ControlCalls.NOT_NEW);
+        }
+        List<String> members = map.nodes().stream().map(NodeAddress::id).toList();
         if (!admissions.admit(
                 node.id(),
                 members,

@@ -40,8 +40,11 @@ final class Vetting {
 
     record Question(String node, Provenance directory) {}
 
-    /** @param current whether the node that answers has joined, so that its word is enough */
-    record Verdict(boolean superseded, boolean current) {}
+    /**
+     * @param outdated whether the directory is older than every era that the answering node knows
+     * @param current whether that node has joined, so that its word is enough
+     */
+    record Verdict(boolean superseded, boolean outdated, boolean current) {}
 
     private static final Method<Question, Verdict> VET =
             new Method<>("control.vet", Network.Lane.URGENT, Codec.json(Question.class), Codec.json(Verdict.class));
@@ -110,7 +113,8 @@ final class Vetting {
         Disk disk = links.platform().disk();
         String folder = SET_ASIDE + "/" + links.peers().generation().value();
         LOG.warn(
-                "This directory is from after a backup that the cluster has gone back to. Its data is moved to {},"
+                "This directory is from after a backup that the cluster has gone back to, or is too old to tell."
+                        + " Its data is moved to {},"
                         + " which may be deleted, and the node is refilled from the others",
                 folder);
         formation.copyTo(folder);
@@ -126,11 +130,14 @@ final class Vetting {
     private Verdict judge(Question question) {
         if (control.joined()) {
             return new Verdict(
-                    Provenance.isSupersededInControl(question.directory, question.node, control.state()), true);
+                    Provenance.isSupersededInControl(question.directory, question.node, control.state()),
+                    question.directory.isOlderThan(control.map().eras()),
+                    true);
         }
         Provenance own = file.found();
         return new Verdict(
                 own != null && own.supersedes(question.directory, question.node, own.beganAfter(question.directory)),
+                own != null && question.directory.isOlderThan(own.eras()),
                 false);
     }
 
@@ -139,7 +146,8 @@ final class Vetting {
         if (passed || found == null || control.joined()) {
             return;
         }
-        if (isController()) {
+        // Until the directory has noted this process, its own join would look like a run on another.
+        if (isController() && file.store(links.peers().generation().value())) {
             objecting.retainAll(unheard());
             if (objecting.isEmpty()
                     && (vouchedFor
@@ -159,7 +167,9 @@ final class Vetting {
                 Async.within(loop, PATIENCE_MS, node, links.rpc().call(node, VET, new Question(links.self(), found))),
                 verdict -> {
                     asking.remove(node);
-                    if (verdict.superseded) {
+                    if (verdict.superseded && verdict.outdated) {
+                        setAsideIfJudged(found);
+                    } else if (verdict.superseded) {
                         objecting.add(node);
                     } else {
                         objecting.remove(node);
@@ -169,6 +179,15 @@ final class Vetting {
                     formation.setWithheld(!objecting.isEmpty());
                 },
                 _ -> asking.remove(node));
+    }
+
+    /** No survey can be waited for: the others may need this node's word before they have a controller. */
+    private void setAsideIfJudged(Provenance judged) {
+        if (!passed
+                && !control.joined()
+                && judged.asked().contains(links.peers().generation().value())) {
+            setAside();
+        }
     }
 
     private void pass() {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +32,8 @@ final class Guard {
 
     private final Seat seat;
     private final List<String> holders;
-    private final boolean mayFound;
-    private final boolean startedBlank;
+    private final BooleanSupplier mayFound;
+    private final boolean startedEmpty;
     private final Map<String, ProbeAnswer> answers = new TreeMap<>();
     private final Set<String> blankPeers = new TreeSet<>();
     /** The members may have changed entirely since this disk last saw them, so whoever writes is asked too. */
@@ -43,11 +44,11 @@ final class Guard {
     private int highestTerm;
     private long nextProbeMs;
 
-    Guard(Seat seat, List<String> holders, boolean mayFound, boolean forgotNothing) {
+    Guard(Seat seat, List<String> holders, BooleanSupplier mayFound, boolean forgotNothing) {
         this.seat = seat;
         this.holders = holders;
         this.mayFound = mayFound;
-        this.startedBlank = !mayFound && seat.core().last().index() == 0;
+        this.startedEmpty = seat.core().last().index() == 0;
         this.nonce = seat.host().platform().random().nextLong();
         this.stage = forgotNothing ? Stage.LIFTED : Stage.ASKING;
     }
@@ -134,7 +135,7 @@ final class Guard {
     }
 
     private boolean isBlank() {
-        return startedBlank && !isLifted();
+        return startedEmpty && !isLifted() && !mayFound.getAsBoolean();
     }
 
     private boolean onlyBlankPeersAreUnheard() {
@@ -157,7 +158,9 @@ final class Guard {
                 seat.core().follow(highestTerm);
             }
         }
-        if (stage == Stage.BOUND && !seat.core().last().isBefore(bound()) && (mayFound || bound().index() > 0)) {
+        if (stage == Stage.BOUND
+                && !seat.core().last().isBefore(bound())
+                && (bound().index() > 0 || mayFound.getAsBoolean())) {
             stage = Stage.LIFTED;
         }
     }
