@@ -132,15 +132,16 @@ final class Destruction {
         underWay = true;
         int aheadMs = own.between(800, 2_500);
         int emptyMs = own.between(1_000, 5_000);
+        Map<Integer, SimulatedDisk.Copy> real = new HashMap<>();
         machines.kill(order.getFirst(), aheadMs);
         calls.after(aheadMs, () -> {
             for (int node : two) {
                 machines.losePower(node, 0);
-                backUp(node);
+                real.put(node, machines.get(node).disk().copy());
                 machines.get(node).disk().wipe();
             }
         });
-        calls.after(aheadMs + emptyMs, () -> two.forEach(node -> replaceDisk(node, backups.get(node), 0)));
+        calls.after(aheadMs + emptyMs, () -> two.forEach(node -> replaceDisk(node, real.get(node), 0)));
     }
 
     /** A machine freezes, and its node is started on a spare. It thaws on the other side of a cut, and is stopped later. */
