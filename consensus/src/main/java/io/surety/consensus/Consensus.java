@@ -4,6 +4,7 @@ import io.surety.consensus.replica.Host;
 import io.surety.consensus.replica.LeaderWatch;
 import io.surety.consensus.replica.Mail;
 import io.surety.consensus.replica.Replica;
+import io.surety.consensus.replica.SnapshotTurns;
 import io.surety.consensus.replica.Ticker;
 import io.surety.consensus.store.SnapshotFiles;
 import io.surety.consensus.store.StoredGroup;
@@ -62,6 +63,7 @@ public final class Consensus {
                 new Mail(platform.mainLoop(), transport::send),
                 new WriteAheadLog(platform, segmentBytes, unopened),
                 snapshots,
+                new SnapshotTurns(platform.heapBytes()),
                 snapshotAfterBytes,
                 (group, node) -> lost.contains(node)
                         || excused.getOrDefault(group, Set.of()).contains(node),

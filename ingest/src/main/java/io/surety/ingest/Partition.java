@@ -36,8 +36,13 @@ public final class Partition {
         /** A snapshot has replaced the state, so the key table is new and the block log may have a hole. */
         void restored();
 
-        /** The heap that the replica holds, and the weight of its keys, after an entry or a snapshot. */
+        /** The heap that the replica holds, and the weight of its keys, after an entry, a snapshot or a read. */
         default void resized(long heapBytes, int keys) {}
+
+        /** The heap that its cached blocks may take now. */
+        default long mostCachedBytes() {
+            return Long.MAX_VALUE;
+        }
 
         /** Whether a snapshot that has closed up to a slide may be taken: see {@link ReplicatedMachine#prepareFor}. */
         default CompletableFuture<Boolean> maySkipTo(long slide, String sender) {

@@ -27,7 +27,6 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     /** So many of the oldest open slides never spill, and are called back once half as many are left before the next. */
     private static final int SLIDES_ON_THE_HEAP = 16;
 
-    private static final int LOOSE_ROW_BYTES = 12;
     private static final String SNAPSHOT = "a partition's snapshot";
 
     /** What applying an entry yields: a result for each command, which is the command itself if it has none. */
@@ -73,7 +72,8 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         holds = new Holds(store, cutoffs, tenure);
         allowances = new Allowances(spec, store, tenure, holds, cutoffs);
         judge = new Judge(spec, store, spills, allowances, tenure, cutoffs, holds, loans);
-        footprint = new Footprint(store);
+        footprint = new Footprint(store, listener::mostCachedBytes);
+        store.whenCached(this::reportSize);
         // By the time of a split, the lateness may be far shorter than the first one.
         clockMs = spec.origin() * 1000 + (spec.child() ? 0 : spec.schema().latenessMs());
     }
@@ -232,11 +232,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         if (stopped) {
             return new CompletableFuture<>();
         }
-        // Sized at once, since doubling would take several times the heap that held slides do.
-        long packedBytes = store.packedBytes() + spills.heapBytes();
-        long mostBytes =
-                packedBytes == 0 ? 0 : packedBytes + store.keys().heapBytes() + LOOSE_ROW_BYTES * store.looseRows();
-        ByteWriter out = new ByteWriter(Math.toIntExact(64 + mostBytes))
+        ByteWriter out = new ByteWriter(Math.toIntExact(64 + store.packedBytes() + spills.heapBytes()))
                 .putByte(Formats.VERSION)
                 .putSigned(store.closedThrough());
         spills.needed().write(out).putSigned(clockMs);
@@ -323,6 +319,9 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     }
 
     private void reportSize() {
+        if (stopped) {
+            return;
+        }
         // A split partition's keys still take their bytes, but count against the share for keys at its children alone.
         boolean retired = store.closedThrough() >= tenure.through();
         listener.resized(

@@ -43,7 +43,7 @@ public final class PartitionCalls {
     public record RowsReached(long through, long rowCount, long slideReadings, List<FailedSlides> failures) {}
 
     /** Asks a parent for the readings of a child's keys in the closed slides past {@code after}, but for the first {@code skipped}. */
-    public record ExtractRequest(FeedId blocks, HashRange keys, long after, int skipped) {}
+    public record ExtractRequest(FeedId blocks, HashRange keys, long after, int skipped, int mostBytes) {}
 
     /** A client's batch. */
     public record Send(Stamp stamp, byte[] batch) {}
@@ -65,12 +65,14 @@ public final class PartitionCalls {
                             .putVarint(request.keys.from())
                             .putVarint(request.keys.to())
                             .putSigned(request.after)
-                            .putVarint(request.skipped),
+                            .putVarint(request.skipped)
+                            .putVarint(request.mostBytes),
                     in -> new ExtractRequest(
                             FeedId.read(in),
                             new HashRange(in.getVarint(), in.getVarint()),
                             in.getSigned(),
-                            in.getCount(Integer.MAX_VALUE))),
+                            in.getCount(Integer.MAX_VALUE),
+                            in.getCount(Extract.MAX_BYTES))),
             new Codec<>((out, extract) -> extract.write(out), Extract::read));
 
     public static final Method<byte[], byte[]> LEND =

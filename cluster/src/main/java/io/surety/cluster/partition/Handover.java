@@ -82,8 +82,13 @@ final class Handover {
     CompletableFuture<Extract> extract(BlockCounter blocks, PartitionCalls.ExtractRequest request) {
         return blocks.whenClosedPast(request.after(), through -> {
                     long startedMs = nowMs();
-                    Extract extract =
-                            Extract.of(partition.blocks(), request.keys(), request.after(), request.skipped(), through);
+                    Extract extract = Extract.of(
+                            partition.blocks(),
+                            request.keys(),
+                            request.after(),
+                            request.skipped(),
+                            through,
+                            Math.min(request.mostBytes(), mostImportBytes()));
                     return Async.after(loop, restMs(extract, nowMs() - startedMs), extract);
                 })
                 .thenCompose(rested -> rested);
@@ -164,7 +169,8 @@ final class Handover {
                                 parent,
                                 entry.keys(),
                                 partition.closedThrough(),
-                                partition.readingsIn(partition.closedThrough() + 1)));
+                                partition.readingsIn(partition.closedThrough() + 1),
+                                mostImportBytes()));
         return Async.then(loop, asked, answer -> {
             DiskWatch.requireOwnRoom(services.links());
             Extract extract = answer.value();
@@ -176,9 +182,17 @@ final class Handover {
         });
     }
 
-    /** Only a backlog is background work. A child that has caught up must stay so, or the fence would never come. */
+    private int mostImportBytes() {
+        return Math.clamp(
+                services.partitionHeap().mostImportBytes(entry.placement().hosts()), 1, Extract.MAX_BYTES);
+    }
+
+    /**
+     * Only a backlog is background work. A child that has caught up must stay so, or the fence would never come. The
+     * pieces of one slide follow each other at once, since it is on the heap until it is whole.
+     */
     private long restMs(Extract extract, long workMs) {
-        if (!extract.more()) {
+        if (!extract.more() || extract.through() == extract.after()) {
             return 0;
         }
         BackgroundPace pace = services.pace();

@@ -243,6 +243,11 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         context.hold(heapBytes + counter.cachedBytes(), keys);
     }
 
+    @Override
+    public long mostCachedBytes() {
+        return services.partitionHeap().mostCachedBytes();
+    }
+
     private void shrinkIfIdle() {
         if (!deleted) {
             counter.trimCache();
