@@ -167,7 +167,12 @@ class SilenceAtFenceTest {
                 Partition child = stream.partitions.get(spec.partition());
                 if (child.closedThrough() < parent.closedThrough()) {
                     stream.host.await(child.takeIn(Extract.of(
-                            parent.blocks(), spec.keys(), child.closedThrough(), 0, parent.closedThrough())));
+                            parent.blocks(),
+                            spec.keys(),
+                            child.closedThrough(),
+                            0,
+                            parent.closedThrough(),
+                            Extract.MAX_BYTES)));
                 }
             }
         }
