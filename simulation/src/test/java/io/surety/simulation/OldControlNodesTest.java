@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.platform.sim.SimulatedDisk;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The control nodes boot on old copies by mistake, beside nodes on their own disks, and then go back to their own. */
@@ -33,6 +34,25 @@ class OldControlNodesTest extends Restoring {
         cluster.simulation().runFor(20_000);
         assertThat(allReasons()).anyMatch(reason -> reason.contains("its log, which none of"));
         restartAll(_ -> {});
+        cluster.simulation().runFor(10_000);
+
+        assertIsWholeAfterGoingBackTo(real);
+    }
+
+    /** They take no state of that history until its versions have passed their own. */
+    @Test
+    void norDoNodesThatRunOnMeanwhileDeleteIt() {
+        List<SimulatedDisk.Copy> old = backUpAndMove();
+        List<SimulatedDisk.Copy> real = backUp();
+        restartOn(old, 0, 1, 2);
+        for (int round = 0; round < 3; round++) {
+            cluster.simulation().runFor(60_000);
+            // So that its map changes.
+            stop(2);
+            IntStream.range(0, cluster.size())
+                    .filter(node -> !cluster.machine(node).isUp())
+                    .forEach(cluster::restart);
+        }
         cluster.simulation().runFor(10_000);
 
         assertIsWholeAfterGoingBackTo(real);

@@ -378,6 +378,11 @@ public final class ControlView implements FeedDirectory {
 
     private void adopt(ControlState.Update update) {
         if (update.version() > state.version()) {
+            if (joined() && update.map() != null && Provenance.hasLeft(state, update.map())) {
+                throw new IllegalStateException(
+                        "the control nodes have gone back to before what this node has seen,"
+                                + " while it ran. It stops before it deletes anything, and checks its directory at the next start");
+            }
             state = state.apply(update);
             tree.publish(state);
             changed();

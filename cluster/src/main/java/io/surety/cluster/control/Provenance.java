@@ -38,6 +38,12 @@ record Provenance(
         return of(state, firstVersion, strays, id -> id.equals(node) || controllers.contains(id));
     }
 
+    /** Whether a map with a later version is not of a state's history. */
+    static boolean hasLeft(ControlState state, ClusterMap later) {
+        Provenance seen = of(state, 0, List.of(), _ -> false);
+        return seen.hasLeft(later.eras()) && !seen.isOlderThan(later.eras());
+    }
+
     /** Whether a node's directory is from a history that a current state's has replaced. */
     static boolean isSuperseded(Provenance directory, String node, ControlState state) {
         return of(state, 0, List.of(), node::equals).supersedes(directory, node, true);

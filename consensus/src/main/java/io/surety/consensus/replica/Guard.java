@@ -117,7 +117,7 @@ final class Guard {
         if (isLifted()) {
             return null;
         }
-        if (bound().index() == 0 && (!isAsking() || (answers.isEmpty() && onlyBlankPeersAreUnheard()))) {
+        if (bound().index() == 0 && (!isAsking() || allHoldersAreBlank())) {
             return "its log, which none of " + String.join(", ", holders) + " has on its disk;"
                     + " stop them all, and start them on the directories that they had";
         }
@@ -138,8 +138,10 @@ final class Guard {
         return startedEmpty && !isLifted() && !mayFound.getAsBoolean();
     }
 
-    private boolean onlyBlankPeersAreUnheard() {
-        return !unheard().isEmpty() && blankPeers.containsAll(unheard());
+    private boolean allHoldersAreBlank() {
+        return !blankPeers.isEmpty()
+                && holders.stream()
+                        .allMatch(node -> node.equals(seat.self()) || blankPeers.contains(node) || seat.isLost(node));
     }
 
     private void probe(String node) {
