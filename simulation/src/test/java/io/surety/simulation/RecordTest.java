@@ -177,6 +177,32 @@ class RecordTest {
         assertThat(cluster.status(0).streams().getFirst().refused().readings()).isEqualTo(Map.of("late", 40L));
     }
 
+    /** The run that the record saw last has left the node's file, which has room for the eight that refused. */
+    @Test
+    void refusalsOutliveALongCrashLoop() {
+        start(1, "wall");
+        long id = simulation.await(cluster.gateway(0).route("s")).id();
+        int node = (controller() + 1) % 3;
+        run(5_000);
+        List<Integer> others = List.of((node + 1) % 3, (node + 2) % 3);
+        others.forEach(other -> cluster.machine(other).kill());
+        for (int round = 0; round < 8; round++) {
+            cluster.machine(node).powerLoss();
+            cluster.restart(node);
+            run(300);
+            refuseTen(node, id);
+        }
+        cluster.machine(node).powerLoss();
+        IntStream.range(0, 3).forEach(cluster::restart);
+        cluster.awaitServing();
+        run(8_000);
+
+        // With no controller the node knew of no stream, so they count under no name.
+        assertThat(record(0, HOUR_END).streams())
+                .extracting(RecordReport.Tally::counts)
+                .containsExactly(new TreeMap<>(Map.of("late", 80L)));
+    }
+
     @Test
     void aDeletedTasksLastResultsAndADeletedStreamsLastRefusalsAreCounted() {
         start(1, "manual");
