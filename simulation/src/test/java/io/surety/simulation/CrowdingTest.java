@@ -77,6 +77,19 @@ class CrowdingTest {
     }
 
     @Test
+    void theStatusBlamesNoDiskForABusyWorker() {
+        Homes homes = new Homes(1, 3);
+        homes.apply(", partitions: 60", Homes.task("t", "SELECT MEDIAN(load) AS m FROM HOP GROUP BY window_end", ""));
+        homes.run(5);
+        homes.cluster.machine(1).setLightTaskCostUs(30_000);
+        homes.run(4);
+
+        assertThat(homes.cluster.status(1).reasons())
+                .anyMatch(reason -> reason.contains("is waiting for a busy worker"))
+                .noneMatch(reason -> reason.contains("disk"));
+    }
+
+    @Test
     void savingGoesOnWithinCapacity() {
         assertThat(savedASecondAfterAWhile(400)).isEqualTo(400);
     }
