@@ -112,6 +112,16 @@ class CapacityTest {
     }
 
     @Test
+    void aNodeCanBeReplacedInAClusterWithTooFewCores() {
+        apply(streams(1, 300));
+        cluster.addNode();
+        cluster.awaitServing();
+        restartWithCores(1, 2);
+
+        cluster.simulation().await(cluster.gateway(0).drainNode(cluster.id(2), true));
+    }
+
+    @Test
     void aPlanThatDoublesAtEachStepIsRefused() {
         assertRefused(streams(1, 2) + tasks(0, 40, doubling(60)), "a query's plan may take 1 MiB");
     }

@@ -54,7 +54,11 @@ final class Capacity {
         Manifest after = before.with(manifest);
         CatalogSize.requireCounts(after.streams().size(), after.tasks().size());
         List<NodeAddress> nodes = Placer.nodesFor(draft);
-        excess(shareOf(map, before, nodes), shareOf(map, after, nodes), draft.leastSize(nodes))
+        Share had = shareOf(map, before, nodes);
+        Share share = shareOf(map, after, nodes);
+        NodeSize least = draft.leastSize(nodes);
+        excess(had, share, least)
+                .or(() -> excessForCores(had, share, least.cores()))
                 .ifPresent(excess -> {
                     throw new SuretyException(
                             ErrorCode.INVALID_MANIFEST,
@@ -101,12 +105,16 @@ final class Capacity {
                     Math.ceilDiv(share.heapBytes, 1 << 20) + " MiB of replicas before any readings, and the limit is "
                             + (mostBytes >> 20) + " MiB, a third of the smallest heap");
         }
-        long mostPartitions = Math.max(LEAST_LIMIT_OF_PARTITIONS, (long) (least.cores() * PARTITIONS_A_CORE));
-        if (share.partitions > Math.max(had.partitions, mostPartitions)) {
-            return Optional.of(share.partitions + " partitions, and the limit is " + mostPartitions + ", at "
-                    + PARTITIONS_A_CORE + " for each core of the smallest node (nodes on one host share its cores)");
-        }
         return Optional.empty();
+    }
+
+    /** Not for a drain: a cluster that works though it is past this limit could never replace a node. */
+    private static Optional<String> excessForCores(Share had, Share share, double cores) {
+        long most = Math.max(LEAST_LIMIT_OF_PARTITIONS, (long) (cores * PARTITIONS_A_CORE));
+        return share.partitions > Math.max(had.partitions, most)
+                ? Optional.of(share.partitions + " partitions, and the limit is " + most + ", at " + PARTITIONS_A_CORE
+                        + " for each core of the smallest node (nodes on one host share its cores)")
+                : Optional.empty();
     }
 
     static void requireRoomInMap(ClusterMap before, ClusterMap after) {

@@ -198,7 +198,7 @@ public final class Draft {
     }
 
     NodeSize leastSize(List<NodeAddress> some) {
-        return NodeSize.leastOf(some, List.copyOf(nodes.values()), sizes);
+        return NodeSize.leastOf(some, sizes);
     }
 
     public List<String> unreachable() {

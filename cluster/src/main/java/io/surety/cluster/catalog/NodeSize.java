@@ -9,10 +9,10 @@ import java.util.stream.Collectors;
 public record NodeSize(long heapBytes, double cores) {
     private static final NodeSize UNKNOWN = new NodeSize(Long.MAX_VALUE, Double.MAX_VALUE);
 
-    /** The least of each among some nodes. Each member counts all the cores of its host, so those on one host share them. */
-    static NodeSize leastOf(List<NodeAddress> nodes, List<NodeAddress> members, Map<String, NodeSize> reported) {
+    /** The least of each among some nodes. A node counts all the cores of its host, so those on one host share them. */
+    static NodeSize leastOf(List<NodeAddress> nodes, Map<String, NodeSize> reported) {
         Map<String, Long> nodesByHost =
-                members.stream().collect(Collectors.groupingBy(NodeAddress::host, Collectors.counting()));
+                nodes.stream().collect(Collectors.groupingBy(NodeAddress::host, Collectors.counting()));
         NodeSize least = UNKNOWN;
         for (NodeAddress node : nodes) {
             NodeSize size = reported.getOrDefault(node.id(), UNKNOWN);

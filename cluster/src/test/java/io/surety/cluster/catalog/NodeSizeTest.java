@@ -15,8 +15,8 @@ class NodeSizeTest {
     void nodesOnOneHostShareItsCoresThoughOnlyOneHasReported() {
         Map<String, NodeSize> reported = Map.of("a", new NodeSize(20, 3), "c", new NodeSize(10, 2));
 
-        assertThat(NodeSize.leastOf(NODES, NODES, reported)).isEqualTo(new NodeSize(10, 1.5));
-        assertThat(NodeSize.leastOf(NODES.subList(1, 3), NODES, reported)).isEqualTo(new NodeSize(10, 2));
+        assertThat(NodeSize.leastOf(NODES, reported)).isEqualTo(new NodeSize(10, 1.5));
+        assertThat(NodeSize.leastOf(NODES.subList(1, 3), reported)).isEqualTo(new NodeSize(10, 2));
     }
 
     private static NodeAddress node(String id, String peer) {
