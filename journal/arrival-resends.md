@@ -46,6 +46,21 @@ Having the first node finish the message when it is asked looked simpler. But if
 
 `MappedFaultsTest.aMessageThatItsNodeGaveUpCountsOnceWhenItIsSentToAnother` fails without it, and `itsTimeIsNotGivenToOneThatComesAfterAConnectionInBetween` guards the other side.
 
+## Backlogs past a node's room
+
+An independent test had 500 bridges deliver backlogs to nodes with 512 MB, with no fault. Those that were disconnected went on at the next node, and 200,000 messages counted up to 201,735 times. There were three causes.
+
+| cause | fix |
+| --- | --- |
+| A message with no room ends its connection, but those behind it were still saved, and could never be answered. | Once one has failed, a connection saves no more that would be sent again. |
+| The node closed with packets unread. That resets the connection, and dropped PUBACKs that were still in its own socket. | With `0x89` it ends only its own side, and reads on for up to 2 s. |
+| When saving takes over 10 s, tens of thousands of messages are given up at once. They outgrow the memory of messages, and questions about them time out. | None. |
+
+With both fixes, three runs of four counted each message once. The fourth took twice as long, on a busy machine, and counted 966 twice. A build that logged each eviction showed the third cause, with 700 bridges.
+Refusing new messages while the memory is full would bound it, but one whose client never returns holds its place for ten minutes, so an overload would shut devices out long after it had passed.
+
+`MappedFaultsTest.nothingIsSavedBehindAMessageThatWillEndItsConnection` and `KeptMessagesTest.answersThatAreOnTheirWayOutliveTheEndOfTheConnection` fail without their fixes. `aMessageThatIsSentAgainAfterManyOthersCountsOnce` is expected to fail.
+
 ## What is left, and why
 
 A node sees a client id, a packet id, a DUP flag and content. DUP says that the client has tried before, and not that any node heard it. So once the client may have freed the id, there are two histories with the same bytes:

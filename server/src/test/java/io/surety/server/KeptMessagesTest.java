@@ -5,18 +5,23 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttMessageIdVariableHeader;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.surety.cluster.api.KeptBatches.Shelf;
+import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
 import io.surety.query.manifest.Manifest;
 import io.surety.server.access.Access;
 import io.surety.sql.ManifestCompiler;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -167,6 +172,32 @@ class KeptMessagesTest {
         client.publish(3, CSV, GOOD);
         assertThat(List.of(nextAnswer(), nextAnswer())).containsExactly("PUBACK 2", "PUBACK 3");
         assertThat(counted()).contains("overloaded 1");
+    }
+
+    @Test
+    void answersThatAreOnTheirWayOutliveTheEndOfTheConnection() throws Exception {
+        Socket slow = new Socket();
+        slow.setReceiveBufferSize(1);
+        slow.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), server.mqttPort()));
+        client.close();
+        client = new MqttClient(slow);
+        client.send(MqttMessageBuilders.connect()
+                .protocolVersion(MqttVersion.MQTT_3_1_1)
+                .clientId("bridge")
+                .build());
+        client.readConnAck();
+        gateway.kept.hasRoom = _ -> CompletableFuture.failedFuture(SuretyException.unavailable("no leader"));
+        int saved = 1000;
+        for (int packet = 1; packet <= saved + 300; packet++) {
+            client.publish(packet, CSV, packet == saved + 1 ? LATE : GOOD);
+        }
+        while (counted().stream().noneMatch(count -> count.startsWith("unavailable"))) {
+            Thread.sleep(100);
+        }
+
+        for (int packet = 1; packet <= saved; packet++) {
+            assertThat(nextAnswer()).isEqualTo("PUBACK " + packet);
+        }
     }
 
     private void map() {

@@ -12,6 +12,7 @@ import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttReasonCodes;
 import io.netty.handler.codec.mqtt.MqttVersion;
+import io.surety.protocol.Routing;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
 import io.surety.query.manifest.Manifest;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -529,6 +531,42 @@ class MappedFaultsTest {
     }
 
     @Test
+    void nothingIsSavedBehindAMessageThatWillEndItsConnection() throws Exception {
+        map(BY_ARRIVAL + ", {topic: timed, csv: [ts, home, load]}");
+        CompletableFuture<Void> judging = new CompletableFuture<>();
+        gateway.beforeIngest = () -> judging;
+        client.publish(1, "meter", "1,1");
+        while (gateway.batches.get() == 0) {
+            Thread.sleep(1);
+        }
+        gateway.lateDetail = "long closed, " + Verdicts.MAY_HAVE_COUNTED;
+        loseFirstReply(() -> {});
+        int home = IntStream.iterate(2, each -> each + 1)
+                .filter(each -> partitionOf(each) != partitionOf(1))
+                .findFirst()
+                .orElseThrow();
+        client.publish(2, "timed", "-1," + home + ",1");
+        while (gateway.refusals.counts().stream()
+                .noneMatch(count -> count.kind().reason().equals("unavailable"))) {
+            Thread.sleep(1);
+        }
+        ping(client);
+        ping(client);
+
+        client.publish(3, "meter", home + ",1");
+        ping(client);
+        assertThat(gateway.refusals.counts())
+                .filteredOn(count -> count.kind().reason().equals("unavailable"))
+                .extracting(count -> count.count())
+                .containsExactlyInAnyOrder(1L, 1L);
+        judging.complete(null);
+    }
+
+    private static int partitionOf(long home) {
+        return Routing.equalRangeOf(Routing.hashOf(home), FakeGateway.PARTITIONS);
+    }
+
+    @Test
     void aNodeThatHasOnlyPausedIsAskedAgain() throws IOException {
         publishWithNoRelease();
         gateway.servers.unansweredQuestions = 1;
@@ -589,6 +627,20 @@ class MappedFaultsTest {
         again.publishAgain(1, EXACTLY_ONCE, "meter", "1,1\n2,x");
         again.readAck();
         assertThat(gateway.saved).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail("a node remembers messages in 1/64 of its heap, and then forgets the oldest")
+    void aMessageThatIsSentAgainAfterManyOthersCountsOnce() throws IOException {
+        publishWithNoRelease();
+        byte[] large = ("2,1" + "\n".repeat(250_000)).getBytes(UTF_8);
+        int count = (int) (Runtime.getRuntime().maxMemory() / 64 / large.length) + 2;
+        for (int packet = 2; packet <= count + 1; packet++) {
+            setClock(7_000 + packet);
+            client.publish(packet, EXACTLY_ONCE, "meter", large);
+            assertSaved(client);
+        }
+        assertThat(countAfterDup(client)).isEqualTo(1 + count);
     }
 
     @Test
