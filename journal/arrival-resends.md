@@ -38,7 +38,7 @@ An independent test of this fix set `remember: 10s`, and 54 of 60 resent message
 
 ## After the first node gave up
 
-A node that could not learn a message's outcome told the next one nothing, so that one stamped it anew. It now hands over the time that it gave, under the same proof that the client has made no connection in between.
+A node that could not learn a message's outcome told the next one nothing, so that one stamped it anew. It now (`2fc34508`) hands over the time that it gave, under the same proof that the client has made no connection in between.
 The rows that were saved come back as duplicates, and the rest are saved or get a new time. A time that another message turned out to have is not handed over, since that reading would pass for this one.
 If only some rows had been given a second time, the first is handed over, and only those rows can count twice.
 

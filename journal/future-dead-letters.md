@@ -36,7 +36,7 @@ A `ConsumerInterceptor` hears of commits, but the user would have to configure i
 
 **Cause.** The note stops only later owners. The writer resends as it wakes, before Connect has polled and found its partitions gone. And it went on sending even after that.
 
-**Fix.** To the cluster this is [a send that was held up](future-that-counts.md#a-sighting-of-the-clock), and the same sighting of the clock mends it. The one thing to add is that a woken writer must not take a new sighting by itself.
+**Fix** (`d57febf7`). To the cluster this is [a send that was held up](future-that-counts.md#a-sighting-of-the-clock), and the same sighting of the clock mends it. The one thing to add is that a woken writer must not take a new sighting by itself.
 A `LeasedWriter` uses one only after a commit that began later has succeeded. Nobody had taken over by then, so any successor judges by a later clock. When partitions are revoked, the task abandons its sends, and sends the others' readings again in order.
 
 | option | why not |

@@ -39,7 +39,7 @@ Only the sender can tell the two runs apart. The Java client does, as below. A s
 
 The Java client called a resend's `future` unknown. That only moved the fault: a program that is told "unknown" sends again, as the Kafka sink does, and that new send is told `future` while the first is still on its way.
 
-**Fix.** Every route now shows the stream's clock and its count of changes, and every batch carries the writer's latest such sighting. A batch cannot have been sent before it, so the node takes it as the earliest arrival, for which partitions already had a rule.
+**Fix** (`d57febf7`). Every route now shows the stream's clock and its count of changes, and every batch carries the writer's latest such sighting. A batch cannot have been sent before it, so the node takes it as the earliest arrival, for which partitions already had a rule.
 That rule binds only in seconds that have had a `future`, so an old sighting costs an ordinary stream nothing. No stored format changed.
 
 Where it does bind, a batch is sent back, and its saved rows return as duplicates. So that this needs a fault, a batch with a row past its sighting first waits for a new one, and says that it has. Rows past that are refused and not sent back, or a dense file that runs into the future would never end.

@@ -33,7 +33,7 @@ That left readings that no stream could read and that came in a flood, or found 
 
 **Cause.** The node guessed which messages were statuses. Nothing in a message tells a fleet's statuses from the readings of a stream that is yet to be declared.
 
-**Fix.** The guess is gone. An acknowledged message gives way only if the manifest says that it is no reading: its topic has mappings, and it fits the `when` of none. Any other is kept for a day, or gets no PUBACK.
+**Fix** (`9f5c598b`). The guess is gone. An acknowledged message gives way only if the manifest says that it is no reading: its topic has mappings, and it fits the `when` of none. Any other is kept for a day, or gets no PUBACK.
 The third space has [a reserve](kept-space-full.md) too, or one client could stop every device that announces itself as it connects.
 
 The examples' frequent statuses already come on mapped topics, and Shelly's manifest now declares the rest. Letting strays give way only for clients whose other messages are saved would have needed no declaration. But a bridge is one client for a whole fleet, so its readings would be lost as before.

@@ -6,7 +6,7 @@
 
 **Cause.** A stream forgets a reading after `remember`, so the command keeps notes. They were filed by each batch's digest, and a batch is cut by `ahead` and holds rows of every file. Another machine has no notes at all.
 
-**Fix.** A load notes a 63-bit digest of each row that counts or was a conflict, in order of time. A later load walks those files beside its own sorted rows, so it holds only the batches that span the present row.
+**Fix** (`b2e316c7`). A load notes a 63-bit digest of each row that counts or was a conflict, in order of time. A later load walks those files beside its own sorted rows, so it holds only the batches that span the present row.
 
 It also notes through which times it drove the clock, and which rows it has sent with no answer. A row that is in no note and that the stream has forgotten is `late` only if loads on this machine had the clock throughout.
 Otherwise nothing can say what became of it: a stream deletes readings that no window needs. Closed rows sort first, so the command can stop there, before it has saved a row or moved the clock. That matters, since a load with the wrong files would carry the clock past the right ones.

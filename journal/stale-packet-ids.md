@@ -41,6 +41,8 @@ Four tests in `MappedFaultsTest` failed before, from `norDoesOneThatANodeWhichHa
 
 ## What a third test found
 
+Both were mended in `ee6ee66c`. Its runs now count 400 of 400, and hold up no meter.
+
 | how it showed | cause | fix |
 | --- | --- | --- |
 | Through two pauses of 1 s, 2 of 100 acknowledged readings were lost. | A question that was read late marked the client's newer connection as left. The node still sent a PUBACK there, but kept the message for the asker. The next reading with that id was then taken for it. | A connection that has been marked is ended, and answers nothing. One step under the lock decides that and frees the id. |

@@ -26,7 +26,7 @@ The verdict still catches a collision between two nodes, now row by row. A row t
 
 Two nodes could still give one key the same millisecond. If the loser's reply was lost, its retry found an equal reading and took it for its own.
 
-**Fix.** The members take the milliseconds in turn, by the order of their ids. A reading at a node's own millisecond can then only be its own.
+**Fix** (`2fc34508`). The members take the milliseconds in turn, by the order of their ids. A reading at a node's own millisecond can then only be its own.
 
 | option | why not |
 | --- | --- |

@@ -155,6 +155,10 @@ final class Device {
     /** Ends the connection even if the client has stopped reading. Any thread may call it. */
     void disconnect(MqttReasonCodes.Disconnect code, String why) {
         sayLast(code, why);
+        close();
+    }
+
+    private void close() {
         var _ = channel.close();
     }
 
@@ -167,7 +171,7 @@ final class Device {
         channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> {
             var _ = channel instanceof DuplexChannel socket ? socket.shutdownOutput() : channel.close();
         });
-        var _ = channel.eventLoop().schedule(() -> channel.close(), LINGER_MS, TimeUnit.MILLISECONDS);
+        var _ = channel.eventLoop().schedule(this::close, LINGER_MS, TimeUnit.MILLISECONDS);
     }
 
     private void sayLast(MqttReasonCodes.Disconnect code, String why) {
