@@ -20,3 +20,4 @@ Outside the control group it is set aside only while the others run without it, 
 **Cost.** Such a node is refilled from nothing, and what is set aside takes disk until it is deleted. Two of them at once [wait](two-empty-one-stale.md).
 
 **What is left.** A later backup of an earlier release still passes on a node outside the control group, if the others are waiting for that node.
+`UnnoticedRestoresTest.aBackupOfAnEarlierReleaseIsRefilledWhileTheOthersWaitForIt` is expected to fail.

@@ -174,14 +174,4 @@ class AbandonedHistoryTest extends Restoring {
         send(17, 20, 1);
         assertEveryNodeCountsLoadsOfOne(20);
     }
-
-    /** Takes all nodes back to an earlier backup, runs to second 17, and returns the later backup. */
-    private List<SimulatedDisk.Copy> giveUpAHistory() {
-        List<SimulatedDisk.Copy> kept = backUpAndRunOn();
-        List<SimulatedDisk.Copy> givenUp = backUp();
-        restoreAll(kept);
-        cluster.awaitServing();
-        send(5, 17, 1);
-        return givenUp;
-    }
 }

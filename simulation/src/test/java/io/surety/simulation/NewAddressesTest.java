@@ -170,11 +170,11 @@ class NewAddressesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aCopyOnTheMachineThatItsNodeHasLeftStaysApart(boolean withTheOthers) {
-        cluster = new SimulatedCluster(1, 3);
+        cluster = new SimulatedCluster(1, 5);
         SimulatedMachine former = cluster.machine(2);
         NodeAddress address = moveTheThirdNode();
         List<SimulatedMachine> live =
-                IntStream.range(0, 3).mapToObj(cluster::machine).toList();
+                IntStream.range(0, 5).mapToObj(cluster::machine).toList();
         List.of(0, 1).forEach(this::copyToSpare);
         List<String> seeds =
                 List.of(cluster.machine(0).address(), cluster.machine(1).address(), address.peer());

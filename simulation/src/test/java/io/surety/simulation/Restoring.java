@@ -91,6 +91,16 @@ abstract class Restoring {
         return early;
     }
 
+    /** Takes all nodes back to an earlier backup, runs to second 17, and returns the later backup. */
+    List<SimulatedDisk.Copy> giveUpAHistory() {
+        List<SimulatedDisk.Copy> kept = backUpAndRunOn();
+        List<SimulatedDisk.Copy> givenUp = backUp();
+        restoreAll(kept);
+        cluster.awaitServing();
+        send(5, 17, 1);
+        return givenUp;
+    }
+
     /** Goes back to a backup after second 5, runs to second 8, and returns the first node's disk from 200 ms after that backup. */
     SimulatedDisk.Copy giveUpOneSecond() {
         send(0, 5, 1);

@@ -47,6 +47,26 @@ class UnnoticedRestoresTest extends Restoring {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "it cannot be told from the only copy, whose node has once booted without it",
+            withExceptions = {AssertionError.class, IllegalStateException.class})
+    void aBackupOfAnEarlierReleaseIsRefilledWhileTheOthersWaitForIt() {
+        start(1, 5);
+        SimulatedDisk.Copy givenUp = giveUpAHistory().get(4);
+        restartAll(node -> {
+            if (node == 4) {
+                cluster.machine(node).disk().restore(givenUp);
+                EarlierIdentityTest.writeAsAnEarlierRelease(cluster, node);
+            }
+        });
+        cluster.awaitServing();
+
+        assertThat(cluster.machine(4).disk().paths()).anyMatch(path -> path.startsWith("set-aside"));
+        send(17, 20, 1);
+        assertEveryNodeCountsLoadsOfOne(20);
+    }
+
+    @Test
     @ExpectedToFail(value = "the marks that show a loss trail the closed slides", withExceptions = AssertionError.class)
     void copiesThatLackOnlyTheLastSecondAreNoticed() {
         start(1, 6);
