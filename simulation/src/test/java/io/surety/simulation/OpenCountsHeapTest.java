@@ -25,7 +25,7 @@ class OpenCountsHeapTest {
         homes.windowSeconds = 300;
         homes.loads = (_, _) -> homes.simulation.random().nextLong(1L << 60);
         homes.apply(
-                ", max_rate: 6000, value_ranges: 1, outage: {below: 0.95, lateness: 15m}",
+                ", max_rate: 6000, outage: {below: 0.95, lateness: 15m}",
                 Homes.task(
                         "t", "SELECT MEDIAN(load) AS m FROM HOP GROUP BY window_end", ", fallback: {rank_error: 0.4}"));
         homes.count = 200;
@@ -51,7 +51,7 @@ class OpenCountsHeapTest {
         long before = charged();
         for (int node = 0; node < 3; node++) {
             HeapBudget heap = homes.cluster.gateway(node).heap();
-            long bytes = heap.limitBytes() - heap.usedBytes() + 1;
+            long bytes = heap.limitBytes() - heap.usedBytes() + heap.usedBytes(HeapBudget.Use.TASKS) * 2 / 3;
             heap.charge(HeapBudget.Use.REQUESTS, bytes);
             heap.charge(HeapBudget.Use.REQUESTS, -bytes);
         }
