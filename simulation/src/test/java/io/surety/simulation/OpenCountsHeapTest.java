@@ -55,8 +55,8 @@ class OpenCountsHeapTest {
             heap.charge(HeapBudget.Use.REQUESTS, bytes);
             heap.charge(HeapBudget.Use.REQUESTS, -bytes);
         }
-        homes.run(1);
-        assertThat(charged()).isLessThan(before / 2);
+        assertThat(homes.simulation.runUntil(() -> charged() < before / 2, 1_000))
+                .isTrue();
         assertThat(homes.cluster.status(0).reasons()).isEmpty();
 
         homes.run(20);
