@@ -25,6 +25,9 @@ final class Formats {
     /** The first in which held readings go to disk. */
     static final int SPILLS = 5;
 
+    /** The first whose snapshots say how much heap they need. */
+    static final int SIZED_SNAPSHOTS = 5;
+
     /** It has no timing in its terms, and no held slides. */
     static final int OLDEST_VERSION = 3;
 

@@ -44,6 +44,11 @@ public final class Partition {
             return Long.MAX_VALUE;
         }
 
+        /** Whether a snapshot may be taken whose keys and open readings need so much more heap than the replica's own. */
+        default CompletableFuture<Boolean> mayGrowBy(long heapBytes) {
+            return CompletableFuture.completedFuture(true);
+        }
+
         /** Whether a snapshot that has closed up to a slide may be taken: see {@link ReplicatedMachine#prepareFor}. */
         default CompletableFuture<Boolean> maySkipTo(long slide, String sender) {
             return CompletableFuture.completedFuture(true);

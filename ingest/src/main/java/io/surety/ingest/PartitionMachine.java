@@ -234,6 +234,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         }
         ByteWriter out = new ByteWriter(Math.toIntExact(64 + store.packedBytes() + spills.heapBytes()))
                 .putByte(Formats.VERSION)
+                .putVarint(neededBytes())
                 .putSigned(store.closedThrough());
         spills.needed().write(out).putSigned(clockMs);
         tenure.write(out);
@@ -253,10 +254,13 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     public CompletableFuture<Boolean> prepareFor(byte[] snapshot, String sender) {
         ByteReader in = new ByteReader(snapshot);
         int version = Formats.readVersion(in, SNAPSHOT);
-        // A snapshot starts with its newest closed slide.
+        long moreBytes = readNeededBytes(in, version) - neededBytes();
         long closedThrough = in.getSigned();
-        return spillsSecured
-                .apply(readSpills(in, version), sender)
+        Spills.Range named = readSpills(in, version);
+        return listener.mayGrowBy(moreBytes)
+                .thenCompose(fits -> fits && !stopped
+                        ? spillsSecured.apply(named, sender)
+                        : CompletableFuture.completedFuture(false))
                 .thenCompose(secured -> secured && !stopped
                         ? listener.maySkipTo(closedThrough, sender)
                         : CompletableFuture.completedFuture(false));
@@ -269,6 +273,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         }
         ByteReader in = new ByteReader(snapshot);
         int version = Formats.readVersion(in, SNAPSHOT);
+        var _ = readNeededBytes(in, version);
         long closedThrough = in.getSigned();
         unnamedByLast = readSpills(in, version).after();
         unnamedByLastTwo = unnamedByLast;
@@ -294,6 +299,15 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     void shrinkIfIdle() {
         footprint.shrinkIfIdle();
         reportSize();
+    }
+
+    /** The same at every replica. */
+    private long neededBytes() {
+        return Room.bytesOf(spec.schema(), store.keys().weight(), judge.openReadings());
+    }
+
+    private static long readNeededBytes(ByteReader in, int version) {
+        return version < Formats.SIZED_SNAPSHOTS ? 0 : in.getVarint();
     }
 
     private static Spills.Range readSpills(ByteReader in, int version) {

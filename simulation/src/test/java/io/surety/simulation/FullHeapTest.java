@@ -61,6 +61,26 @@ class FullHeapTest {
         assertCountsOnceClosed();
     }
 
+    @Test
+    void aPartitionMovesToASmallerNodeOnlyOnceItsOpenSecondsFit() {
+        start(6);
+        fill();
+        int small = cluster.addNode();
+        cluster.awaitServing();
+        restart(small, HEAP_BYTES / 3);
+        cluster.awaitServing();
+        simulation.await(gateway().drainNode(cluster.id(2), true));
+
+        long untilMs = simulation.elapsedMs() + 60_000;
+        runWithinBudgets(() -> simulation.elapsedMs() > untilMs);
+        assertThat(cluster.status(0).streams().getFirst().partitions())
+                .anyMatch(partition -> partition.replicas().contains(cluster.id(2)));
+
+        assertCountsOnceClosed();
+        runWithinBudgets(() -> cluster.status(0).streams().getFirst().partitions().stream()
+                .noneMatch(partition -> partition.replicas().contains(cluster.id(2))));
+    }
+
     private void start(int partitions) {
         IntStream.range(0, 3).forEach(node -> restart(node, HEAP_BYTES));
         cluster.awaitServing();

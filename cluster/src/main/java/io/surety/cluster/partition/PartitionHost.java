@@ -56,6 +56,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
     private final BlockCounter counter;
     private final HeadStart headStart;
     private final Handover handover;
+    private final Arrival arrival;
     private final Map<Long, RowProducer> producers = new TreeMap<>();
     private volatile Weight weight = Weight.NONE;
     private boolean hasCaughtUp;
@@ -80,6 +81,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
                 this::writtenThrough);
         this.blocks = services.feeds().open(FeedId.blocks(stream.id(), index), loop, loop.upkeep(), this);
         this.spills = new SpillFiles(services, loop, blocks);
+        this.arrival = new Arrival(links, loop, entry);
         PartitionSpec spec = new PartitionSpec(
                 stream.firstSchema(),
                 index,
@@ -158,6 +160,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
                         entry.placement().replicas().getFirst());
         blocks.setGrowing(entry.placement().replicas().contains(services.links().self()));
         handover.update(entry);
+        arrival.update(entry);
         Set<Long> unwanted = new TreeSet<>(producers.keySet());
         for (TaskEntry task : state.map().tasksOf(stream.id())) {
             if (task.plan().keyed() != null && !task.definition().awaitsUpgrade() && !unwanted.remove(task.id())) {
@@ -264,6 +267,11 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
     }
 
     @Override
+    public CompletableFuture<Boolean> mayGrowBy(long heapBytes) {
+        return arrival.mayTake(heapBytes);
+    }
+
+    @Override
     public CompletableFuture<Boolean> maySkipTo(long slide, String sender) {
         return blocks.maySkipTo(slide, sender, services.control().replicas(blocks.id()));
     }
@@ -306,6 +314,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         return Stream.concat(
                         Stream.of(
                                 group == null ? null : groupName + ": " + group,
+                                arrival.waitingFor(groupName),
                                 loss(),
                                 blocks.waitingFor(),
                                 partition.waitingFor()),
