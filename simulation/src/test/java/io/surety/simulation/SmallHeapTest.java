@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** A live task runs on nodes with little heap, while a second stream, with a manual clock, asks for too much of it. */
@@ -82,21 +83,27 @@ class SmallHeapTest {
         assertThat(live.status().reasons()).allMatch(reason -> reason.startsWith("the merged rows of wide"));
     }
 
-    @Test
-    void aMedianOfTooManyDistinctValuesWaitsWhileASumOfTheSameWindowCarriesOn() {
+    /** A tree of 80 seconds is on the edge: it can just fit at one node, which then carries the median on. */
+    @ParameterizedTest
+    @ValueSource(ints = {80, 110})
+    void aMedianOfTooManyDistinctValuesWaitsWhileASumOfTheSameWindowCarriesOn(int seconds) {
         restartAllWithHeap(48 << 20);
         createMeters("");
         addTask("median", "SELECT MEDIAN(load) AS m FROM %s GROUP BY window_end");
         addTask("total", "SELECT COUNT(load) AS n FROM %s GROUP BY window_end");
-        // A tree of 80 seconds can just fit at one node, which then carries the median on.
-        for (int second = 0; second < 110; second++) {
+        for (int second = 0; second < seconds; second++) {
             // Eleven seconds are open, which is more of the budget than ingest is sure of from the start.
             advanceTo(Math.max(0, second - 9));
             assertThat(send(second, 13_000, row -> row)).isEqualTo(13_000);
             live.simulation.runFor(250);
         }
         live.run(20);
-        assertOnlyItWaits("median");
+        if (seconds == 80 && lagOf("median") <= 5) {
+            assertThat(results("median", 1, 69)).hasSize(69);
+            assertOthersCarryOn();
+        } else {
+            assertOnlyItWaits("median");
+        }
         assertThat(results("total", 69, 69).getFirst().at("/rows/0/0").asLong()).isEqualTo(897_000);
 
         restartAll(_ -> 48 << 20);
@@ -304,9 +311,19 @@ class SmallHeapTest {
 
     private void assertOnlyItWaits(String task) {
         assertThat(live.status().reasons()).anyMatch(reason -> reason.contains(task + " need more heap"));
-        assertThat(live.status().tasks().stream().filter(status -> status.name().equals(task)))
-                .singleElement()
-                .matches(status -> status.lagSeconds() > 5, "lags");
+        assertThat(lagOf(task)).isGreaterThan(5);
+        assertOthersCarryOn();
+    }
+
+    private double lagOf(String task) {
+        return live.status().tasks().stream()
+                .filter(status -> status.name().equals(task))
+                .findFirst()
+                .orElseThrow()
+                .lagSeconds();
+    }
+
+    private void assertOthersCarryOn() {
         assertThat(live.checkedLabels("outliers")).containsOnly("exact");
         assertThat(live.refused()).isZero();
     }
