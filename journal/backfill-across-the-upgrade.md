@@ -7,7 +7,7 @@ The gap closed empty, and 55,200 of 56,000 readings for it were `late`. It made 
 
 **Cause.** That release kept no counts under a manual clock, so the usual count was 0. Nor did its entries note that the clock had been manual.
 
-**Fix.** The first entry that a leader writes after such a log begins with the sizes of the last 60 blocks (`Command.Recount`), so they are there even if that entry takes the stream live.
+**Fix** (35d3ffee). The first entry that a leader writes after such a log begins with the sizes of the last 60 blocks (`Command.Recount`), so they are there even if that entry takes the stream live.
 A partition whose slides closed before its clock was the wall's is known to have been backfilled.
 
 **Not built.** Counting as the old entries replay: a replica that starts from an old snapshot would have fewer counts, and decide otherwise. Nor can each replica read its own blocks, since one may have a hole.

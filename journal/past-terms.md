@@ -7,7 +7,7 @@ Nothing was lost, and the test has to fill most of the catalog with large tasks 
 
 **Cause.** Each change of a stream's rate or timing added to `StreamEntry.rateLimits`, and nothing took from it. Changes are known by their place in that list, and a partition's log begins by the first, so it could not simply be cut.
 
-**Fix.** The controller drops a change once the next has begun before everything that is kept: the blocks, the counts, and what every partition has closed.
+**Fix** (3322fef1). The controller drops a change once the next has begun before everything that is kept: the blocks, the counts, and what every partition has closed.
 The first terms stay, and say how many were dropped after them, so each change keeps its number. A partition takes the shorter list with the next change.
 
 **Three things that a plain cut would have broken.** The slides of the dropped terms would have fallen under the first ones. `Terms.before` stands for them instead.
@@ -20,7 +20,7 @@ The first terms stay, and say how many were dropped after them, so each change k
 
 **Not built.** Leaving the list out of the sum. The limit is there because every node holds the catalog, and each change writes it out whole.
 
-**Cost.** Each terms in a partition's log are a byte longer. Changes that are within a stream's longest window still count.
+**Cost.** A partition's log has a byte more for each change. Changes that are within a stream's longest window still count.
 
 **Tests.** `PastTermsTest.settingsThatAreLongPastLeaveRoomForTasks` failed without the fix. `StreamEntryTest` compares a stream that forgets with one that does not, through 280 random changes,
 and `ChangingTermsTest` has the batch that was held up.

@@ -7,7 +7,7 @@
 **Cause.** A silence is five low seconds in a row, and a parent saw only its own. So it [did not wait](backlogs-that-are-not-held.md) on a run that reached its fence, and closed its last seconds empty.
 The children imported those as usual gaps, which raised the length that a silence must have, and each further empty second raised it again.
 
-**Fix.** The parent sees past its fence. While one of its seconds waits, its leader asks the partitions that have its keys for their counts, and logs the sum (`Lookout`, `Sequel`).
+**Fix** (94bcea9a). The parent sees past its fence. While one of its seconds waits, its leader asks the partitions that have its keys for their counts, and logs the sum (`Lookout`, `Sequel`).
 `Silences` then judges a run as if there had been no split. A second that nobody has reported is low, but not surely so: it makes the run wait, and cannot make it a silence.
 
 **The same mistake elsewhere.** The new tests showed three more ways in which the fence cut a silence.
