@@ -21,13 +21,17 @@ The old map knows the stream of a partition that was moved or split off since, s
 | The new hosts deleted the partition. | A directory that is ahead of the history that it joins notes in `provenance` each log that the map does not give it, as a *stray*. That is neither deleted nor opened until the cluster changes history again. |
 | The old hosts, which had deleted theirs, founded it again. | Such a directory counts as new to that history, so they wait for the log. |
 | Range owners counted the old history's slides, and believed them once the real control nodes were back: wrong sums, labelled exact. | Counts and rows are believed up to the marks of the first era that either side lacks. Only the cluster's had been asked. |
-| Nodes that ran on through that boot took the old history's map once its version had passed theirs, and deleted the partition. | A node halts on a map whose eras do not follow from its state, and joins properly at its next start. |
+| Nodes that ran on through that boot took the old history's map once its version had passed theirs, and deleted the partition. | A node halts on a map whose eras do not follow from its state, and joins properly at its next start. It gets that map at once, since [versions now go on from the clock](two-empty-one-stale.md). |
 
 I first meant to keep such a node out altogether, which needs no note. But whatever the old history moved to a node would then keep it out of the real one, and the only cure, to empty it, could lose its other partitions.
+
+**Strays first caused a hang.** An independent test restored copies from either side of a split, and split again. The children got the same numbers and nodes as before, so all three refused them.
+Once emptied, as their status advised, none could found them. A node now names its logs when it joins, the era notes the highest number that only another history has used, and splits go on from there.
+Deleting the stray instead would have lost it in a mistaken boot, since the load that split the stream once splits it again.
 
 **Tests.** `OldControlNodesTest`.
 
 **Cost.** A stray takes disk until its node is emptied. If the map later gives that node the same partition, the node answers 503 and says so, since it would take the other history's entries for its own.
 Counts that were cut back in the mistaken boot are gone, so afterwards the stream's tasks may have to be added again. Its readings are kept.
 
-**What is left,** from reading. A replica of the control group that had moved to another node is still deleted there. Nodes that run on through the boot use the old history's clocks and marks until its map next changes.
+**What is left,** from reading. A replica of the control group that had moved to another node is still deleted there. If the kept messages are placed again on three nodes with strays of them, all must be emptied, and then one removed.

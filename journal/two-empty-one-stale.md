@@ -21,6 +21,10 @@ and the other nodes waited for ever, as an independent test of upgrades found. A
 | Refill at once if the survivor led | The same cut. And of three nodes each leads a third of the groups, so the cluster would wait anyway. |
 | A command to accept the loss | `remove` already means "give up what only that node held", and keeps that node's disk out for good, untouched. |
 
+**The removal first wedged the cluster**, as an independent test found, if the surviving control node was behind and the other nodes had kept running. Nodes take the control state from each other by version alone, and theirs was higher than the survivor's.
+So even the control nodes took the given-up state, and nobody heard of the removal. An era now begins at a version that it takes from the clock, above any that an earlier history has reached. The running nodes get its map, [stop, and join again](old-controllers-sweep.md).
+Ordering states by era instead would have put one in every ping, lease and ticket. With a clock that is behind, the old wait is back until the versions pass.
+
 **Tests.** `EmptyDisksTest`, `OldDiskTest.twoEmptyDisksDoNotElectAStaleThird`, and the simulation's fault `TWO_DISKS_NOT_MOUNTED`. The four scripts pass on real nodes, one without its step that used the slip's results.
 The fault first failed one seed of 320, by a mistake of its own: a periodic backup replaced the real disks with the empty ones.
 

@@ -54,6 +54,27 @@ class EmptyDisksTest extends Restoring {
         assertEveryNodeCountsLoadsOfOne(5);
     }
 
+    /** The nodes that run on have a later version of the control state than the survivor, of the history that is given up. */
+    @Test
+    void soItDoesWhereTheSurvivingControlNodeWasBehindTheNodesThatRunOn() {
+        start(new SimulatedCluster(1, 6), withoutTasks(withPartitions(2)));
+        stop(0);
+        cluster.simulation().runFor(60_000);
+        restartOn(emptyDisks(), 1, 2);
+        cluster.restart(0);
+        cluster.simulation().runFor(10_000);
+
+        stop(2);
+        cluster.simulation().runFor(3_000);
+        cluster.simulation().await(cluster.gateway(0).removeNode(cluster.id(2)));
+        cluster.simulation().runFor(5_000);
+        IntStream.range(3, 6).filter(node -> !cluster.machine(node).isUp()).forEach(cluster::restart);
+        cluster.simulation().runFor(20_000);
+
+        assertThat(allReasons()).isEmpty();
+        assertThat(cluster.status(5).nodes()).noneMatch(node -> node.state().equals("unreachable"));
+    }
+
     @Test
     void nothingIsKeptWhileAllThreeNodesOfTheKeptMessagesRunEmpty() {
         int[] hosts = keepOneMessage();

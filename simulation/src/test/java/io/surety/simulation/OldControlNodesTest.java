@@ -39,20 +39,14 @@ class OldControlNodesTest extends Restoring {
         assertIsWholeAfterGoingBackTo(real);
     }
 
-    /** They take no state of that history until its versions have passed their own. */
     @Test
     void norDoNodesThatRunOnMeanwhileDeleteIt() {
         List<SimulatedDisk.Copy> old = backUpAndMove();
         List<SimulatedDisk.Copy> real = backUp();
         restartOn(old, 0, 1, 2);
-        for (int round = 0; round < 3; round++) {
-            cluster.simulation().runFor(60_000);
-            // So that its map changes.
-            stop(2);
-            IntStream.range(0, cluster.size())
-                    .filter(node -> !cluster.machine(node).isUp())
-                    .forEach(cluster::restart);
-        }
+        cluster.simulation().runFor(10_000);
+        assertThat(cluster.machine(3).haltCause()).hasMessageContaining("the control nodes have gone back");
+        IntStream.range(3, cluster.size()).forEach(cluster::restart);
         cluster.simulation().runFor(10_000);
 
         assertIsWholeAfterGoingBackTo(real);
@@ -72,6 +66,24 @@ class OldControlNodesTest extends Restoring {
         assertThat(allReasons()).anyMatch(reason -> reason.contains("which has another copy"));
 
         assertIsWholeAfterGoingBackTo(real);
+    }
+
+    /** As after a restore from copies that were made in turn. The other nodes keep the logs of the first split's children. */
+    @Test
+    void aSplitThatIsMadeAgainTakesOtherNumbers() {
+        start(new SimulatedCluster(1, 6), withPartitions(1));
+        List<SimulatedDisk.Copy> old = backUp();
+        declare(withPartitions(2));
+        cluster.simulation().runFor(10_000);
+        restartAllWith(old, 0, 1, 2);
+        cluster.awaitServing();
+
+        declare(withPartitions(2));
+        cluster.simulation().runFor(10_000);
+
+        assertThat(allReasons()).isEmpty();
+        send(0, 3, 1);
+        assertEveryNodeCountsLoadsOfOne(3);
     }
 
     /** The partition is on the control nodes, and the counts are on the others. */

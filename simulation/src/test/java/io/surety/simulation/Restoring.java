@@ -73,7 +73,11 @@ abstract class Restoring {
 
     /** Stops every node, and starts them all, some without their disks. */
     void restartAllWithEmpty(int... emptied) {
-        restartAllWith(backUp().stream().map(copy -> copy.only("nothing/")).toList(), emptied);
+        restartAllWith(emptyDisks(), emptied);
+    }
+
+    List<SimulatedDisk.Copy> emptyDisks() {
+        return backUp().stream().map(copy -> copy.only("nothing/")).toList();
     }
 
     /** Stops some nodes together, and starts them on their copies, while the others run. */

@@ -23,6 +23,9 @@ public final class Draft {
     /** An era skips this many ids at least, and at random as many again. */
     private static final long SKIPPED_IDS = 1 << 20;
 
+    /** More than the controller can commit. */
+    private static final long VERSIONS_A_MS = 16;
+
     private final ControlState base;
     private final long clusterTimeMs;
     private final Map<String, NodeAddress> nodes = new LinkedHashMap<>();
@@ -43,6 +46,7 @@ public final class Draft {
     private CatalogHistory history;
     private @Nullable KeptEntry kept;
     private long lastId;
+    private long version;
 
     public Draft(ControlState base, long clusterTimeMs) {
         this.base = base;
@@ -64,11 +68,12 @@ public final class Draft {
         history = map.history();
         kept = map.kept();
         lastId = map.lastId();
+        version = base.version() + 1;
     }
 
     /** The version that this draft will have. */
     public long version() {
-        return base.version() + 1;
+        return version;
     }
 
     public long clusterTimeMs() {
@@ -96,6 +101,7 @@ public final class Draft {
 
     /**
      * Begins an era, unless that is done. Clients may hold ids from a history that was given up, so it skips some.
+     * Nodes may hold versions from it, and take only higher ones, so the version goes on from the clock.
      *
      * @param id random in its low bits
      */
@@ -110,10 +116,18 @@ public final class Draft {
         long afterId = lastId;
         if (base.version() > 0) {
             lastId += SKIPPED_IDS + Math.floorMod(id, SKIPPED_IDS);
+            version = Math.max(version, clusterTimeMs * VERSIONS_A_MS);
         }
-        eras.add(new Era(id, base.version(), afterId, lastId, safe));
+        eras.add(new Era(id, base.version(), afterId, lastId, safe, new TreeMap<>()));
         if (eras.size() > KEPT_ERAS) {
             eras.removeFirst();
+        }
+    }
+
+    /** Keeps splits from using a partition's number, or any lower, that another history has used. */
+    void reserveNumber(long streamId, int number) {
+        if (!eras.isEmpty()) {
+            eras.add(eras.removeLast().reserving(streamId, number));
         }
     }
 

@@ -1,14 +1,28 @@
 package io.surety.cluster.catalog;
 
 import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * The cluster's history from a start of its whole control group. It may have gone back to a backup just before, so the
- * versions, terms and ids of an era can be those of a history that was given up. Only its own id tells them apart.
+ * terms of an era, and by a wrong clock its versions, can be those of a history that was given up. Only its own id tells them apart.
  *
  * @param id the generation of the controller that began it
  * @param afterVersion the last version of the era before
  * @param afterId the last id that had been given. It skipped those from there up to {@code skippedThrough}.
  * @param safe the safe marks of the counts and rows at that version, by their owner's id
+ * @param reserved by stream id, the highest number of a partition that a node has brought to it from another history
  */
-public record Era(long id, long afterVersion, long afterId, long skippedThrough, SortedMap<Long, Long> safe) {}
+public record Era(
+        long id,
+        long afterVersion,
+        long afterId,
+        long skippedThrough,
+        SortedMap<Long, Long> safe,
+        SortedMap<Long, Integer> reserved) {
+    Era reserving(long streamId, int number) {
+        SortedMap<Long, Integer> more = new TreeMap<>(reserved);
+        more.merge(streamId, number, Math::max);
+        return new Era(id, afterVersion, afterId, skippedThrough, safe, more);
+    }
+}

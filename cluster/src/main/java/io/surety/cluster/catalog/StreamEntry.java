@@ -251,7 +251,19 @@ public record StreamEntry(
 
     /** The name of a partition's consensus group. */
     public String groupOf(int partition) {
-        return "partition-" + id + "-" + partition;
+        return groupPrefix() + partition;
+    }
+
+    /** The numbers of the partitions that some groups' names stand for, in this stream. */
+    IntStream numbersOf(List<String> groups) {
+        return groups.stream()
+                .filter(group -> group.startsWith(groupPrefix()))
+                .mapToInt(
+                        group -> Integer.parseInt(group.substring(groupPrefix().length())));
+    }
+
+    private String groupPrefix() {
+        return "partition-" + id + "-";
     }
 
     public StreamEntry withDefinition(StreamDefinition newDefinition, List<Terms> newLimits) {

@@ -27,7 +27,8 @@ public final class ControlCalls {
     /** The answer to a node that takes itself for new, and has joined before. */
     static final long NOT_NEW = -3;
 
-    record Join(NodeAddress node, @Nullable Provenance directory, boolean firstProcess) {}
+    /** @param logs the groups of which the directory has a log */
+    record Join(NodeAddress node, @Nullable Provenance directory, boolean firstProcess, List<String> logs) {}
 
     /** A manifest to apply, or only to try. */
     public record Apply(Manifest manifest, boolean dryRun, Request request) {}

@@ -268,7 +268,7 @@ public final class ControlView implements FeedDirectory {
                 loop,
                 ask(
                         ControlCalls.JOIN,
-                        new ControlCalls.Join(self.withGeneration(asking), provenance.found(), firstProcess),
+                        new ControlCalls.Join(self.withGeneration(asking), provenance.found(), firstProcess, logs()),
                         PATIENCE_MS),
                 version -> {
                     if (version == ControlCalls.SET_ASIDE || version == ControlCalls.STAY_OUT) {
@@ -312,6 +312,13 @@ public final class ControlView implements FeedDirectory {
                 ? WAITING_TO_JOIN
                 : "at a new address, and waits to be accepted by half of all nodes, which it finds through --seeds";
         return accepted;
+    }
+
+    /** The groups of partitions and kept messages of which this directory has a log, until it has joined. */
+    private List<String> logs() {
+        return links.consensus().unopenedLogs().stream()
+                .filter(group -> !group.equals(ControlCalls.GROUP))
+                .toList();
     }
 
     /** When all nodes start at once, this spreads their attempts. */
@@ -400,9 +407,7 @@ public final class ControlView implements FeedDirectory {
                         firstProcess && !map.eras().isEmpty()
                                 ? map.eras().getFirst().afterVersion()
                                 : joinVersion,
-                        links.consensus().unopenedLogs().stream()
-                                .filter(group -> !group.equals(ControlCalls.GROUP))
-                                .toList());
+                        logs());
                 // This state is current. Other removals than its own may be from a history that was given up.
                 identity = identity.withoutRemovals();
             }

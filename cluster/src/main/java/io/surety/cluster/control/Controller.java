@@ -7,6 +7,7 @@ import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.Draft;
 import io.surety.cluster.catalog.NodeEdits;
 import io.surety.cluster.catalog.NodeSize;
+import io.surety.cluster.catalog.Partitioning;
 import io.surety.cluster.catalog.Placement;
 import io.surety.cluster.catalog.Request;
 import io.surety.cluster.catalog.UserEdits;
@@ -61,7 +62,7 @@ final class Controller {
     private long surveys;
     private long marksVersion;
 
-    /** The version that the last change of a definition was drafted for. */
+    /** The least version that the last change of a definition can have. */
     private long redefinedAt = -1;
 
     private boolean stopped;
@@ -137,7 +138,7 @@ final class Controller {
         List<Applied> applied = new ArrayList<>();
         return commitOrRefuse(order.request(), draft -> {
                     if (CatalogEdits.redefines(draft.map(), order.manifest())) {
-                        redefinedAt = draft.version();
+                        redefinedAt = replica.state().version() + 1;
                     }
                     return () -> applied.add(UserEdits.apply(draft, order.manifest(), order.request()));
                 })
@@ -190,7 +191,12 @@ final class Controller {
         if (members.contains(node.id())) {
             admissions.noteAsked(node);
         }
-        return joins.add(draft -> NodeEdits.admit(draft, node, admissions::whereNow), members.size());
+        return joins.add(
+                draft -> {
+                    NodeEdits.admit(draft, node, admissions::whereNow);
+                    Partitioning.reserveNumbers(draft, request.logs());
+                },
+                members.size());
     }
 
     /** Completes with a version that was committed after this call. */
