@@ -50,6 +50,19 @@ A `LeasedWriter` uses one only after a commit that began later has succeeded. No
 **Tests.** In `BacklogTest`, `aTaskThatHasLostItsPartitionSendsItsRecordsNoMore` failed before. With it are `itsOtherPartitionsRecordsAreSentAgainInOrder`, `aLeaseIsRenewedOnlyOnceTheBrokerHasTakenACommit` and `StreamWriterTest.aLeasedWriterSendsByTheClockOfItsLastRenewal`.
 The tester's run, with two real workers, now has 874 letters, of which none counts.
 
+## A commit that proved nothing
+
+**Found by** an independent test of that fix, on workers with `consumer.group.protocol=consumer`. Of 2,087 letters, 1,058 counted. Before the fix it was 7 of 1,381, and under the classic protocol none.
+
+**Cause.** A consumer of the newer protocol that finds itself put out of its group leaves the epoch out of its commits. A broker takes such a commit while the group is empty, as it is when Connect stops the successor because the first worker is back.
+So the proof passed, and put the offsets back past the successor's notes. I had seen that case, and judged an empty group too rare. The return of a paused worker brings it about.
+
+**Fix.** A task refuses to start under that protocol, and names the setting. It tells the two apart by the consumer's metrics, since the setting may be the worker's.
+
+Reading the committed offsets before each commit would narrow the gap, but a pause can fall between the two. Trusting a commit only after Connect's next poll would mend the proof, but not the offsets that it had put back. And Connect's own commits have the same fault.
+
+**Test.** `SinkTaskTest.aConsumerWhoseCommitsCanOutliveItsMembershipIsRefused` failed before.
+
 ## One showed another record's date
 
 The sink sends many records as one batch, and passed on the detail of each row's run. It first added the row's own time to the letter. That went again when

@@ -43,7 +43,7 @@ The Java client called a resend's `future` unknown. That only moved the fault: a
 That rule binds only in seconds that have had a `future`, so an old sighting costs an ordinary stream nothing. No stored format changed.
 
 Where it does bind, a batch is sent back, and its saved rows return as duplicates. So that this needs a fault, a batch with a row past its sighting first waits for a new one, and says that it has. Rows past that are refused and not sent back, or a dense file that runs into the future would never end.
-A node does so only for a sighting under 5 s old: one from a node that was behind, or from before the stream went live, would have good readings refused.
+A node does so only if a wall clock's sighting is under 5 s old: one from a node that was behind, or from before the stream went live, would have good readings refused.
 
 | option | why not |
 | --- | --- |
@@ -56,3 +56,13 @@ A node does so only for a sighting under 5 s old: one from a node that was behin
 
 **Tests.** In `TermsChangeTest`, `aHeldUpSendThatCarriesASightingDoesNotCountAfterItsResendWasRefusedAsFuture` and the two after it fail if the node ignores the sighting. `StreamWriterTest.aBatchWithARowPastTheLastSightingOfTheClockCarriesANewOne` covers the client.
 `aSendThatTheNetworkHeldUpDoesNotCountAfterItsResendWasRefusedAsFuture` is the sender that carries nothing, and is still expected to fail.
+
+## What a test of sightings found
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| On busy cores, `surety ingest` of a file that runs into the future stopped with exit 1 in 9 runs of 10, and never sent its later rows. | The client still called every `future` after a resend unknown. | It is final for a row that was in the future by every attempt's sighting. An older attempt's answer that is not sure waits for the latest one's. |
+| Two rows counted whose resend was told `future`. | A send failed with its first batch, while its other batches went on with newer sightings. | A send fails only once all its batches have ended. A node's own merged sends still fail at once, since they carry their arrival. |
+| Under a manual clock that moved ten times a second, a sink's on-time readings turned late behind those of fast devices. | Only a wall clock's sighting was a ground for refusal. So a row that the clock reached on its way held its batch for 2 s. | A manual clock's is too, if the controller confirmed it after the batch was made. |
+
+`TermsChangeTest.soIsOneThatAManualClockReachedOnItsWay`, `StreamWriterTest.saysFutureIfEveryAttemptCarriedASightingBeforeTheRow` and `OutboxTest.aSendFailsOnlyOnceNoneOfItsBatchesCanBeSentAgain` failed before.

@@ -84,18 +84,18 @@ final class Dispatcher {
         }
         asked = node;
         long request = horizon.beginRequest();
-        node.request(new Message.FindRoute(stream, horizon.awaited()), reply -> {
-            boolean awaited = horizon.awaited();
+        boolean awaited = horizon.awaited();
+        node.request(new Message.FindRoute(stream, awaited), reply -> {
             // If the stream is gone or replaced, the replies to its batches will say so.
             if (reply instanceof Message.Route(StreamRoute route, Sighting clock) && nodes.follow(node, route)) {
                 asked = null;
                 if (ScopedId.local(route.id()) == ScopedId.local(streamId) && !nodes.lostClusterOf(streamId)) {
-                    horizon.answer(request, clock, route.schema().aheadMs());
+                    horizon.answer(request, awaited, clock, route.schema().aheadMs());
                     follow(route);
                 }
             }
-            horizon.fail(request);
             if (awaited) {
+                horizon.fail(request);
                 active.forEach(Lane::dispatch);
             }
         });

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 final class Horizon {
     /**
      * @param lastTimeMs the latest row that was not in the future
-     * @param asked the number of the request that it answers, or of an earlier one if that had no answer
-     * @param tried the number of the latest request that has ended
+     * @param asked the number of the latest request for the very latest clock that has been answered
+     * @param tried the number of the latest such request that has ended
      */
     record Seen(Sighting sighting, long lastTimeMs, long asked, long tried) {}
 
@@ -22,7 +22,9 @@ final class Horizon {
     private volatile Seen offered = NOTHING;
     private volatile Seen inUse = NOTHING;
     private long requests;
+    private long latestRequest;
     private long wanted;
+    private long answered;
 
     /** @param leased whether a sighting is used only after {@link #renewIf} */
     Horizon(boolean leased) {
@@ -38,7 +40,7 @@ final class Horizon {
     @Nullable
     Seen covering(long latestMs, long request) {
         Seen seen = inUse;
-        if (seen.tried > 0 && (latestMs <= seen.lastTimeMs || seen.tried >= request)) {
+        if (seen.tried >= request || (!seen.equals(NOTHING) && latestMs <= seen.lastTimeMs)) {
             return seen;
         }
         wanted = Math.max(wanted, request);
@@ -52,24 +54,34 @@ final class Horizon {
 
     /** Whether a batch waits for a request that has yet to be made. */
     boolean unrequested() {
-        return wanted > requests;
+        return wanted > latestRequest;
     }
 
     long beginRequest() {
-        return ++requests;
+        requests++;
+        latestRequest = awaited() ? requests : latestRequest;
+        return requests;
     }
 
-    void answer(long request, Sighting sighting, long aheadMs) {
-        if (request > offered.asked) {
+    /** @param latest whether it asked for the very latest clock. Any other reply may come from a node that is behind. */
+    void answer(long request, boolean latest, Sighting sighting, long aheadMs) {
+        Seen last = offered;
+        // An earlier sighting must not pass for the very latest.
+        if (request > answered && (latest || sighting.clockMs() >= last.sighting.clockMs())) {
+            answered = request;
             long lastTimeMs = Math.min(sighting.clockMs(), Long.MAX_VALUE - aheadMs) + aheadMs;
-            offer(new Seen(sighting, lastTimeMs, request, Math.max(request, offered.tried)));
+            offer(new Seen(
+                    sighting,
+                    lastTimeMs,
+                    latest ? request : last.asked,
+                    latest ? Math.max(request, last.tried) : last.tried));
         }
     }
 
-    /** An old sighting is safe too. Batches leave with it, and their own replies say what is wrong. */
+    /** Ends an awaited request, if it had no answer. An old sighting is safe too. Batches leave with it, and their own replies say what is wrong. */
     void fail(long request) {
         Seen last = offered;
-        if (awaited() && request > last.tried) {
+        if (request > last.tried) {
             offer(new Seen(last.sighting, last.lastTimeMs, last.asked, request));
         }
     }

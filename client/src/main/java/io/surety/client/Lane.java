@@ -5,10 +5,12 @@ import io.surety.protocol.HashRange;
 import io.surety.protocol.ScopedId;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdicts;
 import io.surety.protocol.merge.MergedBatch;
 import io.surety.protocol.wire.Message;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -29,7 +31,7 @@ final class Lane {
     private static final long BACKOFF_NS_A_ROW = 2000;
     private static final int LEAST_WINDOW_ROWS = 1 << 15;
 
-    /** A batch with no verdicts yet. The first answer counts, whichever attempt it belongs to. */
+    /** A batch with no verdicts yet. The first sure answer counts, whichever attempt it belongs to. */
     private static final class Flight {
         final MergedBatch batch;
         final byte[] encoded;
@@ -47,12 +49,26 @@ final class Lane {
         /** Attempts that could still be judged: all but those that were turned away unread. */
         int atLarge;
 
+        /** The latest row that was not in the future by some attempt's sighting. None saves a later one that was refused. */
+        long lastTimeMs = Long.MIN_VALUE;
+
         Flight(MergedBatch batch, byte[] encoded, long startedNs, long sightingRequest) {
             this.batch = batch;
             this.encoded = encoded;
             this.latestMs = batch.readings.latestMs();
             this.sightingRequest = sightingRequest;
             this.startedNs = startedNs;
+        }
+
+        /** The refusals that another attempt could make untrue. */
+        List<Verdicts.Run> doubtful(Verdicts verdicts) {
+            long[] timesMs = batch.readings.longs(batch.readings.schema().timeColumn());
+            return verdicts.runs().stream()
+                    .filter(run -> atLarge > 1 && run.doubtfulAfterResend())
+                    .filter(run -> run.forgotten()
+                            || Arrays.stream(timesMs, run.first(), run.last() + 1)
+                                    .anyMatch(timeMs -> timeMs <= lastTimeMs))
+                    .toList();
         }
 
         /** Whether a node has it, and may be expected to answer. */
@@ -195,6 +211,7 @@ final class Lane {
             flight.node = node;
             int attempt = ++flight.attempt;
             flight.atLarge++;
+            flight.lastTimeMs = Math.max(flight.lastTimeMs, seen.lastTimeMs());
             node.request(
                     new Message.Ingest(
                             streamId,
@@ -218,14 +235,15 @@ final class Lane {
             flight.atLarge--;
         }
         if (reply instanceof Message.Judged judged && judged.verdicts().rows() == flight.batch.size()) {
+            List<Verdicts.Run> doubtful = flight.doubtful(judged.verdicts());
+            if (attempt < flight.attempt && doubtful.stream().anyMatch(run -> !run.forgotten())) {
+                // A later attempt goes by a later clock, and its answer will be sure.
+                return;
+            }
             flights.remove(flight);
             backoffNs = 0;
             windowRows += flight.batch.size();
-            if (flight.atLarge > 1) {
-                outbox.completeAfterResend(flight.batch, judged.verdicts());
-            } else {
-                outbox.complete(flight.batch, judged.verdicts());
-            }
+            outbox.complete(flight.batch, judged.verdicts(), doubtful);
             dispatch();
         } else if (attempt == flight.attempt) {
             failed(

@@ -89,7 +89,8 @@ final class Outbox {
 
     synchronized CompletableFuture<Verdicts> add(ReadingBatch batch, Runnable wakeDispatcher) {
         awaitRoom(MergedBatch.leastBytes(schema, batch.size()));
-        Send send = new Send(batch.size());
+        // Its caller may send a failed one again, and nothing of the first may then leave with a later sighting.
+        Send send = new Send(batch.size(), false);
         if (batch.size() == 0) {
             send.answered(0);
         }
@@ -144,18 +145,11 @@ final class Outbox {
         return encoded;
     }
 
-    void complete(MergedBatch batch, Verdicts verdicts) {
-        finish(batch, () -> batch.complete(verdicts));
-    }
-
-    /** Completes a batch that has another attempt at large, except for the sends whose refused rows that may have saved. */
-    void completeAfterResend(MergedBatch batch, Verdicts verdicts) {
+    /** Completes a batch, except for the sends with rows in those of its runs that another attempt may have saved. */
+    void complete(MergedBatch batch, Verdicts verdicts, List<Verdicts.Run> doubtful) {
         finish(batch, () -> {
-            for (Verdicts.Run run : verdicts.runs()) {
-                if (run.doubtfulAfterResend()) {
-                    batch.failSendsIn(run, SuretyException.unavailable(run.forgotten() ? FORGOTTEN : AHEAD));
-                }
-            }
+            doubtful.forEach(
+                    run -> batch.failSendsIn(run, SuretyException.unavailable(run.forgotten() ? FORGOTTEN : AHEAD)));
             batch.complete(verdicts);
         });
     }

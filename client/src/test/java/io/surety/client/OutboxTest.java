@@ -7,9 +7,12 @@ import io.surety.protocol.ColumnType;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.StreamSchema;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdicts;
 import io.surety.protocol.merge.MergedBatch;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +46,20 @@ class OutboxTest {
         send(1);
 
         assertThat(batchSizes()).containsExactly(100_000, 1);
+    }
+
+    /** Its caller would send it again, and might be told `future` of a row that the other batch then saves. */
+    @Test
+    void aSendFailsOnlyOnceNoneOfItsBatchesCanBeSentAgain() {
+        ReadingBatch batch = new ReadingBatch(SCHEMA, ReadingBatch.MAX_ROWS + 1);
+        batch.resize(ReadingBatch.MAX_ROWS + 1);
+        CompletableFuture<Verdicts> verdicts = outbox.add(batch, () -> {});
+
+        outbox.fail(Objects.requireNonNull(outbox.take(0, true, true)), SuretyException.unavailable("gave up"));
+        assertThat(verdicts).isNotDone();
+
+        outbox.complete(Objects.requireNonNull(outbox.take(0, true, true)), Verdicts.allSaved(1), List.of());
+        assertThat(verdicts.exceptionNow()).hasMessageContaining("gave up");
     }
 
     private void send(int rows) {

@@ -214,7 +214,9 @@ final class Delivery {
 
     private Verdicts awaitVerdicts(long deadlineNs) throws InterruptedException, TimeoutException {
         do {
-            sender.renewIf(offsets::proveOwnership);
+            if (!verdicts.isDone()) {
+                sender.renewIf(offsets::proveOwnership);
+            }
             long waitNs = Math.min(deadlineNs - System.nanoTime(), RENEWAL_CHECK_NS);
             try {
                 return verdicts.get(waitNs, TimeUnit.NANOSECONDS);

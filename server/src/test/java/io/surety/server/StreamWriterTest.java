@@ -115,33 +115,35 @@ class StreamWriterTest {
         assertThat(timely.join().refused()).isZero();
     }
 
-    @Test
-    void neverSaysFutureWhileAnEarlierAttemptCouldStillLand() throws Exception {
-        StreamWriter writer = open(ClientOptions.DEFAULTS.withSilence(Duration.ofSeconds(1)));
-        cluster.gateways.forEach(gateway -> gateway.horizonMs = 1000);
+    /** Sends a row at 2 s to a node that holds it and drops the connection. The resend is told `future`. */
+    private CompletableFuture<Verdicts> resendAsFuture(long firstHorizonMs) throws IOException {
+        cluster = new FakeCluster(64 << 20);
+        cluster.gateways.forEach(gateway -> gateway.horizonMs = firstHorizonMs);
+        StreamWriter writer = open(ClientOptions.DEFAULTS.withSilence(Duration.ofMinutes(1)));
+        CompletableFuture<Void> arrived = new CompletableFuture<>();
+        cluster.gateways.getFirst().beforeIngest = () -> {
+            arrived.complete(null);
+            return new CompletableFuture<>();
+        };
         ReadingBatch ahead = readings(1, 1);
         ahead.longs(0)[0] = 2000;
-        assertThat(writer.send(ahead).join().of(0)).isEqualTo(Verdict.FUTURE);
-
-        FakeGateway stalled = cluster.gateways.getFirst();
-        CompletableFuture<Void> arrived = new CompletableFuture<>();
-        CompletableFuture<Void> resumed = new CompletableFuture<>();
-        stalled.beforeIngest = () -> {
-            arrived.complete(null);
-            return resumed;
-        };
-        CompletableFuture<Verdicts> doubtful = writer.send(ahead);
+        CompletableFuture<Verdicts> resent = writer.send(ahead);
         CompletableFuture<Verdicts> timely = writer.send(readings(1, 1));
         arrived.join();
+        cluster.gateways.forEach(gateway -> gateway.horizonMs = 1000);
         cluster.ingest.getFirst().close();
-        assertThatThrownBy(doubtful::join).hasMessageContaining("might still save it");
         assertThat(timely.join().refused()).isZero();
+        return resent;
+    }
 
-        stalled.horizonMs = 2000;
-        resumed.complete(null);
-        while (!cluster.saved.containsKey(List.of(2000L, 1L))) {
-            Thread.sleep(10);
-        }
+    @Test
+    void neverSaysFutureWhileAnEarlierAttemptCouldStillLand() throws IOException {
+        assertThatThrownBy(resendAsFuture(2000)::join).hasMessageContaining("might still save it");
+    }
+
+    @Test
+    void saysFutureIfEveryAttemptCarriedASightingBeforeTheRow() throws IOException {
+        assertThat(resendAsFuture(1999).join().of(0)).isEqualTo(Verdict.FUTURE);
     }
 
     @Test
@@ -281,7 +283,8 @@ class StreamWriterTest {
         AtomicInteger calls = new AtomicInteger();
         AtomicBoolean flushing = new AtomicBoolean();
         for (FakeGateway gateway : cluster.gateways) {
-            gateway.horizonMs = -1;
+            gateway.closedBeforeMs = 1;
+            gateway.lateDetail = "long closed, " + Verdicts.MAY_HAVE_COUNTED;
             gateway.beforeIngest =
                     () -> calls.incrementAndGet() > 1 && flushing.get() && flusher.getState() == Thread.State.WAITING
                             ? after(0)
@@ -292,7 +295,7 @@ class StreamWriterTest {
                     flushing.set(true);
                     writer.flush();
                 })
-                .hasMessageContaining("might still save it");
+                .hasMessageContaining("unknown whether");
         assertThat(doubtful).isCompletedExceptionally();
     }
 

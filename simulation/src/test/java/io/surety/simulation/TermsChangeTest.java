@@ -234,6 +234,17 @@ class TermsChangeTest {
     }
 
     @Test
+    void soIsOneThatAManualClockReachedOnItsWay() {
+        apply("lateness: 20s, clock: manual", "21s");
+        advance(T_MS);
+        Waited sent = new Waited.OnTheWay(sighting(), true);
+        assertThat(verdictOf(1, T_MS + 2_200, 2)).isEqualTo(Verdict.FUTURE);
+        advance(T_MS + 10_000);
+
+        assertThat(simulation.await(send(T_MS + 2_200, 2, sent)).of(0)).isEqualTo(Verdict.FUTURE);
+    }
+
+    @Test
     void aHeldUpSendDoesNotCountAfterAShorterAheadHasRefusedItsResend() {
         apply("lateness: 20s", "21s");
         simulation.await(gateway(0).apply(compile(MANIFEST.replace("2s", "60s"), "lateness: 20s", "21s"), false));

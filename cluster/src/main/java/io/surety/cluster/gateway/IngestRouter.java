@@ -40,7 +40,7 @@ final class IngestRouter {
     /** For a second's rounding, and clocks that differ. */
     private static final long CLOCK_SLACK_MS = 2_000;
 
-    /** An older sighting is no ground for a refusal: it may be from a node that was behind, or from before an outage. */
+    /** An older sighting of a wall clock is no ground for a refusal: it may be from a node that was behind, or from before an outage. */
     private static final long FRESH_SIGHTING_MS = 5_000;
 
     private static final Waited.OnTheWay NOT_SAID = new Waited.OnTheWay(Sighting.NONE, false);
@@ -167,16 +167,27 @@ final class IngestRouter {
                             Math.min(arrived.clockMs(), said.since().clockMs()),
                             Math.min(arrived.adopted(), said.since().adopted())),
                     // A view of a manual clock may have been old, so it proves nothing about what was in the future.
-                    stream.definition().wallClock() && (said.whole() || !prompt) ? begunByMs() : Long.MAX_VALUE);
+                    sightedWhole() || (stream.definition().wallClock() && !prompt) ? begunByMs() : Long.MAX_VALUE);
         }
 
-        /** A time of the wall clock by which every row was on its way. */
-        private long begunByMs() {
-            long arrivalMs = requireTimeAt(stream, latestArrival).clockMs();
+        /** Whether the sighting shows the true clock at a time when the sender had every row. */
+        private boolean sightedWhole() {
             long sightedMs = said.since().clockMs();
-            return said.whole() && sightedMs >= arrivalMs - FRESH_SIGHTING_MS
-                    ? Math.min(sightedMs, arrivalMs)
-                    : arrivalMs;
+            return said.whole()
+                    && !said.since().equals(Sighting.NONE)
+                    && (stream.definition().wallClock()
+                            ? sightedMs >= arrivalMs() - FRESH_SIGHTING_MS
+                            : sightedMs != ClusterClock.UNKNOWN);
+        }
+
+        /** A time by which every row was on its way. Under a manual clock, only a sighting gives one. */
+        private long begunByMs() {
+            long sightedMs = sightedWhole() ? said.since().clockMs() : Long.MAX_VALUE;
+            return stream.definition().wallClock() ? Math.min(sightedMs, arrivalMs()) : sightedMs;
+        }
+
+        private long arrivalMs() {
+            return requireTimeAt(stream, latestArrival).clockMs();
         }
 
         CompletableFuture<Receipt> send(PartitionEntry partition, byte[] batch, Stamp stamp) {
@@ -269,7 +280,7 @@ final class IngestRouter {
             if (verdicts.count(Verdict.FUTURE) == 0) {
                 return CompletableFuture.completedFuture(verdicts);
             }
-            CompletableFuture<Long> newestMs = stream.definition().wallClock()
+            CompletableFuture<Long> newestMs = stream.definition().wallClock() || sightedWhole()
                     ? CompletableFuture.completedFuture(begunByMs())
                     : Async.call(links.platform().mainLoop(), control::refresh)
                             .thenApply(_ -> requireTimeAt(stream, stalls.now()).clockMs());

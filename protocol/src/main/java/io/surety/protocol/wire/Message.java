@@ -35,7 +35,7 @@ public sealed interface Message {
     /**
      * Asks a node to save one partition's encoded batch. The reply is {@link Judged}.
      *
-     * @param whole whether the sender had every row before it asked for the sighting
+     * @param whole whether the sender had every row before it asked for the sighting, with {@code latestClock}
      */
     record Ingest(long streamId, int partition, byte[] batch, Sighting since, boolean whole) implements Message {}
 

@@ -96,7 +96,7 @@ public final class Merger {
      * @param prompt whether to send as soon as the partition's last batch is answered
      */
     public CompletableFuture<Verdicts> save(Target target, Chunk chunk, boolean prompt, Arrival arrival) {
-        Send send = new Send(chunk.readings().size());
+        Send send = new Send(chunk.readings().size(), true);
         if (chunk.readings().size() == 0) {
             send.answered(0);
         }
