@@ -178,7 +178,7 @@ class CrowdingTest {
 
     /** Cold code is many times slower at first. */
     @Test
-    @ExpectedToFail("a reading is judged when a worker takes it in, however long it has been pushed back")
+    @ExpectedToFail("readings that are pushed back for longer than the lateness are late")
     void aColdStartRefusesNoReading() {
         LiveCluster live = new LiveCluster(1, 3);
         live.start("a priority: 0");
