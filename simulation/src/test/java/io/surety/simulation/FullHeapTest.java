@@ -62,6 +62,33 @@ class FullHeapTest {
     }
 
     @Test
+    void idlePartitionsDoNotShrinkTheStepsOfASplit() {
+        FullHeapTest crowded = new FullHeapTest();
+
+        assertThat(crowded.splitMsBeside(40)).isLessThan(splitMsBeside(1) * 5 / 4);
+    }
+
+    private long splitMsBeside(int idlePartitions) {
+        start(2);
+        applyManifest("""
+                streams:
+                  idle: {columns: {ts: TIMESTAMP, k: BIGINT}, time: ts, key: [k], lateness: 1s, partitions: %d}
+                """.formatted(idlePartitions));
+        for (int second = 0; second < 40; second++) {
+            closeBefore(second);
+            send(second, 2 * BATCH_ROWS);
+        }
+        IntStream.range(0, 3).forEach(node -> cluster.machine(node).disk().slowForces(20, 20));
+        long startMs = simulation.elapsedMs();
+        apply(4);
+        while (partitions() < 4 && simulation.elapsedMs() - startMs < 60_000) {
+            simulation.runFor(100);
+        }
+        assertThat(partitions()).isEqualTo(4);
+        return simulation.elapsedMs() - startMs;
+    }
+
+    @Test
     void aPartitionMovesToASmallerNodeOnlyOnceItsOpenSecondsFit() {
         start(6);
         fill();
@@ -155,6 +182,10 @@ class FullHeapTest {
                       GROUP BY window_end
                     contract: {ceiling: 4s}
                 """.formatted(values, partitions);
+        applyManifest(manifest);
+    }
+
+    private void applyManifest(String manifest) {
         simulation.await(gateway()
                 .apply(
                         ManifestCompiler.compile(

@@ -1,5 +1,7 @@
 package io.surety.cluster.dataflow;
 
+import io.surety.cluster.catalog.PartitionEntry;
+import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.control.ControlView;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Codec;
@@ -8,12 +10,14 @@ import io.surety.cluster.net.Method;
 import io.surety.platform.HeapBudget;
 import io.surety.platform.Network;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -141,16 +145,36 @@ public final class PartitionHeap {
     }
 
     /**
-     * How much one step of a split may carry through this node and these. Every partition may take one at once. It is
-     * never nothing, since a child's own seconds cannot close until its imports are in.
+     * How much one step of a split may carry through this node and these. All their children may take one at once, in
+     * half of what is free. It is never nothing, since a child's own seconds cannot close until its imports are in.
      */
     public long mostImportBytes(Collection<String> hosts) {
+        long children = Math.max(
+                1,
+                control.map().startedStreams().stream()
+                        .mapToLong(stream -> childrenOn(hosts, stream))
+                        .sum());
         return Stream.concat(Stream.of(spare()), hosts.stream().map(this::heardFrom))
                 .filter(Objects::nonNull)
-                .mapToLong(spare -> spare.floorBytes + spare.free.bytes / Math.max(1, accounts.get()))
+                .mapToLong(spare -> spare.floorBytes + spare.free.bytes / 2 / children)
                 .map(bytes -> Math.ceilDiv(bytes, IMPORT_COPIES))
                 .min()
                 .orElseThrow();
+    }
+
+    /** Those that may be importing, to or from one of these nodes. */
+    private static long childrenOn(Collection<String> nodes, StreamEntry stream) {
+        Map<Integer, Boolean> isThere = stream.partitions().stream()
+                .collect(Collectors.toMap(
+                        PartitionEntry::number,
+                        entry -> !Collections.disjoint(nodes, entry.placement().hosts())));
+        return stream.partitions().stream()
+                .filter(child -> child.parent() != null
+                        && isThere.containsKey(child.parent().number()))
+                .filter(child -> isThere.getOrDefault(child.number(), false)
+                        || isThere.getOrDefault(
+                                Objects.requireNonNull(child.parent()).number(), false))
+                .count();
     }
 
     private @Nullable Spare heardFrom(String host) {
