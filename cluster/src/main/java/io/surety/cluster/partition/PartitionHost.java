@@ -81,7 +81,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
                 this::writtenThrough);
         this.blocks = services.feeds().open(FeedId.blocks(stream.id(), index), loop, loop.upkeep(), this);
         this.spills = new SpillFiles(services, loop, blocks);
-        this.arrival = new Arrival(links, loop, entry);
+        this.arrival = new Arrival(links, loop, groupName, entry);
         PartitionSpec spec = new PartitionSpec(
                 stream.firstSchema(),
                 index,
@@ -314,7 +314,6 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         return Stream.concat(
                         Stream.of(
                                 group == null ? null : groupName + ": " + group,
-                                arrival.waitingFor(groupName),
                                 loss(),
                                 blocks.waitingFor(),
                                 partition.waitingFor()),
