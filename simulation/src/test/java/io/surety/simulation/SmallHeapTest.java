@@ -237,9 +237,13 @@ class SmallHeapTest {
         live.run(10);
 
         int refusedDuringRestart = live.refused();
-        // Each close gives a little room back, so a single look would depend on when it falls.
+        // Closes and shrinking caches give a little room back, which is taken here as the flood would take it.
         long leastRoom = Long.MAX_VALUE;
         for (int look = 0; look < 400; look++) {
+            for (int node = 0; node < 3; node++) {
+                HeapBudget heap = live.cluster.gateway(node).heap();
+                heap.charge(HeapBudget.Use.READINGS, heap.room(HeapBudget.Use.READINGS));
+            }
             live.simulation.runFor(50);
             leastRoom = Math.min(leastRoom, live.cluster.gateway(0).heap().room(HeapBudget.Use.READINGS));
         }
