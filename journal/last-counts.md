@@ -24,3 +24,6 @@ Those that started later by the node's clock are now taken then (`b2bc75d8`). `R
 **Tests.** `RecordTest.refusalsOutliveANodeThatDiesAsItAnswers` and `aDeletedTasksLastResultsAndADeletedStreamsLastRefusalsAreCounted` fail without the fixes.
 
 **Cost.** A batch with a refused reading is answered a forced write later, and up to 10 ms more if such batches follow closely. A deletion takes two more commits. There is a new file, `refusals`, and a longer report.
+
+**Still open.** An independent test restarted a node twelve times with no controller up, and the record got the refusals of the last eight runs. `RecordTest.refusalsOutliveALongerCrashLoop` is expected to fail.
+Adding the oldest run to the next would count some twice, and the other way round would hide new ones in a run that the record has passed. The node has to learn which runs are recorded, which no message tells it. That was not built.
