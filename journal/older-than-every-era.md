@@ -11,13 +11,14 @@ A control node does that on one peer's word, since there can be no controller un
 
 Letting it in as an old disk would have been simpler, but a backup of an abandoned history can be that old too. Keeping more eras would only have moved the limit.
 
-**The same rule covers a directory of an earlier release**, which has no eras at all. Its `identity` shows what it is; a missing `provenance` would not, as that is also what damage, or a crash at the first join, leaves.
+**A directory of an earlier release** has no eras at all, and is doubted too if its node has since run on another. Its `identity` shows what it is; a missing `provenance` would not, as that is also what damage, or a crash at the first join, leaves.
 It notes its generation before it asks anyone, or its own join at the upgrade would look like a run on another directory.
-Outside the control group it is set aside only while the others run without it, and is otherwise let in: three nodes that boot once on the wrong path at an upgrade hold a partition's only copies.
+It is set aside only if the others are seen to run without it within 10 s, and is otherwise let in: nodes that boot once on the wrong path at an upgrade may hold a partition's only copies.
+I first set it aside at once on a control node. An independent test pointed out that those hold partitions too, and `butNotUnlessTheOthersAreSeenToRunWithoutIt` failed.
 
 **Tests.** `AbandonedHistoryTest.aDiskFromBeforeManyStartsOfTheClusterIsRefilled` and `aBackupThatAnEarlierReleaseWroteIsRefilledToo`. The latter used to delete `provenance` alone, which no release's directory looks like.
 
 **Cost.** Such a node is refilled from nothing, and what is set aside takes disk until it is deleted. Two of them at once [wait](two-empty-one-stale.md).
 
-**What is left.** A later backup of an earlier release still passes on a node outside the control group, if the others are waiting for that node.
+**What is left.** A later backup of an earlier release still passes if the others are waiting for that node.
 `UnnoticedRestoresTest.aBackupOfAnEarlierReleaseIsRefilledWhileTheOthersWaitForIt` is expected to fail.

@@ -23,6 +23,7 @@ and the other nodes waited for ever, as an independent test of upgrades found. A
 
 **The removal first wedged the cluster**, as an independent test found, if the surviving control node was behind and the other nodes had kept running. Nodes take the control state from each other by version alone, and theirs was higher than the survivor's.
 So even the control nodes took the given-up state, and nobody heard of the removal. An era now begins at a version that it takes from the clock, above any that an earlier history has reached. The running nodes get its map, [stop, and join again](old-controllers-sweep.md).
+A survivor that had only been cut off began no era, as that test suspected and mine showed, so the removal of a control node now begins one.
 Ordering states by era instead would have put one in every ping, lease and ticket. With a clock that is behind, the old wait is back until the versions pass.
 
 **Tests.** `EmptyDisksTest`, `OldDiskTest.twoEmptyDisksDoNotElectAStaleThird`, and the simulation's fault `TWO_DISKS_NOT_MOUNTED`. The four scripts pass on real nodes, one without its step that used the slip's results.
@@ -31,3 +32,4 @@ The fault first failed one seed of 320, by a mistake of its own: a periodic back
 **Cost.** Two machines that are lost together can no longer both be refilled under their own ids, even if the third is current. One must be removed, and a node with a new id added. Four tests that did the former now do the latter.
 
 **What is left.** Two *old* copies beside a stale node look like a restore, and are taken for one. After the removal, the other emptied node's real disk is an old disk like any other, and gives up what the third lacked. The removed node's disk still has that.
+From reading: a `remove` that is refused late has already let the third be elected. And if a blank newcomer is a fourth voter when another disk is emptied, no removal is allowed.

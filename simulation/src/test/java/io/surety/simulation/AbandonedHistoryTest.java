@@ -146,6 +146,27 @@ class AbandonedHistoryTest extends Restoring {
         assertEveryNodeCountsLoadsOfOne(20);
     }
 
+    /** It may be the node's real disk, which it has once booted without. */
+    @Test
+    void butNotUnlessTheOthersAreSeenToRunWithoutIt() {
+        start(1, 3);
+        send(0, 2, 1);
+        SimulatedDisk.Copy real = backUp().getFirst();
+        restartAllWithEmpty(0);
+        cluster.awaitServing();
+        cluster.simulation().runFor(3_000);
+        restartAll(node -> {
+            if (node == 0) {
+                cluster.machine(node).disk().restore(real);
+                EarlierIdentityTest.writeAsAnEarlierRelease(cluster, node);
+            }
+        });
+        cluster.awaitServing();
+
+        assertNothingIsSetAside();
+        assertEveryNodeCountsLoadsOfOne(2);
+    }
+
     /** Its version does not show that it is later. */
     @Test
     void soIsABackupFromJustAfterTheRestoredOne() {

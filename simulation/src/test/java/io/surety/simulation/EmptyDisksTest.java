@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that share data start without their disks. Of six, the first three hold the control group, and the rest a partition. */
 class EmptyDisksTest extends Restoring {
@@ -55,20 +56,29 @@ class EmptyDisksTest extends Restoring {
     }
 
     /** The nodes that run on have a later version of the control state than the survivor, of the history that is given up. */
-    @Test
-    void soItDoesWhereTheSurvivingControlNodeWasBehindTheNodesThatRunOn() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soItDoesWhereTheSurvivingControlNodeWasBehindTheNodesThatRunOn(boolean wasOnlyCutOff) {
         start(new SimulatedCluster(1, 6), withoutTasks(withPartitions(2)));
-        stop(0);
-        cluster.simulation().runFor(60_000);
+        if (wasOnlyCutOff) {
+            cluster.simulation().network().isolate(cluster.machine(0).address());
+        } else {
+            stop(0);
+        }
+        cluster.simulation().runFor(90_000);
         restartOn(emptyDisks(), 1, 2);
-        cluster.restart(0);
+        cluster.simulation().network().healAll();
+        restartStopped(0);
         cluster.simulation().runFor(10_000);
 
         stop(2);
         cluster.simulation().runFor(3_000);
-        cluster.simulation().await(cluster.gateway(0).removeNode(cluster.id(2)));
-        cluster.simulation().runFor(5_000);
-        IntStream.range(3, 6).filter(node -> !cluster.machine(node).isUp()).forEach(cluster::restart);
+        // The node that is asked may be among those that stop.
+        var _ = cluster.gateway(0).removeNode(cluster.id(2));
+        for (int second = 0; second < 10; second++) {
+            cluster.simulation().runFor(1_000);
+            restartStopped(0, 1, 3, 4, 5);
+        }
         cluster.simulation().runFor(20_000);
 
         assertThat(allReasons()).isEmpty();
@@ -118,6 +128,10 @@ class EmptyDisksTest extends Restoring {
         cluster.simulation().runFor(20_000);
 
         assertThat(cluster.status(added[0]).reasons()).anyMatch(reason -> reason.contains("its log, which none of"));
+    }
+
+    private void restartStopped(int... nodes) {
+        IntStream.of(nodes).filter(node -> !cluster.machine(node).isUp()).forEach(cluster::restart);
     }
 
     /** Returns the nodes that have it. */

@@ -4,10 +4,10 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * The cluster's history from a start of its whole control group. It may have gone back to a backup just before, so the
+ * The cluster's history from a start of its whole control group, or a removal from that. It may have gone back to a backup just before, so the
  * terms of an era, and by a wrong clock its versions, can be those of a history that was given up. Only its own id tells them apart.
  *
- * @param id the generation of the controller that began it
+ * @param id the generation of the controller that began it, or one from the time of the removal
  * @param afterVersion the last version of the era before
  * @param afterId the last id that had been given. It skipped those from there up to {@code skippedThrough}.
  * @param safe the safe marks of the counts and rows at that version, by their owner's id

@@ -268,7 +268,7 @@ public final class ControlView implements FeedDirectory {
                 loop,
                 ask(
                         ControlCalls.JOIN,
-                        new ControlCalls.Join(self.withGeneration(asking), provenance.found(), firstProcess, logs()),
+                        new ControlCalls.Join(self.withGeneration(asking), vetting.toBeJudged(), firstProcess, logs()),
                         PATIENCE_MS),
                 version -> {
                     if (version == ControlCalls.SET_ASIDE || version == ControlCalls.STAY_OUT) {
@@ -386,14 +386,22 @@ public final class ControlView implements FeedDirectory {
     private void adopt(ControlState.Update update) {
         if (update.version() > state.version()) {
             if (joined() && update.map() != null && Provenance.hasLeft(state, update.map())) {
-                throw new IllegalStateException(
-                        "the control nodes have gone back to before what this node has seen,"
-                                + " while it ran. It stops before it deletes anything, and checks its directory at the next start");
+                haltKnowing(update.map().removed());
+                return;
             }
             state = state.apply(update);
             tree.publish(state);
             changed();
         }
+    }
+
+    /** At its next start the control group would otherwise wait for the very node whose removal took it back. */
+    private void haltKnowing(List<String> removed) {
+        loop.when(formation.update(formation.identity().including(List.of(), removed)), _ -> {
+            throw new IllegalStateException(
+                    "the control nodes have gone back to before what this node has seen, while it"
+                            + " ran. It stops before it deletes anything, and checks its directory at the next start");
+        });
     }
 
     private void changed() {

@@ -168,12 +168,16 @@ final class Controller {
         Provenance directory = request.directory();
         if (directory != null && Provenance.isSuperseded(directory, node.id(), replica.state())) {
             boolean spare = survey != null && survey.runsWithout(node.id(), map);
-            if (spare || (directory.isDated() && directory.isOlderThan(map.eras()))) {
+            if (spare || directory.isOlderThan(map.eras())) {
                 return CompletableFuture.completedFuture(ControlCalls.SET_ASIDE);
             }
-            // One of an earlier release may as well be the only copy, whose node has once booted without it.
             if (directory.isDated()) {
                 return CompletableFuture.completedFuture(ControlCalls.STAY_OUT);
+            }
+            // One of an earlier release may as well be the only copy, whose node has once booted without it.
+            if (!admissions.hasOutlastedDoubt(node, links.platform().clock().monotonicMs())) {
+                return Async.unavailable(
+                        "this node has run on another directory since an earlier release wrote this one");
             }
         }
         long listed = map.node(node.id()).map(NodeAddress::generation).orElse(0L);

@@ -28,7 +28,7 @@ record Provenance(
         List<String> strays) {
     private static final int MAX_ASKED = 64;
 
-    /** Of a directory that an earlier release wrote. It is older than every era. */
+    /** Of a directory that an earlier release wrote. It may be of any history. */
     static final Provenance UNDATED =
             new Provenance(Long.MAX_VALUE, 0, List.of(), new TreeMap<>(), List.of(), List.of());
 
@@ -65,7 +65,7 @@ record Provenance(
         boolean replaced = listed == null
                 ? ifUnlisted && directory.isDated()
                 : listed > directory.generations.getOrDefault(node, 0L) && !directory.asked.contains(listed);
-        return replaced && (directory.hasLeft(eras) || directory.isOlderThan(eras));
+        return replaced && (!directory.isDated() || directory.hasLeft(eras));
     }
 
     Provenance askingAs(long generation) {
@@ -88,8 +88,9 @@ record Provenance(
 
     /** Whether it ended before all the eras that are still listed. It may be of their history or not, and is of no use. */
     boolean isOlderThan(List<Era> later) {
-        return !later.isEmpty()
-                && eras.stream().allMatch(era -> era.id() < later.getFirst().id())
+        return isDated()
+                && !later.isEmpty()
+                && eras.getLast().id() < later.getFirst().id()
                 && lastShared(later, eras) < 0
                 && version <= later.getFirst().afterVersion();
     }

@@ -50,11 +50,12 @@ final class ProvenanceFile {
 
     /** Whether the disk says that this generation asks to join from it. If not, it soon will. */
     boolean store(long generation) {
+        boolean changed = askingAs != generation;
+        askingAs = generation;
         if (found == null || found.asked().contains(generation)) {
             return true;
         }
-        if (askingAs != generation) {
-            askingAs = generation;
+        if (changed) {
             Provenance asking = found.askingAs(generation);
             platform.mainLoop()
                     .when(
@@ -114,7 +115,9 @@ final class ProvenanceFile {
             return;
         }
         resting = true;
-        byte[] content = CODEC.encode(Provenance.of(unwritten, firstVersion, strays, self));
+        // A state that has come from nodes of a history that is being given up does not list this process.
+        byte[] content = CODEC.encode(
+                Provenance.of(unwritten, firstVersion, strays, self).askingAs(askingAs));
         unwritten = null;
         Loop loop = platform.mainLoop();
         loop.when(

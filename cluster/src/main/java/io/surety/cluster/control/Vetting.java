@@ -83,6 +83,13 @@ final class Vetting {
         return passed;
     }
 
+    /** What the controller is to check. A directory of an earlier release is past doubting once it has voted. */
+    @Nullable
+    Provenance toBeJudged() {
+        Provenance found = file.found();
+        return found != null && (found.isDated() || !passed) ? found : null;
+    }
+
     @Nullable
     String waitingFor() {
         if (passed || !isController()) {
@@ -134,7 +141,8 @@ final class Vetting {
                     question.directory.isOlderThan(control.map().eras()),
                     true);
         }
-        Provenance own = file.found();
+        // Only a controller can tell whether the cluster does without a directory of an earlier release.
+        Provenance own = question.directory.isDated() ? file.found() : null;
         return new Verdict(
                 own != null && own.supersedes(question.directory, question.node, own.beganAfter(question.directory)),
                 own != null && question.directory.isOlderThan(own.eras()),
