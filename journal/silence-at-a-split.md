@@ -21,6 +21,11 @@ The children imported those as usual gaps, which raised the length that a silenc
 **Not built.** Leaving the empty seconds that end an import out of a child's usual count, which would still lose the parent's last four.
 Holding any run that reaches the fence was the first version of these rules, and stopped results for 15 minutes over one missed second.
 
+**Still open.** An independent test of this fix lost up to four seconds in 6 of 8 split streams, and none in their twins. The silence was 9 s, under a lateness of 5 s, and its backlog came at once, newest first.
+A run that is not all due becomes a silence only when a later reading is seen. The parent asks every 200 ms or more, and the backlog breaks the run in between.
+No fix has been tried. One idea is that a second which has waited to see closes only on an answer from after its run was broken, and that children say when each second filled.
+`SilenceAtFenceTest.aShortSilenceSavesABacklogThatComesAtOnceNewestFirst` is expected to fail.
+
 **Cost.** A parent whose last second is low waits for a round of its children's answers, and for as long as they are down. While it holds, it and each child log up to four more entries a second.
 Its snapshot has up to 200 more counts.
 

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A small partition is split in two. The lateness is 5 s, and a second is held for 5 minutes at most. */
 class SilenceAtFenceTest {
@@ -74,6 +75,22 @@ class SilenceAtFenceTest {
         }
         run(6);
         assertClosesOnTime();
+    }
+
+    /** Only four of its seconds are due, so it is the live reading that makes the run a silence. */
+    @Test
+    @ExpectedToFail(
+            value = "the backlog breaks the run before the parent has next asked its children",
+            withExceptions = AssertionError.class)
+    void aShortSilenceSavesABacklogThatComesAtOnceNewestFirst() {
+        split();
+        long first = fence - 3;
+        runUntil(first, fleet);
+        runUntil(first + 9, _ -> 0);
+
+        for (long slide = slide(); slide >= first; slide--) {
+            send(slide, 0, HOMES);
+        }
     }
 
     @Test
