@@ -68,8 +68,13 @@ final class SharedView {
         return readers.stream().mapToLong(Reader::wanted).min().orElse(WantedSlides.NO_MORE);
     }
 
+    /** A result that a reader wants only to build on is of no use if the view has passed over the next. */
+    boolean canServe(Reader reader) {
+        return canMake(reader.wanted()) && canMake(reader.next());
+    }
+
     /** It cannot go back. */
-    boolean canMake(long windowEnd) {
+    private boolean canMake(long windowEnd) {
         return windowEnd == position() || windowEnd >= assembler.earliest();
     }
 
@@ -188,7 +193,7 @@ final class SharedView {
             if (reader.view() == this && published != null && reader.wanted() == published.windowEnd()) {
                 handTo(reader, published);
             }
-            if (reader.view() == this && !canMake(reader.wanted())) {
+            if (reader.view() == this && !canServe(reader)) {
                 reader.leave();
             }
         }
