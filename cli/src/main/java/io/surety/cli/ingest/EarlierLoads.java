@@ -1,5 +1,8 @@
 package io.surety.cli.ingest;
 
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.surety.cli.ingest.LoadNotes.Head;
 import io.surety.cli.ingest.LoadNotes.Period;
 import io.surety.protocol.ReadingBatch;
@@ -38,13 +41,14 @@ final class EarlierLoads {
     private final PriorityQueue<Held> held = new PriorityQueue<>(Comparator.comparingLong(Held::lastMs));
     private final LongOpenHashSet digests = new LongOpenHashSet();
 
-    EarlierLoads(Path directory, StreamSchema schema) throws IOException {
+    /** @param clockMs the stream's, or Long.MIN_VALUE if it has not started */
+    EarlierLoads(Path directory, StreamSchema schema, long clockMs) throws IOException {
         this.schema = schema;
         List<Period> moves = new ArrayList<>();
         if (Files.isDirectory(directory)) {
             try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*" + LoadNotes.SUFFIX)) {
                 for (Path file : files) {
-                    open(file, moves);
+                    open(file, clockMs, moves);
                 }
             }
         }
@@ -55,16 +59,44 @@ final class EarlierLoads {
         }
     }
 
-    private void open(Path file, List<Period> moves) throws IOException {
+    private void open(Path file, long clockMs, List<Period> moves) throws IOException {
         try (FileChannel in = FileChannel.open(file)) {
-            if (in.size() >= LoadNotes.HEAD_BYTES) {
-                Head head = Head.read(read(in, 0, LoadNotes.HEAD_BYTES));
-                moves.add(head.driven());
-                if (!head.unanswered().equals(Period.NONE)) {
-                    unanswered.add(head.unanswered());
-                }
-                queueFirstToReach(Long.MIN_VALUE, file, in, LoadNotes.HEAD_BYTES);
+            if (in.size() < LoadNotes.HEAD_BYTES) {
+                return;
             }
+            Head head = Head.read(read(in, 0, LoadNotes.HEAD_BYTES));
+            if (clockMs == Long.MIN_VALUE || head.driven().firstMs() > clockMs) {
+                // The cluster has gone back to before that load began.
+                Files.delete(file);
+                return;
+            } else if (head.driven().lastMs() > clockMs) {
+                head = cutBack(file, head, clockMs);
+            }
+            moves.add(head.driven());
+            if (!head.unanswered().equals(Period.NONE)) {
+                unanswered.add(head.unanswered());
+            }
+            queue(firstToReach(Long.MIN_VALUE, file, in, LoadNotes.HEAD_BYTES));
+        }
+    }
+
+    /**
+     * A clock that is behind a load's has gone back to a backup, or the load ended as it moved it. So its rows of open
+     * seconds are in doubt. That is written down, since nothing will show it once the clock has passed them.
+     */
+    private Head cutBack(Path file, Head head, long clockMs) throws IOException {
+        try (FileChannel notes = FileChannel.open(file, READ, WRITE)) {
+            Place first = firstToReach(schema.closedThrough(clockMs) * 1000, file, notes, LoadNotes.HEAD_BYTES);
+            Period doubt = head.unanswered();
+            for (Place place = first; place != null; place = firstToReach(Long.MIN_VALUE, file, notes, place.end())) {
+                doubt = doubt.spanning(place.times);
+            }
+            // The old clock stays until the rows have gone, so that a cut that is interrupted is made again.
+            notes.write(new Head(head.driven(), doubt).encode().flip(), 0);
+            notes.truncate(first == null ? notes.size() : first.position);
+            Head cut = new Head(new Period(head.driven().firstMs(), clockMs), doubt);
+            notes.write(cut.encode().flip(), 0);
+            return cut;
         }
     }
 
@@ -99,24 +131,30 @@ final class EarlierLoads {
                         .get(noted);
                 held.add(new Held(place.times.lastMs(), noted));
                 Arrays.stream(noted).forEach(digests::add);
-                queueFirstToReach(timeMs, place.file, in, place.end());
+                queue(firstToReach(timeMs, place.file, in, place.end()));
             }
         }
     }
 
+    private void queue(@Nullable Place place) {
+        if (place != null) {
+            next.add(place);
+        }
+    }
+
     /** A load that was ended as it wrote leaves part of a batch, and its head then says that those rows are in doubt. */
-    private void queueFirstToReach(long timeMs, Path file, FileChannel in, long from) throws IOException {
+    private static @Nullable Place firstToReach(long timeMs, Path file, FileChannel in, long from) throws IOException {
         for (long position = from, size = in.size(); position + LoadNotes.BATCH_HEAD_BYTES <= size; ) {
             ByteBuffer head = read(in, position, LoadNotes.BATCH_HEAD_BYTES);
             Place place = new Place(file, position, new Period(head.getLong(), head.getLong()), head.getInt());
             if (place.rows < 1 || place.rows > ReadingBatch.MAX_ROWS || place.end() > size) {
-                return;
+                return null;
             } else if (place.times.lastMs() >= timeMs) {
-                next.add(place);
-                return;
+                return place;
             }
             position = place.end();
         }
+        return null;
     }
 
     private static ByteBuffer read(FileChannel in, long position, int bytes) throws IOException {

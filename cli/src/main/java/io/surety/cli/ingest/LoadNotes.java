@@ -37,6 +37,10 @@ final class LoadNotes implements Closeable {
         boolean contains(long timeMs) {
             return firstMs <= timeMs && timeMs <= lastMs;
         }
+
+        Period spanning(Period other) {
+            return new Period(Math.min(firstMs, other.firstMs), Math.max(lastMs, other.lastMs));
+        }
     }
 
     /**
@@ -48,7 +52,7 @@ final class LoadNotes implements Closeable {
             return new Head(new Period(in.getLong(), in.getLong()), new Period(in.getLong(), in.getLong()));
         }
 
-        private ByteBuffer encode() {
+        ByteBuffer encode() {
             return ByteBuffer.allocate(HEAD_BYTES)
                     .putLong(driven.firstMs)
                     .putLong(driven.lastMs)

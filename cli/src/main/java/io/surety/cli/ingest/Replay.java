@@ -48,6 +48,7 @@ public final class Replay implements Load {
     private final Destination destination;
     private final Report report;
     private final LoadNotes notes;
+    private final ClosedRows closedRows;
     private final Settings settings;
     private final TimeSorter sorter;
     private final Timeline timeline = new Timeline();
@@ -64,8 +65,9 @@ public final class Replay implements Load {
         this.clockMs = clockMs;
         this.destination = destination;
         this.report = report;
-        notes = new LoadNotes(
-                settings.notesDirectory(), Objects.requireNonNullElse(clockMs, Long.MIN_VALUE), settings.messages());
+        long startMs = Objects.requireNonNullElse(clockMs, Long.MIN_VALUE);
+        notes = new LoadNotes(settings.notesDirectory(), startMs, settings.messages());
+        closedRows = new ClosedRows(schema, startMs, destination, report, notes, settings);
         this.settings = settings;
         inFlight = new InFlight(report);
         sorter = new TimeSorter(schema, settings.sortMemoryBytes(), settings.sortDirectory());
@@ -143,7 +145,6 @@ public final class Replay implements Load {
         private final long stepMs = Math.max(1, schema.aheadMs());
         private final long closedAtStart;
         private final BatchNotes batchNotes = new BatchNotes(settings.notesDirectory());
-        private final ClosedRows closedRows;
         private Batch batch = new Batch(schema);
         private long batchFromMs;
         private long nowMs;
@@ -152,11 +153,10 @@ public final class Replay implements Load {
         private long moves;
         private long unfollowed;
 
-        Sender(long nowMs, long followedMs) throws IOException {
+        Sender(long nowMs, long followedMs) {
             this.nowMs = nowMs;
             this.followedMs = followedMs;
             closedAtStart = schema.closedThrough(nowMs);
-            closedRows = new ClosedRows(schema, destination, report, notes, settings);
         }
 
         @Override
@@ -230,7 +230,10 @@ public final class Replay implements Load {
             }
             openRows += open.size();
             notes.sending(open);
-            inFlight.add(open, destination.send(open.readings), verdicts -> notes.add(open, verdicts));
+            inFlight.add(open, destination.send(open.readings), verdicts -> {
+                notes.add(open, verdicts);
+                return closedRows.withNoted(open, verdicts);
+            });
         }
 
         private void moveClock(long toMs) throws IOException, InterruptedException {

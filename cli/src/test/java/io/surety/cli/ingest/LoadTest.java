@@ -46,6 +46,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LoadTest {
     private static final StreamSchema SCHEMA = schema(10_000);
@@ -127,6 +128,10 @@ class LoadTest {
     private boolean skipOld;
 
     private static StreamSchema schema(long aheadMs) {
+        return schema(aheadMs, 5000);
+    }
+
+    private static StreamSchema schema(long aheadMs, long latenessMs) {
         return new StreamSchema(
                 List.of(
                         new Column("ts", ColumnType.TIMESTAMP),
@@ -137,7 +142,7 @@ class LoadTest {
                 -1,
                 1_000_000_000,
                 null,
-                5000,
+                latenessMs,
                 aheadMs,
                 600_000);
     }
@@ -267,6 +272,44 @@ class LoadTest {
         replay(text.replace(",a,", ",b,"));
         skipOld = true;
         assertThat(replay(text)).startsWith("0 saved, 40 duplicate, 59 refused").contains("1 skipped");
+    }
+
+    @Test
+    void savedRowsAreNotLateAfterTheLatenessIsRaised() throws IOException, InterruptedException {
+        String text = file(IntStream.range(0, 100).mapToObj(row -> 60L * row));
+        replay(text);
+        stream.schema = schema(10_000, 3_600_000);
+        assertThat(replay(text)).startsWith("0 saved, 100 duplicate, 0 refused");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void rowsThatARestoreGaveUpAreNoDuplicates(int hoursInBackup) throws IOException, InterruptedException {
+        loadTwoHoursAndGoBackTo(hoursInBackup);
+        replay(hour(2));
+        skipOld = true;
+        assertThat(replay(hour(0), hour(1))).startsWith("0 saved, " + 60 * hoursInBackup + " duplicate");
+    }
+
+    @Test
+    @ExpectedToFail("only a clock that is behind the notes shows that the cluster went back")
+    void norAreTheyIfTheClockHasBeenMovedPastThem() throws IOException, InterruptedException {
+        loadTwoHoursAndGoBackTo(1);
+        stream.advanceClock((START + 3 * 3600) * 1000);
+        skipOld = true;
+        assertThat(replay(hour(1))).startsWith("0 saved, 0 duplicate");
+    }
+
+    private void loadTwoHoursAndGoBackTo(int hoursInBackup) throws IOException, InterruptedException {
+        replay(hour(0));
+        Long backedUpMs = hoursInBackup == 0 ? null : stream.clockMs;
+        replay(hour(1));
+        stream.clockMs = backedUpMs;
+        stream.saved.subList(60 * hoursInBackup, 120).clear();
+    }
+
+    private static String hour(int number) {
+        return file(IntStream.range(0, 60).mapToObj(minute -> 3600L * number + 60 * minute));
     }
 
     @Test
