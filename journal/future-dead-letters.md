@@ -48,7 +48,7 @@ A `LeasedWriter` uses one only after a commit that began later has succeeded. No
 **Cost.** A commit a second while records flow. A batch with a row in the future waits for a sighting and a commit. While Kafka takes no commits, records that have been read wait once they are `ahead` past the last one. Not measured.
 
 **Tests.** In `BacklogTest`, `aTaskThatHasLostItsPartitionSendsItsRecordsNoMore` failed before. With it are `itsOtherPartitionsRecordsAreSentAgainInOrder`, `aLeaseIsRenewedOnlyOnceTheBrokerHasTakenACommit` and `StreamWriterTest.aLeasedWriterSendsByTheClockOfItsLastRenewal`.
-The tester's run, with two real workers, now has 874 letters, of which none counts.
+The independent test, with two real workers, now has 874 letters, of which none counts.
 
 ## A commit that proved nothing
 

@@ -21,7 +21,7 @@ They answer with ages, so no two clocks are compared. If one does not answer, or
 **Cost.** A resend to the same node counts twice while another node is down, where it counted once. That is the lesser harm, and what the first release did.
 Such a message waits for a round trip to every node, or about 2 s if one is down. Connections take up to 1/64 of the heap, and one hash each.
 
-**Tests.** In `MappedFaultsTest`, `aPacketIdThatMayHaveBeenFreedHidesNoNewReading` and `norDoesOneThatACleanStartHasFreed` failed before. `OtherServersTest` covers the asking. The tester's two runs count 40 of 40.
+**Tests.** In `MappedFaultsTest`, `aPacketIdThatMayHaveBeenFreedHidesNoNewReading` and `norDoesOneThatACleanStartHasFreed` failed before. `OtherServersTest` covers the asking. The independent test's two runs count 40 of 40.
 
 ## What a second test found
 

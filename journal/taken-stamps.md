@@ -20,7 +20,7 @@ The verdict still catches a collision between two nodes, now row by row. A row t
 **Cost.** A lookup under one lock for each stamped message, and about 4 MB of heap. Not measured.
 
 **Tests.** In `MappedFaultsTest`, `equalReadingsOfOneMillisecondAllCountThoughTheirAttemptsFail` and `soDoesOneWhoseMessageRepeatsAnotherKey` failed before.
-`aRowThatWaitsForANewStampOutlivesItsConnection` was added afterwards. The testers' runs now count 6,000 of 6,000, and 565 of 565.
+`aRowThatWaitsForANewStampOutlivesItsConnection` was added afterwards. The independent tests now count 6,000 of 6,000, and 565 of 565.
 
 ## Through two nodes
 

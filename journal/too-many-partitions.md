@@ -17,6 +17,7 @@ Nodes on one host each count all its cores, so they are taken to share them. Tha
 Sharing among those that stay would still have kept a cluster that is past the limit from swapping a machine. So a drain is not held to this limit (`e74a2700`), and can leave a cluster past it.
 
 **Tests.** In `CrowdingTest`, `partitionsThatTheCoresCannotKeepUpAreRefusedAtApply` was the test that showed the bug, and now expects the refusal. Two more run a stream at the limit, and restart nodes that are past it.
+The one at the limit charges 0.5 ms a step, where the first charged 5 ms and a real one takes under 0.1. A second reader saw it refuse nothing at 1 ms, 156 readings at 2 ms and 712 at 5 ms: the limit does not protect cores that much slower.
 `CapacityTest` and `NodeSizeTest` have the rules. The simulated nodes of `CapacityTest` now have 16 cores, so that they still reach the other limits.
 
 **Cost.** Some manifests that worked are refused, such as 43 streams of six partitions on three two-core nodes. The limit was not measured on more than one core, and a node's main loop is one thread however many it has.

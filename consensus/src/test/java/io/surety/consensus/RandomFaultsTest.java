@@ -92,7 +92,7 @@ class RandomFaultsTest {
         } else if (backups.containsKey(forgetful)) {
             disk.restore(backups.get(forgetful));
         } else {
-            var _ = cluster.empty(forgetful);
+            disk.wipe();
         }
         cluster.start(forgetful, false);
         cluster.steer(members, members.getFirst());

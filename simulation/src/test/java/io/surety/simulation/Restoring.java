@@ -133,6 +133,7 @@ abstract class Restoring {
     }
 
     List<String> allReasons() {
+        cluster.simulation().requireNoHalt();
         return IntStream.range(0, cluster.size())
                 .filter(node -> cluster.machine(node).isUp())
                 .boxed()

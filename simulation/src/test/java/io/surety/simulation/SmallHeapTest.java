@@ -98,12 +98,7 @@ class SmallHeapTest {
             live.simulation.runFor(250);
         }
         live.run(20);
-        if (seconds == 80 && lagOf("median") <= 5) {
-            assertThat(results("median", 1, 69)).hasSize(69);
-            assertOthersCarryOn();
-        } else {
-            assertOnlyItWaits("median");
-        }
+        assertOnlyItWaits("median");
         assertThat(results("total", 69, 69).getFirst().at("/rows/0/0").asLong()).isEqualTo(897_000);
 
         restartAll(_ -> 48 << 20);
