@@ -98,8 +98,17 @@ class OldControlNodesTest extends Restoring {
         cluster.awaitServing();
         send(2, 5, 1_000);
         restartAllWith(real, 0, 1, 2);
+        cluster.simulation().runFor(30_000);
+        assertThat(allReasons()).anyMatch(reason -> reason.contains("is on no disk"));
 
-        assertWaitsOrCountsTheFirst(5);
+        deleteTasks();
+        declare(withPartitions(1));
+        cluster.awaitServing();
+        send(5, 25, 1);
+
+        List<Long> totals = sums(0, "total", 25);
+        assertThat(totals.getLast()).isEqualTo(HOMES * WINDOW_SECONDS);
+        assertThat(totals).allMatch(total -> total <= HOMES * WINDOW_SECONDS);
     }
 
     private List<SimulatedDisk.Copy> backUpAndMove() {
