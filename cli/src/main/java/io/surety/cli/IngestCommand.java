@@ -6,6 +6,7 @@ import io.surety.cli.ingest.Load;
 import io.surety.cli.ingest.Replay;
 import io.surety.cli.ingest.Report;
 import io.surety.cli.ingest.Source;
+import io.surety.cli.ingest.VerdictLog;
 import io.surety.client.ClientOptions;
 import io.surety.client.ClusterApi;
 import io.surety.client.StreamWriter;
@@ -70,11 +71,6 @@ final class IngestCommand implements Callable<Integer> {
     boolean keepOpen;
 
     @Option(
-            names = "--skip-old",
-            description = "With --replay: leave out old rows that a load on another machine may have saved.")
-    boolean skipOld;
-
-    @Option(
             names = "--max-gap-days",
             paramLabel = "N",
             description = "With --replay: the longest jump of the clock. Default: judged from the data.")
@@ -107,7 +103,8 @@ final class IngestCommand implements Callable<Integer> {
                                     clockMs,
                                     destination,
                                     report,
-                                    replaySettings(notesDirectory(status, writer)))
+                                    verdictLog(status, writer),
+                                    replaySettings())
                             : Load.direct(destination, report)) {
                 for (int file = 0; file < sources.size(); file++) {
                     read(file, sources.get(file), load, writer.schema());
@@ -158,22 +155,21 @@ final class IngestCommand implements Callable<Integer> {
         }
     }
 
-    private Replay.Settings replaySettings(Path notes) {
+    private Replay.Settings replaySettings() {
         return new Replay.Settings(
                 maxGapDays == null ? null : Duration.ofDays(maxGapDays),
                 keepOpen,
-                skipOld,
-                notes,
                 Math.min(SORT_MEMORY_BYTES, Runtime.getRuntime().maxMemory() / 8),
                 directory("TMPDIR", System.getProperty("java.io.tmpdir")),
                 Instant.now(),
                 System.err::println);
     }
 
-    /** A stream's id is never used again, so a later stream of this name starts with no notes. */
-    private static Path notesDirectory(ClusterStatus status, StreamWriter writer) {
+    /** A stream's id is never used again, so a later stream of this name starts with no log. */
+    private static VerdictLog verdictLog(ClusterStatus status, StreamWriter writer) {
         Path state = directory("XDG_STATE_HOME", System.getProperty("user.home") + "/.local/state");
-        return state.resolve("surety", "replays", status.cluster() + "-" + writer.streamId());
+        return new VerdictLog(
+                state.resolve("surety", "replays", status.cluster() + "-" + writer.streamId()), System.err::println);
     }
 
     private static Path directory(String variable, String byDefault) {

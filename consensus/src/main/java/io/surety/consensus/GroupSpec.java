@@ -1,7 +1,6 @@
 package io.surety.consensus;
 
 import java.util.List;
-import java.util.function.BooleanSupplier;
 
 /**
  * Names a replica's group.
@@ -12,12 +11,11 @@ import java.util.function.BooleanSupplier;
  * @param holders the nodes that hold the group now, as far as the caller knows. If it has moved and its founders have
  *     deleted their copies, only this stops them from founding it again when it moves back.
  * @param mayFound false if the group is older than this node's disk. An empty log then does not show that nothing
- *     has happened, so this replica does not begin one. Asked on the main loop, while the replica waits.
+ *     has happened, so this replica does not begin one.
  */
-public record GroupSpec(
-        String name, List<String> founders, boolean brandNew, List<String> holders, BooleanSupplier mayFound) {
+public record GroupSpec(String name, List<String> founders, boolean brandNew, List<String> holders, boolean mayFound) {
     public GroupSpec(String name, List<String> founders, boolean brandNew, List<String> holders) {
-        this(name, founders, brandNew, holders, () -> true);
+        this(name, founders, brandNew, holders, true);
     }
 
     /** For a group that at least one founder has held all along. */

@@ -9,7 +9,6 @@ import java.util.Objects;
 /** Which readings are too late or too early for a partition. No change of timing takes back a refusal. Replicated. */
 final class Cutoffs {
     private final Timing first;
-    private final long origin;
     private final FutureRefusals refusals = new FutureRefusals();
     private Timetable timetable;
     private List<Terms> terms = List.of();
@@ -34,8 +33,7 @@ final class Cutoffs {
     Cutoffs(PartitionSpec spec) {
         first = Timing.of(spec.schema(), null);
         timetable = new Timetable(first, List.of(), false);
-        origin = spec.origin();
-        lateThrough = origin;
+        lateThrough = spec.origin();
     }
 
     Timetable timetable() {
@@ -51,11 +49,6 @@ final class Cutoffs {
         return liveFrom == Long.MAX_VALUE;
     }
 
-    /** Whether slides have closed under a manual clock, and only by entries that are too old to note it. */
-    boolean hasOldBackfill(long closedThrough) {
-        return !wallClock && !isBackfilling() && closedThrough > origin;
-    }
-
     /** The slide in which a manual clock became the wall's: Long.MAX_VALUE until then, and Long.MIN_VALUE if it never was manual. */
     long liveFrom() {
         return liveFrom;
@@ -66,8 +59,7 @@ final class Cutoffs {
         oldRules = version < Formats.SETTLED_TERMS;
         refusals.forgetThrough(closedThrough);
         if (!oldRules && !wallClock) {
-            boolean wasManual = isBackfilling() || hasOldBackfill(closedThrough);
-            liveFrom = !wall ? Long.MAX_VALUE : wasManual ? StreamSchema.slideOf(clockMs) : liveFrom;
+            liveFrom = !wall ? Long.MAX_VALUE : liveFrom == Long.MAX_VALUE ? StreamSchema.slideOf(clockMs) : liveFrom;
         }
         if (!Terms.isNewer(known, terms) && (wallClock || !wall)) {
             return;
@@ -128,9 +120,10 @@ final class Cutoffs {
         if (oldRules && stamp.clockMs() < aheadRaisedAtMs) {
             aheadMs = Math.min(aheadMs, shorterAheadMs);
         }
-        for (Terms since : Terms.since(terms, stamp.adopted())) {
+        for (int index = stamp.adopted(); index < terms.size(); index++) {
             aheadMs = Math.min(
-                    aheadMs, Objects.requireNonNullElse(since.timing(), first).aheadMs());
+                    aheadMs,
+                    Objects.requireNonNullElse(terms.get(index).timing(), first).aheadMs());
         }
         return Math.min(stamp.clockMs(), clockMs) + aheadMs;
     }

@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +42,8 @@ final class Proposer {
     private final Clock clock;
     private final Group<Object> group;
     private final PartitionContext context;
-    private final PartitionMachine machine;
+    private final Allowances allowances;
+    private final IntSupplier keyCount;
 
     /** How many batches still lack their verdicts, by when they arrived. */
     private final NavigableMap<Long, Integer> unanswered = new TreeMap<>();
@@ -58,12 +60,19 @@ final class Proposer {
     private Loop.@Nullable Timer linger;
     private boolean stopped;
 
-    Proposer(Loop loop, Clock clock, Group<Object> group, PartitionContext context, PartitionMachine machine) {
+    Proposer(
+            Loop loop,
+            Clock clock,
+            Group<Object> group,
+            PartitionContext context,
+            Allowances allowances,
+            IntSupplier keyCount) {
         this.loop = loop;
+        this.keyCount = keyCount;
         this.clock = clock;
         this.group = group;
         this.context = context;
-        this.machine = machine;
+        this.allowances = allowances;
         lastBatchesMs = clock.monotonicMs();
     }
 
@@ -130,10 +139,6 @@ final class Proposer {
         if (stopped || waiting.isEmpty()) {
             return;
         }
-        Command preamble = machine.preamble();
-        if (preamble != null) {
-            waiting.addFirst(new Pending(preamble, 0, _ -> {}, _ -> {}));
-        }
         if (queuedBatches > 0) {
             crowded = queuedBatches > 1;
             lastBatchesMs = clock.monotonicMs();
@@ -157,9 +162,9 @@ final class Proposer {
         List<Terms> terms = context.terms();
         Entry entry = new Entry(
                 Formats.VERSION,
-                Terms.isNewer(terms, machine.allowances().terms()) ? terms : List.of(),
+                Terms.isNewer(terms, allowances.terms()) ? terms : List.of(),
                 context.wallClock(),
-                context.room(machine.store().keys().weight()),
+                context.room(keyCount.getAsInt()),
                 merged.stream().map(Pending::command).toList(),
                 clockMs,
                 context.floor(),

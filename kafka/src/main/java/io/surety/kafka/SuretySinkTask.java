@@ -2,7 +2,7 @@ package io.surety.kafka;
 
 import io.surety.client.ClientOptions;
 import io.surety.client.ClusterApi;
-import io.surety.client.LeasedWriter;
+import io.surety.client.StreamWriter;
 import io.surety.client.SuretyClient;
 import io.surety.protocol.SuretyException;
 import java.lang.reflect.Field;
@@ -35,7 +35,7 @@ public final class SuretySinkTask extends SinkTask {
 
     private @Nullable Started started;
     private @Nullable SuretyClient client;
-    private @Nullable LeasedWriter writer;
+    private @Nullable StreamWriter writer;
 
     @Override
     public String version() {
@@ -89,11 +89,7 @@ public final class SuretySinkTask extends SinkTask {
         if (!records.isEmpty()) {
             task.backlog()
                     .add(new Delivery(
-                            records,
-                            writer.writer().schema(),
-                            task.settings().format(),
-                            task.offsets(),
-                            Sender.of(writer)));
+                            records, writer.schema(), task.settings().format(), task.offsets(), writer::send));
         }
     }
 
@@ -107,9 +103,7 @@ public final class SuretySinkTask extends SinkTask {
 
     @Override
     public void close(Collection<TopicPartition> partitions) {
-        Objects.requireNonNull(started)
-                .backlog()
-                .revoke(partitions, () -> Objects.requireNonNull(writer).abandonSends());
+        Objects.requireNonNull(started).backlog().revoke(partitions);
     }
 
     @Override
@@ -135,7 +129,7 @@ public final class SuretySinkTask extends SinkTask {
         }
     }
 
-    private LeasedWriter connect(Started task) {
+    private StreamWriter connect(Started task) {
         // One batch at a time for each partition, so that the earlier record wins an identity. The backlog bounds
         // memory.
         ClientOptions options = ClientOptions.DEFAULTS
@@ -146,7 +140,7 @@ public final class SuretySinkTask extends SinkTask {
         try {
             stop();
             client = SuretyClient.connect(ingestAddresses(task.cluster()), options);
-            return client.leasedWriter(task.settings().stream());
+            return client.writer(task.settings().stream());
         } catch (SuretyException e) {
             throw e.code().retryable() ? new RetriableException(e.detail(), e) : new ConnectException(e.detail(), e);
         } catch (InterruptedException e) {

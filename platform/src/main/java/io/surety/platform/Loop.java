@@ -41,11 +41,6 @@ public interface Loop extends Executor {
             public Buffers buffers() {
                 return inner.buffers();
             }
-
-            @Override
-            public long sinceLastTaskMs() {
-                return inner.sinceLastTaskMs();
-            }
         };
     }
 

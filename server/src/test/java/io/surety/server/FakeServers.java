@@ -14,7 +14,6 @@ final class FakeServers {
     final AtomicLong nowMs = new AtomicLong();
     final AtomicInteger questions = new AtomicInteger();
     volatile boolean oneIsDown;
-    volatile boolean ranked;
     volatile int unansweredQuestions;
     volatile long lastDepartureMs = Long.MIN_VALUE;
     volatile CompletableFuture<Void> beforeAnswers = CompletableFuture.completedFuture(null);
@@ -33,11 +32,6 @@ final class FakeServers {
                                 .toList());
                 questions.incrementAndGet();
                 return beforeAnswers.thenCompose(_ -> answers);
-            }
-
-            @Override
-            public Rank rank() {
-                return ranked ? new Rank(servers.indexOf(self), servers.size()) : Rank.ALONE;
             }
 
             @Override

@@ -8,6 +8,7 @@ import io.surety.platform.sim.SimulatedNetwork;
 import io.surety.storage.SegmentLimits;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,12 +41,14 @@ class RestoreTest extends Restoring {
     @ValueSource(booleans = {false, true})
     void norAreTheyWhereASnapshotSkipsThem(boolean comparisonIsLost) {
         start(new SimulatedCluster(1, 3, new FileSizes(4 << 10, 1 << 10, SegmentLimits.DEFAULT)));
-        List<SimulatedDisk.Copy> early = backUpAndRunOn();
+        send(0, 5, 1);
+        List<SimulatedDisk.Copy> early = backUp();
+        send(5, 15, 1_000);
         SimulatedDisk.Copy late = backUp().getFirst();
-        restoreAll(early);
+        restartAll(node -> cluster.machine(node).disk().restore(early.get(node)));
         cluster.awaitServing();
         // As if this node had lagged from its start, until the others had cut their logs.
-        stop(0);
+        cluster.machine(0).kill();
         SimulatedDisk.Copy lagging = backUp().getFirst();
         cluster.simulation().runFor(2_000);
         send(5, 15, 1);
@@ -63,7 +66,7 @@ class RestoreTest extends Restoring {
     @ParameterizedTest
     @ValueSource(ints = {3, 4, 5})
     void aRangeOwnerThatWasCopiedLaterAndStartsLateDropsItsLaterCounts(int owner) {
-        start(new SimulatedCluster(1, 6), withPartitions(1));
+        start(new SimulatedCluster(1, 6), MANIFEST.replace("clock: manual", "clock: manual\n    partitions: 1"));
         assertThat(cluster.status(0)
                         .streams()
                         .getFirst()
@@ -71,10 +74,12 @@ class RestoreTest extends Restoring {
                         .getFirst()
                         .replicas())
                 .doesNotContain(cluster.id(owner));
-        List<SimulatedDisk.Copy> early = backUpAndRunOn();
+        send(0, 5, 1);
+        List<SimulatedDisk.Copy> early = backUp();
+        send(5, 15, 1_000);
         SimulatedDisk.Copy late = backUp().get(owner);
-        restoreAll(early);
-        stop(owner);
+        restartAll(node -> cluster.machine(node).disk().restore(early.get(node)));
+        cluster.machine(owner).kill();
         cluster.awaitServing();
         send(5, 15, 1);
         restore(owner, late);
@@ -92,15 +97,22 @@ class RestoreTest extends Restoring {
         save(closed + 1, 1);
         cluster.simulation().runFor(5_000);
         List<SimulatedDisk.Copy> intact = backUp();
-        int[] empty = {firstEmpty, firstEmpty + 1, firstEmpty + 2};
-        restartAllWithEmpty(empty);
+        List<Integer> empty = List.of(firstEmpty, firstEmpty + 1, firstEmpty + 2);
+        restartAll(node -> {
+            if (empty.contains(node)) {
+                cluster.machine(node).disk().wipe();
+            }
+        });
         cluster.simulation().runFor(30_000);
         for (int node : empty) {
             assertThat(cluster.status(node).reasons()).anyMatch(reason -> reason.contains("its log, which none of"));
         }
-        stop(empty);
+        empty.forEach(node -> cluster.machine(node).kill());
         cluster.simulation().runFor(2_000);
-        restartOn(intact, empty);
+        for (int node : empty) {
+            cluster.machine(node).disk().restore(intact.get(node));
+            cluster.restart(node);
+        }
         cluster.awaitServing();
 
         send(closed + 1, 12, 1);
@@ -110,13 +122,19 @@ class RestoreTest extends Restoring {
     /** Slides close meanwhile, and the counts that are made of them go with the empty directories. */
     @Test
     void tasksGoOnAfterARangesOwnersHaveOnceBootedWithoutTheirDisks() {
-        start(new SimulatedCluster(1, 6), withPartitions(1));
+        start(new SimulatedCluster(1, 6), MANIFEST.replace("clock: manual", "clock: manual\n    partitions: 1"));
         send(0, 5, 1);
         List<SimulatedDisk.Copy> intact = backUp();
-        restartAllWithEmpty(3, 4, 5);
+        restartAll(node -> {
+            if (node >= 3) {
+                cluster.machine(node).disk().wipe();
+            }
+        });
         cluster.simulation().runFor(5_000);
         send(5, 10, 1);
-        restartOn(intact, 3, 4, 5);
+        IntStream.range(3, 6).forEach(node -> cluster.machine(node).kill());
+        IntStream.range(3, 6).forEach(node -> cluster.machine(node).disk().restore(intact.get(node)));
+        IntStream.range(3, 6).forEach(cluster::restart);
         cluster.awaitServing();
 
         send(10, 12, 1);
@@ -136,7 +154,11 @@ class RestoreTest extends Restoring {
         assertThat(allReasons())
                 .anyMatch(reason -> reason.contains("has lost the readings after slide " + (START + 5)));
 
-        restartAllWith(late, 3, 4, 5);
+        restartAll(node -> {
+            if (node >= 3) {
+                cluster.machine(node).disk().restore(late.get(node));
+            }
+        });
         cluster.awaitServing();
 
         send(10, 12, 1);
@@ -189,6 +211,28 @@ class RestoreTest extends Restoring {
         assertEveryNodeCountsLoadsOfOne(5);
     }
 
+    @Test
+    void aStreamOutlivesOneBootOfTheControlNodesOnCopiesFromBeforeIt() {
+        cluster = new SimulatedCluster(1, 6);
+        cluster.simulation().runFor(3_000);
+        List<SimulatedDisk.Copy> old = backUp();
+        start(cluster);
+        save(1, 1);
+        List<SimulatedDisk.Copy> real = backUp();
+        for (List<SimulatedDisk.Copy> copies : List.of(old, real)) {
+            restartAll(node -> {
+                if (node < 3) {
+                    cluster.machine(node).disk().restore(copies.get(node));
+                }
+            });
+            cluster.awaitServing();
+            cluster.simulation().runFor(5_000);
+        }
+
+        send(1, 5, 1);
+        assertEveryNodeCountsLoadsOfOne(5);
+    }
+
     /** The controller lists it at its first request, which must not count as a run on another directory. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -196,8 +240,12 @@ class RestoreTest extends Restoring {
         start(1, 6);
         List<SimulatedDisk.Copy> early = backUp();
         cluster.simulation().runFor(5_000);
-        restartAllWith(early, 0, 1, 2);
-        stop(5);
+        restartAll(node -> {
+            if (node < 3) {
+                cluster.machine(node).disk().restore(early.get(node));
+            }
+        });
+        cluster.machine(5).kill();
         cluster.simulation().runFor(5_000);
         SimulatedNetwork network = cluster.simulation().network();
         network.eavesdrop((to, message) -> {
@@ -208,14 +256,14 @@ class RestoreTest extends Restoring {
         cluster.restart(5);
         cluster.simulation().runFor(8_000);
         if (restarts) {
-            stop(5);
+            cluster.machine(5).kill();
             cluster.restart(5);
         }
         network.eavesdrop((_, _) -> {});
         network.healAll();
         cluster.awaitServing();
 
-        assertNothingIsSetAside();
+        assertThat(cluster.machine(5).disk().paths()).noneMatch(path -> path.startsWith("set-aside"));
     }
 
     private void isolateAtTheFirstReadOfBlocks(int node) {

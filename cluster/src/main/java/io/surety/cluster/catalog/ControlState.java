@@ -31,15 +31,7 @@ public record ControlState(
             @Nullable ClusterMap map,
             SortedMap<Long, Long> clocks,
             SortedMap<String, Mark> marks,
-            SortedMap<Long, Long> settled) {
-        /** Whether it was drafted on a state. Only the first of an era skips versions. */
-        public boolean follows(ControlState base) {
-            return version == base.version + 1
-                    || (map != null
-                            && !map.eras().isEmpty()
-                            && map.eras().getLast().afterVersion() == base.version);
-        }
-    }
+            SortedMap<Long, Long> settled) {}
 
     /** A stream and its blocks' mark, from one state. */
     public record StartedStream(StreamEntry entry, Mark blocks) {}

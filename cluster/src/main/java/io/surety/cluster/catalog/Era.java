@@ -1,17 +1,18 @@
 package io.surety.cluster.catalog;
 
+import java.util.List;
 import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
- * The cluster's history from a start of its whole control group, or a removal from that. It may have gone back to a backup just before, so the
- * terms of an era, and by a wrong clock its versions, can be those of a history that was given up. Only its own id tells them apart.
+ * The cluster's history from a start of its whole control group. It may have gone back to a backup just before, so the
+ * versions, terms and ids of an era can be those of a history that was given up. Only its own id tells them apart.
  *
- * @param id the generation of the controller that began it, or one from the time of the removal
+ * @param id the generation of the controller that began it
  * @param afterVersion the last version of the era before
  * @param afterId the last id that had been given. It skipped those from there up to {@code skippedThrough}.
- * @param safe the safe marks of the counts and rows at that version, by their owner's id
- * @param reserved by stream id, the highest number of a partition that a node has brought to it from another history
+ * @param witnesses the control nodes that came to it on directories that it follows from
+ * @param safe the safe marks of the counts at that version, by their id
  */
 public record Era(
         long id,
@@ -19,10 +20,19 @@ public record Era(
         long afterId,
         long skippedThrough,
         SortedMap<Long, Long> safe,
-        SortedMap<Long, Integer> reserved) {
-    Era reserving(long streamId, int number) {
-        SortedMap<Long, Integer> more = new TreeMap<>(reserved);
-        more.merge(streamId, number, Math::max);
-        return new Era(id, afterVersion, afterId, skippedThrough, safe, more);
+        List<String> witnesses) {
+    /** If not, the control group may only have booted without its disks, and what those hold has not been given up. */
+    public boolean isWitnessed() {
+        return witnesses.size() >= NodeEdits.FEWEST_COPIES;
+    }
+
+    Era witnessedBy(String node) {
+        return new Era(
+                id,
+                afterVersion,
+                afterId,
+                skippedThrough,
+                safe,
+                Stream.concat(witnesses.stream(), Stream.of(node)).distinct().toList());
     }
 }

@@ -3,6 +3,7 @@ package io.surety.cluster.control;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.ControlState;
+import io.surety.cluster.catalog.Era;
 import io.surety.cluster.feed.FeedDirectory;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.Mark;
@@ -52,17 +53,17 @@ public final class ControlView implements FeedDirectory {
     private final ProvenanceFile provenance;
     private final Vetting vetting;
 
-    /**
-     * Whether this node had never joined, so that no other directory of its can have held a part that was made in an era.
-     * A seed may be out of date, so the controller has the last word.
-     */
-    private boolean firstProcess;
+    /** Whether this node had never joined, so that no other directory of its can have held a part that was made in an era. */
+    private final boolean firstProcess;
 
     private final List<Runnable> listeners = new ArrayList<>();
     private long heardAtMs;
     private boolean catchingUp;
     private boolean followed;
     private volatile ControlState state;
+
+    /** The era that does not follow from all that this directory had seen, if it was restored with older ones. */
+    private volatile @Nullable Era leftAt;
 
     private volatile long joinVersion = Long.MAX_VALUE;
     private volatile String joinObstacle = WAITING_TO_JOIN;
@@ -87,7 +88,7 @@ public final class ControlView implements FeedDirectory {
         this.removals = new Removals(links, formation, this);
         this.firstProcess = formation.identity().nodes().stream()
                 .noneMatch(node -> node.id().equals(links.self()) && node.generation() != 0);
-        this.provenance = new ProvenanceFile(links.platform(), links.self(), formation.isOfEarlierRelease());
+        this.provenance = new ProvenanceFile(links.platform(), links.self());
         this.vetting = new Vetting(links, formation, this, provenance, this::isGivenUpByControl);
     }
 
@@ -138,11 +139,6 @@ public final class ControlView implements FeedDirectory {
         return version > provenance.firstVersion();
     }
 
-    /** The groups whose logs this directory has from another history. Called on the main loop. */
-    public List<String> strays() {
-        return provenance.strays();
-    }
-
     /** Whether this directory is known not to be from a history that was given up. Called on the main loop. */
     public boolean mayHostControl() {
         return joined() || vetting.passed();
@@ -186,7 +182,8 @@ public final class ControlView implements FeedDirectory {
 
     @Override
     public long sharedThrough(FeedId feed) {
-        return provenance.sharedThrough(feed.owner());
+        Era era = leftAt;
+        return era == null ? Long.MAX_VALUE : era.safe().getOrDefault(feed.owner(), Long.MAX_VALUE);
     }
 
     @Override
@@ -268,7 +265,7 @@ public final class ControlView implements FeedDirectory {
                 loop,
                 ask(
                         ControlCalls.JOIN,
-                        new ControlCalls.Join(self.withGeneration(asking), vetting.toBeJudged(), firstProcess, logs()),
+                        new ControlCalls.Join(self.withGeneration(asking), provenance.found()),
                         PATIENCE_MS),
                 version -> {
                     if (version == ControlCalls.SET_ASIDE || version == ControlCalls.STAY_OUT) {
@@ -277,8 +274,7 @@ public final class ControlView implements FeedDirectory {
                         loop.schedule(emptied ? 0 : Vetting.RETRY_MS, () -> join(self));
                         return;
                     }
-                    firstProcess &= version != ControlCalls.NOT_NEW;
-                    if (version == ControlCalls.NOT_NEW || generation.value() != asking) {
+                    if (generation.value() != asking) {
                         join(self);
                         return;
                     }
@@ -312,13 +308,6 @@ public final class ControlView implements FeedDirectory {
                 ? WAITING_TO_JOIN
                 : "at a new address, and waits to be accepted by half of all nodes, which it finds through --seeds";
         return accepted;
-    }
-
-    /** The groups of partitions and kept messages of which this directory has a log, until it has joined. */
-    private List<String> logs() {
-        return links.consensus().unopenedLogs().stream()
-                .filter(group -> !group.equals(ControlCalls.GROUP))
-                .toList();
     }
 
     /** When all nodes start at once, this spreads their attempts. */
@@ -385,23 +374,10 @@ public final class ControlView implements FeedDirectory {
 
     private void adopt(ControlState.Update update) {
         if (update.version() > state.version()) {
-            if (joined() && update.map() != null && Provenance.hasLeft(state, update.map())) {
-                haltKnowing(update.map().removed());
-                return;
-            }
             state = state.apply(update);
             tree.publish(state);
             changed();
         }
-    }
-
-    /** At its next start the control group would otherwise wait for the very node whose removal took it back. */
-    private void haltKnowing(List<String> removed) {
-        loop.when(formation.update(formation.identity().including(List.of(), removed)), _ -> {
-            throw new IllegalStateException(
-                    "the control nodes have gone back to before what this node has seen, while it"
-                            + " ran. It stops before it deletes anything, and checks its directory at the next start");
-        });
     }
 
     private void changed() {
@@ -410,16 +386,16 @@ public final class ControlView implements FeedDirectory {
             Identity identity = formation.identity();
             if (!followed) {
                 followed = true;
-                provenance.join(
-                        map,
-                        firstProcess && !map.eras().isEmpty()
-                                ? map.eras().getFirst().afterVersion()
-                                : joinVersion,
-                        logs());
+                Provenance found = provenance.found();
+                leftAt = found == null ? null : found.leftAt(map).orElse(null);
                 // This state is current. Other removals than its own may be from a history that was given up.
                 identity = identity.withoutRemovals();
             }
-            provenance.follow(state);
+            provenance.follow(
+                    state,
+                    firstProcess && !map.eras().isEmpty()
+                            ? map.eras().getFirst().afterVersion()
+                            : joinVersion);
             loop.when(
                     formation.update(identity.at(
                             state.version(), map.nodes(), map.control().hosts(), map.removed())),

@@ -40,12 +40,6 @@ final class Edits {
         }
     }
 
-    private record Drafted(byte[] command, long version) {
-        static Drafted of(ControlState.Update update) {
-            return new Drafted(ControlMachine.update(update), update.version());
-        }
-    }
-
     private record Edit(Supplier<Draft> base, Change change, CompletableFuture<Long> version) {}
 
     private final ControlReplica replica;
@@ -104,17 +98,19 @@ final class Edits {
 
     /** Refusals wait for a commit too: a deposed leader must not refuse from a stale state. */
     private void commit(Edit edit, ControlState base) {
+        long version = base.version() + 1;
         loop.when(
-                update(edit, base),
-                drafted -> propose(drafted, edit.version, null),
+                command(edit, base),
+                command -> propose(command, version, edit.version, null),
                 refusal -> propose(
-                        Drafted.of(new ControlState.Update(
-                                base.version() + 1, null, base.clocks(), base.marks(), base.settled())),
+                        ControlMachine.update(
+                                new ControlState.Update(version, null, base.clocks(), base.marks(), base.settled())),
+                        version,
                         edit.version,
                         Async.expected(refusal)));
     }
 
-    private CompletableFuture<Drafted> update(Edit edit, ControlState base) {
+    private CompletableFuture<byte[]> command(Edit edit, ControlState base) {
         try {
             Draft draft = edit.base.get();
             Runnable rest = drafting(() -> edit.change.begin(draft));
@@ -126,21 +122,20 @@ final class Edits {
                     () -> drafting(() -> {
                         rest.run();
                         return CompletableFuture.completedFuture(
-                                Drafted.of(draft.state().since(base.version())));
+                                ControlMachine.update(draft.state().since(base.version())));
                     }));
         } catch (SuretyException refusal) {
             return CompletableFuture.failedFuture(refusal);
         }
     }
 
-    private void propose(Drafted drafted, CompletableFuture<Long> reply, @Nullable SuretyException refusal) {
+    private void propose(
+            byte[] command, long version, CompletableFuture<Long> reply, @Nullable SuretyException refusal) {
         loop.when(
-                replica.group().propose(drafted.command),
+                replica.group().propose(command),
                 taken -> finish(
-                        drafted.version,
-                        reply,
-                        taken ? refusal : SuretyException.unavailable("another change came first")),
-                failure -> finish(drafted.version, reply, failure));
+                        version, reply, taken ? refusal : SuretyException.unavailable("another change came first")),
+                failure -> finish(version, reply, failure));
     }
 
     private void finish(long version, CompletableFuture<Long> reply, @Nullable Throwable failure) {

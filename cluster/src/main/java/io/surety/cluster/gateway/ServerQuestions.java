@@ -9,7 +9,6 @@ import io.surety.cluster.net.Links;
 import io.surety.cluster.net.Method;
 import io.surety.platform.Network;
 import io.surety.platform.Platform;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -22,11 +21,11 @@ public final class ServerQuestions implements OtherServers {
     private static final long PATIENCE_MS = 2_000;
 
     private final Platform platform;
-    private volatile List<String> members = List.of();
+    private List<String> members = List.of();
     private int removed;
     private volatile long lastDepartureMs = Long.MIN_VALUE;
     private volatile @Nullable UnaryOperator<byte[]> answers;
-    private volatile @Nullable Links links;
+    private @Nullable Links links;
 
     public ServerQuestions(Platform platform) {
         this.platform = platform;
@@ -39,7 +38,7 @@ public final class ServerQuestions implements OtherServers {
             removed = identity.removed().size();
             lastDepartureMs = nowMs();
         }
-        members = identity.nodes().stream().map(NodeAddress::id).sorted().toList();
+        members = identity.nodes().stream().map(NodeAddress::id).toList();
     }
 
     public void answerBy(UnaryOperator<byte[]> server) {
@@ -79,14 +78,6 @@ public final class ServerQuestions implements OtherServers {
                                     .map(node -> known.rpc().call(node, ASK, question))
                                     .toList()));
         });
-    }
-
-    @Override
-    public Rank rank() {
-        Links known = links;
-        List<String> all = members;
-        int index = known == null ? -1 : Collections.binarySearch(all, known.self());
-        return index < 0 ? Rank.ALONE : new Rank(index, all.size());
     }
 
     @Override

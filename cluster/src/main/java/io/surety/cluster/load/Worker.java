@@ -121,8 +121,9 @@ final class Worker {
         for (Runnable enqueue = arrivals.poll(); enqueue != null; enqueue = arrivals.poll()) {
             enqueue.run();
         }
-        if (overdueRequests.isEmpty() && tasks.hasOverdue(clock.monotonicMs())) {
-            upkeep.add(overdueRequests, () -> tasks.runOverdue(clock.monotonicMs()));
+        Step overdue = tasks.takeOverdue(clock.monotonicMs());
+        if (overdue != null) {
+            upkeep.add(overdueRequests, overdue);
         }
         runNext();
         steppedAtMs = clock.monotonicMs();

@@ -56,7 +56,6 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
     private final BlockCounter counter;
     private final HeadStart headStart;
     private final Handover handover;
-    private final Arrival arrival;
     private final Map<Long, RowProducer> producers = new TreeMap<>();
     private volatile Weight weight = Weight.NONE;
     private boolean hasCaughtUp;
@@ -70,18 +69,15 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         this.index = entry.number();
         this.groupName = stream.groupOf(index);
         Links links = services.links();
-        BatchQueue batches = new BatchQueue(groupName, loop, links.platform().clock());
         this.context = new ClusterContext(
                 links,
                 services.partitionHeap().new Account(),
                 services.control().state(),
                 stream,
                 index,
-                batches,
                 this::writtenThrough);
         this.blocks = services.feeds().open(FeedId.blocks(stream.id(), index), loop, loop.upkeep(), this);
         this.spills = new SpillFiles(services, loop, blocks);
-        this.arrival = new Arrival(links, loop, groupName, entry);
         PartitionSpec spec = new PartitionSpec(
                 stream.firstSchema(),
                 index,
@@ -103,6 +99,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         this.handover = new Handover(services, loop, stream.id(), entry, partition);
         loop.execute(this::shrinkIfIdle);
         Leaders.Office office = links.leaders().open(groupName, partition.group(), loop);
+        BatchQueue batches = new BatchQueue(groupName, loop, links.platform().clock());
         office.serve(PartitionCalls.INGEST, batches::call, send -> {
             DiskWatch.requireRoom(partition.group().status());
             String loss = loss();
@@ -113,7 +110,6 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         });
         office.serve(PartitionOrders.FENCE, handover::fence);
         office.serve(PartitionCalls.LEND, partition::lend);
-        office.serve(PartitionCalls.SEQUEL, partition::answer);
         office.serve(
                 PartitionOrders.SYNC,
                 version -> Async.then(loop, services.control().reached(version), state -> {
@@ -160,7 +156,6 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
                         entry.placement().replicas().getFirst());
         blocks.setGrowing(entry.placement().replicas().contains(services.links().self()));
         handover.update(entry);
-        arrival.update(entry);
         Set<Long> unwanted = new TreeSet<>(producers.keySet());
         for (TaskEntry task : state.map().tasksOf(stream.id())) {
             if (task.plan().keyed() != null && !task.definition().awaitsUpgrade() && !unwanted.remove(task.id())) {
@@ -246,11 +241,6 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         context.hold(heapBytes + counter.cachedBytes(), keys);
     }
 
-    @Override
-    public long mostCachedBytes() {
-        return services.partitionHeap().mostCachedBytes();
-    }
-
     private void shrinkIfIdle() {
         if (!deleted) {
             counter.trimCache();
@@ -264,11 +254,6 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         blocks.repair();
         producers.values().forEach(RowProducer::restart);
         slidesClosed();
-    }
-
-    @Override
-    public CompletableFuture<Boolean> mayGrowBy(long heapBytes) {
-        return arrival.mayTake(heapBytes);
     }
 
     @Override

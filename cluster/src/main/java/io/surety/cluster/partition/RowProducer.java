@@ -15,9 +15,11 @@ import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.Mark;
 import io.surety.cluster.load.PartLoop;
+import io.surety.cluster.load.Urgency;
 import io.surety.cluster.load.Work;
 import io.surety.cluster.net.Async;
 import io.surety.ingest.Partition;
+import io.surety.operators.Globals;
 import io.surety.operators.keyed.KeyedOperators;
 import io.surety.operators.keyed.OutOfRoomException;
 import io.surety.platform.Loop;
@@ -34,12 +36,15 @@ import org.jspecify.annotations.Nullable;
  * Runs one task's keyed operators at one replica of a partition: blocks and decided globals in, row changes out. Its
  * state is all derived, so when it cannot go on it starts afresh from the slide that peers are known to hold.
  */
-final class RowProducer implements Feed.Owner, RowCopier.Producer, RowPacer.Producer {
+final class RowProducer implements Feed.Owner, RowCopier.Producer {
     /** A restart then replays about a twentieth of what a load would read. */
     private static final int CHECKPOINTS_PER_WINDOW = 24;
 
+    private static final long LONGEST_REST_MS = 2_000;
+
     private final NodeServices services;
     private final PartLoop loop;
+    private final Work work;
     private final Loop taskLoop;
     private final Partition partition;
     private final long origin;
@@ -48,7 +53,6 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer, RowPacer.Prod
     private final Feed rows;
     private final BasePreview preview;
     private final RowReports reports;
-    private final RowPacer pacer;
     private final Slices slices;
     private final CheckpointFile checkpoints;
     private final long start;
@@ -57,9 +61,34 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer, RowPacer.Prod
     private final RowCopier copier;
     private volatile boolean lightened;
     private boolean restoring;
-    private RowRun run;
+    private Run run;
     private Guards.Guard guard;
     private boolean deleted;
+    private @Nullable Resting resting;
+
+    /** A slice that is put off as background work. On a full node that can be for a minute, so it must end with the reason. */
+    private record Resting(Runnable slice, Loop.Timer timer) {}
+
+    /** The operators between two restarts. Replies to an earlier run are ignored. */
+    private static final class Run {
+        final long from;
+        long position;
+
+        @Nullable
+        KeyedOperators operators;
+
+        Span globals;
+        boolean pulling;
+        boolean caughtUp;
+        boolean ignoresCheckpoint;
+        long expiresFrom = Long.MAX_VALUE;
+
+        Run(long position) {
+            this.from = position;
+            this.position = position;
+            this.globals = Span.empty(position, position);
+        }
+    }
 
     RowProducer(
             NodeServices services,
@@ -70,7 +99,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer, RowPacer.Prod
             TaskEntry task) {
         this.services = services;
         this.loop = loop;
-        Work work = new Work.Task(task.id());
+        this.work = new Work.Task(task.id());
         this.taskLoop = loop.forWork(work);
         this.partition = partition;
         this.origin = stream.originOf(entry);
@@ -84,11 +113,10 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer, RowPacer.Prod
         Loop rowsLoop = loop.forWorkWhile(work, () -> !lightened);
         this.rows = services.feeds()
                 .open(FeedId.rows(task.id(), entry.number()), rowsLoop, loop.upkeep(), loop.history(), this);
-        this.run = new RowRun(task, start, resumePoint());
+        this.run = new Run(resumePoint());
         this.preview = new BasePreview(taskLoop);
         this.reports = new RowReports(rows, partition, task, start);
-        this.pacer = new RowPacer(loop, task.id(), this);
-        this.slices = new Slices(pacer::queue, this::work);
+        this.slices = new Slices(this::queue, this::work);
         this.copier = new RowCopier(services, rowsLoop, rows.id(), this);
         this.checkpoints = new CheckpointFile(
                 services.links().platform(),
@@ -123,7 +151,12 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer, RowPacer.Prod
         if (copier.copying()) {
             startRun(Math.max(run.position, resumePoint()));
         }
-        pacer.review();
+        Resting needed = resting;
+        if (needed != null && !isSpare()) {
+            resting = null;
+            needed.timer().cancel();
+            queue(needed.slice());
+        }
         wake();
     }
 
@@ -228,20 +261,37 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer, RowPacer.Prod
     }
 
     /** No result waits for a child that is being prepared, a replica in transit, or one that an overload had left idle. */
-    @Override
-    public boolean isSpare() {
+    private boolean isSpare() {
         boolean inTransit = entry.placement().inTransitAt(services.links().self());
         return entry.pending() || ((restoring || inTransit) && !run.caughtUp);
     }
 
-    @Override
-    public boolean isLoading() {
-        return run.position == run.from;
+    private void queue(Runnable slice) {
+        boolean spare = isSpare();
+        // Only the window's load is paced. The slides that follow must be taken faster than they come.
+        if (spare && run.position == run.from) {
+            rest(slice);
+            return;
+        }
+        Urgency urgency = spare || !run.caughtUp ? Urgency.LOADING : standsBy() ? Urgency.STANDBY : Urgency.AWAITED;
+        loop.executeSlice(task.id(), spare ? new Work.Spare() : work, urgency, slice);
+    }
+
+    /** A long rest is taken in parts, since it shrinks when the node has room again. */
+    private void rest(Runnable slice) {
+        long restMs = loop.restMs();
+        resting = new Resting(slice, loop.schedule(Math.min(restMs, LONGEST_REST_MS), () -> {
+            resting = null;
+            if (restMs > LONGEST_REST_MS) {
+                queue(slice);
+            } else {
+                loop.executeInBackground(slice);
+            }
+        }));
     }
 
     /** Readers wait at a partition's first replica, and not for a base. The rest gives way, but not so far as to fall behind. */
-    @Override
-    public boolean standsBy() {
+    private boolean standsBy() {
         boolean first =
                 entry.placement().replicas().getFirst().equals(services.links().self());
         return (!first || preview.slide() > run.position) && partition.closedThrough() <= run.position + 1;
@@ -274,7 +324,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer, RowPacer.Prod
     }
 
     private void startRun(long position) {
-        run = new RowRun(task, start, position);
+        run = new Run(position);
         heap.hold(0);
     }
 
@@ -298,7 +348,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer, RowPacer.Prod
         if (inputsAreGone(false)) {
             startRun(resumePoint());
         }
-        if (run.checkpointNeedsKeysBelow(partition.floor())) {
+        if (checkpointNeedsRecycledKeys()) {
             restart();
             run.ignoresCheckpoint = true;
         }
@@ -330,14 +380,22 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer, RowPacer.Prod
         if (globals == null || rowsMark == null || run.position >= rowsMark.safe()) {
             return false;
         }
-        return blockIsMissing || run.globalsNeededAfter() < globals.floor() || keysMayBeRecycled();
+        return blockIsMissing || globalsNeededAfter(run) < globals.floor() || keysMayBeRecycled();
     }
 
     private boolean keysMayBeRecycled() {
         return Math.max(origin, blocksNeededAfter()) < partition.floor();
     }
 
-    private boolean advance(RowRun current) {
+    /** Operators that were restored must first expire the blocks that their checkpoint counted. */
+    private boolean checkpointNeedsRecycledKeys() {
+        if (run.operators == null || !run.operators.needsOlderBlocks()) {
+            run.expiresFrom = Long.MAX_VALUE;
+        }
+        return run.expiresFrom < partition.floor();
+    }
+
+    private boolean advance(Run current) {
         KeyedOperators operators = current.operators;
         if (operators == null || current.position == current.globals.through()) {
             pullGlobals(current);
@@ -347,6 +405,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer, RowPacer.Prod
         }
         long limit = Math.min(current.globals.through(), partition.closedThrough());
         if (limit == current.position) {
+
             return operators.prepare();
         }
         Span changes = operators.advance(current.globals.slice(current.position, limit));
@@ -364,7 +423,12 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer, RowPacer.Prod
         return true;
     }
 
-    private void pullGlobals(RowRun current) {
+    /** Operators that start part-way need the globals of the result that they start from. */
+    private long globalsNeededAfter(Run current) {
+        return current.operators != null ? current.position : Math.max(start, task.resultThrough(current.position) - 1);
+    }
+
+    private void pullGlobals(Run current) {
         if (current.operators == null && task.resultThrough(current.position) <= start) {
             start(current, List.of());
         }
@@ -372,7 +436,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer, RowPacer.Prod
             return;
         }
         current.pulling = true;
-        long after = current.globalsNeededAfter();
+        long after = globalsNeededAfter(current);
         long through = current.operators == null ? after + 1 : Long.MAX_VALUE;
         Async.insist(
                 taskLoop,
@@ -393,9 +457,17 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer, RowPacer.Prod
                 });
     }
 
-    private void start(RowRun current, List<Span.Item> lastGlobals) {
+    private void start(Run current, List<Span.Item> lastGlobals) {
+        Globals globals = lastGlobals.isEmpty()
+                ? Globals.ofEmptyWindows(task.plan())
+                : Globals.decode(lastGlobals.getFirst().value());
+        current.operators =
+                new KeyedOperators(task.plan(), partition.blocks(), origin, start + 1, current.position, globals);
         byte[] checkpoint = current.ignoresCheckpoint ? null : checkpoints.read();
-        current.startOperators(partition.blocks(), origin, lastGlobals, checkpoint)
-                .growOnlyIf(bytes -> heap.hold(bytes));
+        if (checkpoint != null) {
+            current.operators.restore(checkpoint);
+            current.expiresFrom = Math.max(origin, KeyedOperators.slideOf(checkpoint) - windowSeconds);
+        }
+        current.operators.growOnlyIf(bytes -> heap.hold(bytes));
     }
 }

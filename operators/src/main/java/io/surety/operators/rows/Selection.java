@@ -6,8 +6,6 @@ import io.surety.protocol.bytes.ByteWriter;
 import io.surety.query.plan.QueryPlan;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,17 +34,13 @@ public final class Selection {
     }
 
     public boolean isEmpty() {
-        if (prefix.width() == 0) {
-            return source.takenSize() == 0;
-        }
-        withRendered(_ -> {});
-        return Objects.requireNonNull(rendered).isEmpty();
+        return prefix.width() == 0 ? source.takenSize() == 0 : rendered().isEmpty();
     }
 
     /** Writes {@code "rows":[...]}, with every row. */
     public void writeAll(ByteWriter out) {
         writtenWhole = true;
-        withRendered(rows -> rows.write(out));
+        rendered().write(out);
     }
 
     /**
@@ -56,7 +50,7 @@ public final class Selection {
      * @param withheld the keys of the partitions that the result goes without
      */
     public void writeChanges(@Nullable NetChanges sum, List<HashRange> withheld, ByteWriter out) {
-        growth.write(() -> {
+        try (var _ = growth.step()) {
             RowChanges.Delta changes = latest;
             if (sum != null) {
                 long takenBytes = sum.heapBytes();
@@ -64,7 +58,12 @@ public final class Selection {
                 growth.borrow(takenBytes);
             }
             json.writeChanges(changes, RowKeys.withheld(plan, withheld), out);
-        });
+        }
+    }
+
+    /** Lets go of what a refused line had rendered, which may be only some of the rows. */
+    public void abandonLine() {
+        rendered = null;
     }
 
     /** Adds one more user, and from now on each result's changes to its sum, if it has one. */
@@ -97,11 +96,7 @@ public final class Selection {
         if (prefix.width() == 0 && !writtenWhole) {
             rendered = null;
         } else if (rendered != null) {
-            try {
-                withRendered(rows -> rows.update(latest));
-            } catch (ViewTooLargeException _) {
-                // Those who want these rows are told when their line is written.
-            }
+            rendered.update(latest);
         }
         writtenWhole = false;
     }
@@ -111,23 +106,13 @@ public final class Selection {
                 + sums.stream().mapToLong(NetChanges::heapBytes).sum();
     }
 
-    /** A refusal may leave only some of the rows rendered, so it lets go of them all. */
-    private void withRendered(Consumer<JsonRows.Rendered> work) {
-        try {
-            if (rendered == null) {
-                growth.write(this::renderAll);
+    private JsonRows.Rendered rendered() {
+        if (rendered == null) {
+            rendered = json.new Rendered();
+            try (var _ = growth.step()) {
+                rendered.update(new RowChanges.Delta(source.takenRows(prefix), List.of()));
             }
-            growth.write(() -> work.accept(Objects.requireNonNull(rendered)));
-        } catch (ViewTooLargeException refused) {
-            rendered = null;
-            throw refused;
         }
-    }
-
-    private void renderAll() {
-        List<Row> rows = source.takenRows(prefix);
-        json.foreseeLineOf(rows);
-        rendered = json.new Rendered();
-        rendered.update(new RowChanges.Delta(rows, List.of()));
+        return rendered;
     }
 }

@@ -102,7 +102,9 @@ public final class MergedBatch {
                 pieces.get(piece).send().note(rowsInSend[row], run);
             }
         }
-        answerSends();
+        for (int index = 0; index < pieces.size(); index++) {
+            pieces.get(index).send().answered(end(index) - pieces.get(index).first());
+        }
         if (failureOfSome == null) {
             answered.complete(null);
         } else {
@@ -118,20 +120,13 @@ public final class MergedBatch {
         for (int piece = found >= 0 ? found : -found - 2;
                 piece < pieces.size() && pieces.get(piece).first() <= run.last();
                 piece++) {
-            pieces.get(piece).send().fail(failure);
+            pieces.get(piece).send().future.completeExceptionally(failure);
         }
     }
 
     public void fail(SuretyException failure) {
-        pieces.forEach(piece -> piece.send().fail(failure));
-        answerSends();
+        pieces.forEach(piece -> piece.send().future.completeExceptionally(failure));
         answered.completeExceptionally(failure);
-    }
-
-    private void answerSends() {
-        for (int index = 0; index < pieces.size(); index++) {
-            pieces.get(index).send().answered(end(index) - pieces.get(index).first());
-        }
     }
 
     private int end(int piece) {

@@ -13,12 +13,11 @@ import java.util.concurrent.CompletableFuture;
 final class Publisher {
     final Gateway gateway;
     final CurrentStreams currentStreams;
-    final Stamps stamps;
+    final Stamps stamps = new Stamps();
     private final Merger merger;
     private volatile Topics topics;
 
-    Publisher(Gateway gateway, Merger merger, Stamps stamps) {
-        this.stamps = stamps;
+    Publisher(Gateway gateway, Merger merger) {
         this.gateway = gateway;
         this.merger = merger;
         this.currentStreams = new CurrentStreams(gateway);
