@@ -43,25 +43,32 @@ A throwaway test ran 40 seeds of ten random backups and restores, of all nodes a
 Letting a listed process pass would have missed one that is killed at that moment, so a directory now notes each generation before it asks to join. `RestoreTest.aLaterCopyJoinsAlthoughItsFirstReplyIsLost` shows it.
 
 **The same test found a loss that the fix had caused.** One node of three had been down, and the other two booted once without their volumes. The history went back to the first one's disk, and the two real disks were then set aside: 1,100 readings became 100.
-A restore puts a backup on every control node, and this slip does not. So nothing is set aside unless two control nodes came to the era on directories that it follows from. The real disks stay out, untouched, and their status says how to go back to them.
-`realDisksAreNotSetAsideAfterOneBootOfTwoNodesWithoutThem` shows it. I first let them in, as the last release did. Raft then went by terms, and truncated their readings for good in both cases of that test; the release had kept them in the independent one.
-A test of that repair, on six nodes, found that the other three joined the slip. They cut their counts back and erased later partitions, so after the documented cure a sum was 100 of 1,100, labelled exact, where the release was right.
-A node that is ahead of an era with no witnesses now waits to join it. `otherNodesTakeNoPartInThatBoot` failed before.
-My first version passed its one seed and failed on real nodes: it asked the committed map, and the first joins share a change with the era's beginning. Two seeds of six show that.
-A second start of the control nodes is witnessed, which is the way on if their disks are gone, so a second such boot is not caught.
-The same test found two more forms, both still open. On a partition's nodes there is no era: the stale node is elected by the empty two, and its term truncates the real logs when they return.
-And if the three stopped within a second or two, `provenance` does not show that the real disks are ahead. The root is that an empty node votes once it has heard from all the others, even if only a stale one has any log.
-Until the operator acts, the cluster serves the stale disk's history. That cannot be refused, since it is also how two lost machines are replaced.
-`UnnoticedRestoresTest.aStaleNodeBesideTwoEmptyOnesIsNotTakenForCurrent` shows the wrong sums, and is expected to fail.
+Three repairs each left a form of it:
+
+| repair | what was left |
+| --- | --- |
+| Let the real disks in, as the last release did. | Raft went by terms, and truncated their readings for good. |
+| Set nothing aside unless two control nodes *witness* the era, by coming to it on directories that it follows from. | On six nodes the other three joined the slip, cut their counts back and erased later partitions. |
+| Have a node that is ahead of an unwitnessed era wait. | A partition's nodes have no era, and `provenance` trails by a second or two. The stale history was still served. |
+
+The cause was in the election, and [was removed there](two-empty-one-stale.md), along with the witnesses.
+
+**A backup from 200 ms after the restored one** passed for an ancestor, and gave a wrong sum. No version could show it, since saving a reading does not move one. But its logs were not the trouble: their tail is in an old term, and Raft replaces it.
+It was the counts and rows, which it believed up to the present safe mark. Every directory now believes those only up to the marks of the first era that it has not been in, ahead or not (029b62c7). `soIsABackupFromJustAfterTheRestoredOne` failed before.
 
 **Cost.** Each node forces one small file every second or two, and once before it joins. A restarted control node opens its replica one round trip later. What is set aside takes disk until the operator deletes it.
 
-**What is left.** These pass unnoticed: a later backup that an earlier release wrote, which has no `provenance` (`aBackupWithNoProvenanceIsRefilledToo` is expected to fail); one that was taken within a second or two of the one that was restored (so is `UnnoticedRestoresTest.aBackupFromJustAfterTheRestoredOneIsRefilled`, which shows a wrong sum at 200 ms, and none at 5 s);
-and one whose node's clock was later then than at any start since, as "joined since" compares generations.
+## What is left
 
-An independent test also started a node that had replaced another after the backup, on its own disk, *together* with the restored ones. It refilled them, and the restore was undone.
-Before an era has begun, that cannot be told from two old disks, which must be refilled. So the docs now say to empty such a node. If it starts later, it is set aside.
-`UnnoticedRestoresTest.aNodeThatJoinedAfterTheBackupDoesNotUndoTheRestore` is expected to fail. The given-up results came back with all of three seeds, and with two of them some partitions also waited for lost readings.
+The first three have a test in `UnnoticedRestoresTest` that is expected to fail.
 
-Control nodes that boot once on copies from before a partition was *moved* make its new hosts delete it, since only what is newer than the map is spared. If all three replicas had moved, and none to a control node, no copy is left.
-`aMovedPartitionOutlivesOneBootOfTheControlNodesOnCopiesFromBeforeTheMove`, in the same class, is expected to fail. My first version moved two replicas to control nodes, whose returning disks brought them back, and so showed no loss.
+- **A snapshot from the second or two after the restored backup.** Raft cannot replace what is in it, and in the test the node then waits for ever. Setting aside every directory that ends near the end of an era would catch it, but that is every backup that is made as the docs say.
+  A fix needs each log to name its own history, as with terms that are never used twice, which changes the format of every log.
+- **A node that replaced another after the backup**, started on its own disk *together* with the restored ones. It is a race, group by group, whether the restored three elect a leader before they hear of it. So the restore is undone, or partitions say that they have lost readings.
+  The same disks result if two nodes are put back on old copies and a removed one is started by mistake, and then the later history is the one to keep. Only the operator knows, so the docs say to empty such a node. If it starts later, it is set aside.
+  Having two control nodes that do not know it keep it out would pick the restore, but their `provenance` trails, so a power cut just after a move of the control group would then stop the cluster.
+- **Copies of different ages that lack only the last seconds.** A partition learns of a loss from the safe marks, which trail. Decided results do not, but they do not show that a slide was closed: a result can be early, degraded, or exact by a tie. A partition that waited on a wrong guess would wait for ever.
+  It would take a commit in the control group that names each partition's closed slide before each result, for a restore that the docs call a last resort.
+- A later backup whose node's clock was later then than at any start since, as "joined since" compares generations.
+
+[Very old directories, and those of earlier releases](older-than-every-era.md), and [control nodes that boot on old copies](old-controllers-sweep.md), have their own pages.

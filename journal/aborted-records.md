@@ -1,6 +1,6 @@
 # The Kafka sink read aborted transactions
 
-**Found by** an independent tester, from the code. Connect 4.4's source confirms it.
+**Found by** an independent reading of the code. Connect 4.4's source confirms it.
 
 **Cause.** Connect builds a sink's consumer with Kafka's default, `read_uncommitted`, from the worker's and the user's settings alone. A plugin can add nothing, and a record does not show its transaction.
 

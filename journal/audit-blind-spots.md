@@ -18,8 +18,8 @@ The faults need an exact order of events, which the random deck would seldom dea
 | `failing_query_fails_for_everyone` | 16 |
 | `results_outlast_an_outage` | 2 |
 | `exact_results_are_true` (`slide_readings`), `rows_withheld_never_guessed` (coverage), `withheld_keys_are_named` | 9, 4, 44 |
-| `max_rate_changes_at_the_named_slide` | none in three runs; only doctored records fail it |
-| `steady_load_moves_nothing` | none in one run, so its load may be too light to provoke the old balancer; `SteadyPlacementTest` is the sharper test |
+| `max_rate_changes_at_the_named_slide` | none in three runs; [see below](#two-checks-against-builds-with-a-safeguard-removed) |
+| `steady_load_moves_nothing` | none in one run, so its load may be too light to provoke the old balancer; see below too |
 
 The first two passed twice on that build before they could see anything.
 
@@ -34,7 +34,19 @@ The simulation's check accepts either limit between the intended slide and the n
 400 readings a second and two nodes cut off for 6 s, the reply named slide 8 for a change from 5,000 to 20, and slide 7 refused 380 readings as `over_rate`. After a cut of 8 s the
 reply was 503, and the second apply named no slide. Bounds stay sound. It was [fixed later](change-begins-early.md).
 
-The audit's check is strict, but its probes keep the default `ahead`, with which only a fault of about 14 s could do this. We expected it to fail now and then with `ahead: 2s`, but `657357e` passed three runs of three so, and that change was dropped. It has still been seen to fail only on doctored records.
+The audit's check is strict, but its probes keep the default `ahead`, with which only a fault of about 14 s could do this. We expected it to fail now and then with `ahead: 2s`, but `657357e` passed three runs of three so, and that change was dropped.
+
+## Two checks against builds with a safeguard removed
+
+Both had failed only on doctored records. Each was then run once on real nodes, of a build with one line changed.
+
+| check | the change | breaches |
+| --- | --- | --- |
+| `steady_load_moves_nothing` | `Layout.load` is scaled by how busy the node was measured to be. | 18, and no other check failed. The script needed no change. |
+| `max_rate_changes_at_the_named_slide` | `CatalogEdits.recordAdoption` ignores which slides the partitions have used. | 2: slides held 28 and 30 readings under a limit of 20. |
+
+The second needed better probes. New terms begin about 14 s ahead, and a cut lasts 7 s, so readings of the present never reached that slide before every node had heard. Every other probe is now dated 9 s ahead.
+The unchanged build passes all 40 checks with them. The changed one also failed `results_outlast_an_outage`, at a load average of 200, in a run like those below.
 
 ## Starved runs
 

@@ -26,7 +26,7 @@ with two counts fewer, the deviation was larger, and seconds that used to be hel
 | --- | --- | --- |
 | Results stayed held with the whole backlog in. | Each second of a silence had to reach the least of the last 60, which one healthy second in 61 does not. All my tests had constant counts. | A silence ends when no run of five is left, and its seconds have stopped gaining. A count is demanded only of a small fleet that never varied. A run of two was tried, and stuck once in 40 silences. |
 | Meters that report every 30 s were held as they began. | Two seconds with a reading, by luck, passed for a steady fleet. "Why five" assumes a minute of history. | A young count needs 20 readings, one and a half for each key, and few lulls. Luck and bursts bring each key once. |
-| One missed second just before a split was held. | It waited to see the seconds that follow, which are the children's. | A run that reaches the handover does not wait. We took the cost for four seconds of a silence, but [it can be all of it](silence-at-a-split.md). |
+| One missed second just before a split was held. | It waited to see the seconds that follow, which are the children's. | At first, a run that reached the handover did not wait. We took the cost for four seconds of a silence, but it was all of it, so [the parent now asks its children](silence-at-a-split.md). |
 | After a coarse backfill, a live backlog was lost. | The backfill's empty seconds kept the median at 0. | The seconds since going live give a count of their own. |
 
 **Not built.** Asking the other partitions before each close, which the first look at this took to be needed. Leaving the gap after a backfill unheld:

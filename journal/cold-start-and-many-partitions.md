@@ -1,23 +1,42 @@
-# A cold start, and 500 partitions on three cores, get readings refused
+# A cold start gets on-time readings refused
 
-**Both are open, and no fix was written.** They were found by a reading of our own notes, and tried again once workers [pushed senders back](saving-past-capacity.md).
-The real runs were one each, on one-core nodes whose cores other work was also using, so they show the symptom and no capacity.
+**Three causes are mended, and the symptom can still be had.** It was found by a reading of our own notes, with [too many partitions](too-many-partitions.md).
 
-## A cold start
+## How it showed
 
-Three new nodes got 400,000 readings a second from their first moment. They saved about 14,000 a second for 16 s, refused about 5,000,000 as `late` between 8 and 32 s, and kept up from then on.
-No partition lost its leader to a stall, so this is no longer a collapse. It is an overload while the JVM compiles: a batch is pushed back, and its second closes before it is taken.
+Three new one-core nodes, whose cores other work was also using, got 400,000 readings a second from their first moment. They saved about 14,000 a second for 16 s, and refused about 5,000,000 as `late`.
 
-The order of work cannot mend that. Judging a batch by when it was first sent would keep its second open, which is what [`outage`](../docs/ingest.md#held-seconds) does for a stream that asks for it.
+With a core to itself each node took that rate, and 1,200,000 a second too, with nothing refused. To see it again, all three had to share one core. They then saved next to nothing for 35 s.
 
-`CrowdingTest.aColdStartRefusesNoReading` shows it, with steps that are slow for 10 s.
+## Causes and fixes
 
-## 500 partitions
+1. **A batch was judged when its turn came.** One that reached its leader in time could wait for up to a second, and be called `late`, with no push-back at all.
+   A partition's wall clock now stands at the arrival of the oldest batch that waits, so no close overtakes it (`fc38aa8b`). No entry changed: to the log it is a leader whose clock is a little behind.
+2. **A slow turn refused everything.** Every batch that had waited a second was turned away, so a worker that took longer to come round saved none. Each turn now takes one, the newest if all are overdue (`fc38aa8b`).
+3. **The Java client merged its backlog into batches of 131,072.** Its limit on rows in flight after a resend was a quarter of one batch, and so limited nothing. Carrying and refusing
+   them kept the nodes from answering pings, which had them sent again. A batch now takes no further send once it has 16,384 rows (`3173bad9`).
 
-Applying a stream of 500 partitions to three one-core nodes ended in 503 after 7 s, since the node that was asked lost touch with the others. Each replica polls, probes and
-closes slides several times a second with no readings at all, and `Capacity` weighs only heap and files.
+| 35 s at 400,000 a second, three nodes on one core, `lateness: 60s`, one run each | saved | refused requests | partition leaders that resigned |
+| --- | --- | --- | --- |
+| with the first two fixes | 2.9 million | 1,055 | 8 |
+| with batches of 16,384 too | 5.4 million | 294 | 2 |
 
-The fix is a limit of partitions for each core, checked at `apply`. It needs the controller to know the fewest cores of any node, and a replica's idle cost measured on a quiet machine, which we did not have.
-A guessed limit would refuse manifests that work today.
+The first two alone changed nothing that those runs could show. The HTTP and MQTT ports merge as far as the client did, but do not resend on a missed ping, and were left alone.
 
-`CrowdingTest.partitionsThatApplyAcceptsRefuseNoReading` shows it, and its twin with six partitions passes. With the fix it must expect the refusal.
+## What is left
+
+While the JVM compiles, such nodes save a fraction of that rate. The backlog waits at the sender, and once it is older than the lateness it must be refused: a closed second never changes.
+No order of work helps, since ingest has 80% of the workers already. Keeping a second open for a batch that was once pushed back would save readings that are sent past the bound, and most of the backlog has not been sent at all.
+
+`outage` is meant for this, but a stream that is overloaded from its first second has no usual count, so it held nothing. Holding while a leader pushes back was considered and not tried:
+in the first seconds the backlog was in the client, and the leaders had refused nothing yet.
+
+## Tests
+
+`CrowdingTest.aBatchIsJudgedByWhenItReachedABusyLeader`, `savingGoesOnWhereEveryBatchWaitsForOverASecond` and `OutboxTest` failed without their fixes.
+`CrowdingTest.aColdStartRefusesNoReading`, whose every step takes 300 ms for 10 s, is still expected to fail.
+
+## Cost
+
+A partition with more batches than it can take closes its seconds up to a second later. A writer has at most about 65,000 readings of small sends in flight to a partition, where it had 524,000, which
+limits it over a long round trip or a slow disk. That was not measured.

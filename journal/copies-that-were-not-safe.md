@@ -12,7 +12,6 @@
 
 **Cost.** Every start reads from a cold cache. That was not measured.
 
-**What is left.** No real device was made to fail: the tests use the simulated disk, and `mincore`. An unreadable sector in a file that is read whole, such as a snapshot or a checkpoint, still halts the start until the file is deleted.
-`CheckedFileTest.soIsAnUnreadableSector` shows the error escaping from the read that both use, and is expected to fail. Tests that restarted a simulated node passed, but only because the simulated fault does not reach whole reads.
+**What is left.** No real device was made to fail: the tests use the simulated disk, and `mincore`. Files that are read whole were [mended later](unreadable-files.md).
 
 Fixed in 69bc406f and e824d32c.

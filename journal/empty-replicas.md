@@ -21,5 +21,14 @@ A node that has never joined has had no other directory, so it may found anythin
 **Test.** `RestoreTest.intactDisksAreKeptAfterTheirNodesHaveOnceBootedWithoutThem`. All three cases failed before.
 
 **Cost.** If all three disks are really gone, the stream must be deleted, or for the control group the cluster formed again. Before, both went on as if they were new.
-The group of kept messages is still founded again: it feeds no result, and cannot be deleted.
-So what it keeps meanwhile is lost when the real disks return. `UnnoticedRestoresTest.messagesThatAreKeptWhileTheirNodesRunEmptyOutliveTheReturnOfTheDisks` is expected to fail.
+
+## The kept messages
+
+Their group was at first still founded again, since it cannot be deleted and so would have had no way on. What it kept meanwhile was acknowledged, and lost when the real disks returned.
+It now waits like the others (029b62c7). Removing one of its nodes gives the old messages up, and lets the other two found it.
+`EmptyDisksTest.nothingIsKeptWhileAllThreeNodesOfTheKeptMessagesRunEmpty` failed before. A group that has moved off two of its founders cannot be founded again, as was so before.
+
+## A stale seed
+
+An independent test suspected, from reading, that "has never joined" rested on the word of whichever seed answered. It did: three emptied nodes whose seed had been down since before they joined founded their partition again.
+The join now carries the claim, and the controller refuses it if it has listed another process (029b62c7). `aStaleSeedDoesNotLetEmptyNodesFoundTheirPartitionAgain`, in the same class, shows it.

@@ -25,4 +25,7 @@ The same load then gave no delayed result, on 0.7 cores for three nodes. No auto
 **Cost.** The two trees, and the counts of all open slides, take heap. They are charged below every task, so a node that is short gives them up first. It then has no estimate past 200 open slides, and tries again 30 s later.
 A reading that reaches a slide over 20 minutes old shows in the bound only at that slide's turn, which comes every 72 estimates for a day of open slides.
 
+**Catching up,** measured once on three real nodes that shared three busy cores, with 6,000 open seconds and a result each second. After a stop of all nodes for a minute, the task was on time again in 5 s.
+A task that is added starts at the oldest open slide, as specified, and each of its results needs an estimate of its own. It made about 60 a second, and was on time after 130 s. Estimating several slides at once was not tried.
+
 **Tests.** `LongLatenessTest`, up to five hours of open seconds, and `RangeWindowModelTest`. Seeds of the simulation do not run long enough to reach a lookahead, so some were run once with its limits cut to one or two slides.

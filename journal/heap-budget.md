@@ -88,7 +88,7 @@ On real processes, three nodes on a busy shared machine:
 | Voltline flat out, window of 1,500 s, 1 GB | 458 MiB charged of 653, part-way through. Nothing was refused or stopped. |
 | 1.2 million plugs a node, as 4 million are on ten; 4 GB, window of 300 s | 833 MiB charged of 2,803, and 674 live. The true hour should add about 250 for wider bands; that is an estimate. |
 
-Not charged, and left to the 30%: each loop's sort buffers, the last few seconds of counts at owners and combiners, the indexes of feeds, and queues to peers.
+Not charged, and left to the 30%: each loop's sort buffers, [snapshots on their way](snapshots-in-a-full-heap.md), the indexes of feeds, and queues to peers.
 
 ## Dead keys
 

@@ -1,6 +1,6 @@
 # Kept messages could be skipped or deleted unread
 
-**Found by** an independent tester, from the code. A test then showed it.
+**Found by** an independent reading of the code. A test then showed it.
 
 **How it showed.** A reader whose listing was cut short went on with `after=` its last `received_at`, and missed messages. `through=` that time deleted them.
 

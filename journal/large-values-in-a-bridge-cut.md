@@ -10,4 +10,5 @@
 
 **Cost.** If that node has really died, up to three small calls are made in vain.
 
-**Test.** `CopyingTest` failed before. The estimate's call has no test of its own.
+**Test.** `CopyingTest` failed before. `BridgeTest.estimatesStillComeBeforeTheCloseWhenTheRootIsCutFromAllOwnersOfTheMedian` fails with the estimate's call made plain again.
+Two earlier versions of it passed either way: with five nodes some owner is always in reach and answers first, and only the range that holds the rank is asked twice.

@@ -16,8 +16,14 @@ If it is deposed in between, the next one runs the task on, and the retried call
 **The same mistake** lost a deleted stream's last refusals, which nodes forget with the stream. Its deletion now asks the nodes first. That makes two surveys at once possible, and a late one with a node's earlier run
 would have looked like a restart and counted it again. So the record ignores a survey that was overtaken.
 
+**A crash loop lost them all**, as a later reading of `NodeChanges` found. Runs were taken only after the one that the record last saw, so none was once that had left the file: after nine unseen restarts, or with an emptied disk.
+Those that started later by the node's clock are now taken then (`b2bc75d8`). `RecordTest.refusalsOutliveALongCrashLoop` counted none of 80 without that. It was not run on real nodes.
+
 **Limits.** Counts on a disk that never returns are lost. A deletion waits half a second at most, so it can still lose counts while a node is paused or a backfill is far ahead of the cursor.
 
 **Tests.** `RecordTest.refusalsOutliveANodeThatDiesAsItAnswers` and `aDeletedTasksLastResultsAndADeletedStreamsLastRefusalsAreCounted` fail without the fixes.
 
 **Cost.** A batch with a refused reading is answered a forced write later, and up to 10 ms more if such batches follow closely. A deletion takes two more commits. There is a new file, `refusals`, and a longer report.
+
+**Still open.** An independent test restarted a node twelve times with no controller up, and the record got the refusals of the last eight runs. `RecordTest.refusalsOutliveALongerCrashLoop` is expected to fail.
+Adding the oldest run to the next would count some twice, and the other way round would hide new ones in a run that the record has passed. The node has to learn which runs are recorded, which no message tells it. That was not built.

@@ -11,4 +11,12 @@ Asking for a whole copy would have been simpler, but then damage in every copy t
 
 **Test.** `RestoreTest.tasksGoOnAfterARangesOwnersHaveOnceBootedWithoutTheirDisks`.
 
+**Still open:** counts that have no safe slide yet, as on a manual stream that has closed none. A reading of this fix found it, and `YoungCountsTest` shows it.
+The empty owners then lack nothing, so they serve and move the mark. Back on their real disks they say that a slide is on no disk, and the tasks must be applied again. No answer is wrong.
+
+| not built | why |
+| --- | --- |
+| Never letting a disk that is newer than the counts move their first mark | Disks that are really gone cost nothing today. The blocks would then be kept for ever, and nothing would say so. |
+| Computing safe slides again from the blocks | After a restore, the blocks may differ from those that results were made of. |
+
 **Cost.** While no two owners reach the mark, the stream's blocks are not dropped. If all three disks are really gone, that lasts until the tasks are deleted.

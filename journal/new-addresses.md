@@ -31,8 +31,12 @@ Routes now leave such nodes out, and the status gives them an empty `url`.
 
 **Two nodes that swap hosts** each found the other still listed on its host, and neither could join. The controller now goes by where a member last asked to join from.
 
-**What is left.** A copy whose seeds name live nodes is a second process with a live id.
-So is a copy on the very address that its directory remembers, after its node has moved away, as an independent test showed. It looks like a plain restart. `aCopyOnTheMachineThatItsNodeHasLeftStaysApart` is expected to fail.
+**A copy on the very address that its directory remembers**, after its node had moved away, looked like a plain restart, and displaced the live node. An independent test showed it.
 Doubting whenever no seed is a listed address would catch it, but seeds are often other names for the same nodes, or long retired, and such a cluster would then not come back from a full stop.
+The live nodes do know, though. A process that relies on its directory's address says which generation that lists (029b62c7). A node that knows a later one elsewhere never lets it take over, and tells it so.
+It then lists itself as moved, and goes by its seeds like any other. Until it has joined, it also vouches only for addresses that it has heard from, or the rest of the copy would learn the live ones from it.
+So a node that returns to a machine that it has left now needs a running seed. `aCopyOnTheMachineThatItsNodeHasLeftStaysApart` failed before.
+
+**What is left.** A copy whose seeds name live nodes is a second process with a live id. So is one at the address where the live cluster still lists its node: that is a restart, in every byte.
 
 **Test.** `NewAddressesTest`. Its cases of a rolling restart, of a node that was down, and of a swap failed before the fix.

@@ -12,7 +12,7 @@ The [earlier fix](backlogs-that-are-not-held.md) kept a backfill's minute only i
 
 **Not done.** Keeping 60 under a wall clock too. An operator ends a hold by removing `outage` and adding it again, which works because the old counts are forgotten in between.
 
-**What stays.** Seconds of a backfill that `657357e` closed have no counts.
+**What it left.** Seconds of a backfill that `657357e` closed [had no counts](backfill-across-the-upgrade.md).
 
 **Cost.** A backfilling partition keeps 57 more counts, and the accounts of any loans in those seconds. A stream that gains `outage` as it goes live now waits for the gap's readings, as the manual says.
 

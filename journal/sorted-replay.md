@@ -43,7 +43,7 @@ It also looked for misread times only among numbers over ten million, and let th
 | **Keep each batch's verdicts, by the digest of the batch** | Batches are cut by their content alone, so a repeat or a longer export finds the same ones. |
 
 The log is filed by cluster and stream id, so a new stream of the same name starts clean. Verdicts are logged before the clock moves, so a batch is always known either to the log or to the stream.
-A load of 10 million rows, killed with SIGKILL, then reported 4,793,216 duplicates and 5,206,784 saved, and the day's count and sum were right. On another machine, or with other files added, old rows are still reported as late.
+A load of 10 million rows, killed with SIGKILL, then reported 4,793,216 duplicates and 5,206,784 saved, and the day's count and sum were right. The notes have since become [a digest for each row](resumed-replays.md).
 
 ## The last window
 

@@ -19,4 +19,14 @@ With a long slide that can be an hour after the split, and a child that was down
 **Cost.** A header is one byte longer, and a few more for each such child.
 
 **Tests.** `SplitInHoldTest`, with slides of 1 s and 2 minutes and through changes of root, and `ResultHeaderTest`.
-The simulation's check of coverage now allows a parent's count for a child that has been in no complete result. Such results were not given before.
+
+**The simulation's check was loosened for this,** and then read again against the specification. That asks for the withheld partitions' *last known* rows. A child that has reported none has no count of its own,
+and the last that is known of its keys is its parent's. The old check never met the case, because the task gave no result, which broke its fallback. Its bound on overstated coverage is unchanged.
+It was still looser than that reading, since it allowed the parent's count until the next complete result. It now allows it only until any result has had the child's rows.
+
+| a closer count, not built | why |
+| --- | --- |
+| The child makes the result before the split. | All partitions share one safe mark for a task's rows, and rows up to it are copied, never made. |
+| The parent counts its last rows by the children's hashes. | It would have to rebuild all of them on the heap, during a split. And it may be down too, so its whole count would still be needed. |
+
+So until a withheld child has made one result, coverage can be understated, and a task may wait although enough of its rows are there.

@@ -21,7 +21,7 @@ They answer with ages, so no two clocks are compared. If one does not answer, or
 **Cost.** A resend to the same node counts twice while another node is down, where it counted once. That is the lesser harm, and what the first release did.
 Such a message waits for a round trip to every node, or about 2 s if one is down. Connections take up to 1/64 of the heap, and one hash each.
 
-**Tests.** In `MappedFaultsTest`, `aPacketIdThatMayHaveBeenFreedHidesNoNewReading` and `norDoesOneThatACleanStartHasFreed` failed before. `OtherServersTest` covers the asking. The tester's two runs count 40 of 40.
+**Tests.** In `MappedFaultsTest`, `aPacketIdThatMayHaveBeenFreedHidesNoNewReading` and `norDoesOneThatACleanStartHasFreed` failed before. `OtherServersTest` covers the asking. The independent test's two runs count 40 of 40.
 
 ## What a second test found
 
@@ -38,3 +38,17 @@ Looking for the same mistake found that a node outside the cluster, which nobody
 A connection that drops before it has carried the resend still makes it count twice. It looks the same as one on which the client dropped a PUBREL that it owed, and used the id again.
 
 Four tests in `MappedFaultsTest` failed before, from `norDoesOneThatANodeWhichHasLeftMayHaveSeenFreed` on.
+
+## What a third test found
+
+Both were mended in `ee6ee66c`. Its runs now count 400 of 400, and hold up no meter.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| Through two pauses of 1 s, 2 of 100 acknowledged readings were lost. | A question that was read late marked the client's newer connection as left. The node still sent a PUBACK there, but kept the message for the asker. The next reading with that id was then taken for it. | A connection that has been marked is ended, and answers nothing. One step under the lock decides that and frees the id. |
+| With no fault, 10 of 20 meters saved nothing for a minute. | One resend was at two nodes, and each told the other that it was busy while it was only asking. A device that moved on after 5 s made the cycle anew. | A node stops asking once the connection has ended or been marked. Of two, the older always is. |
+
+Saying "busy" only once the saving has begun would also end the cycle. But both nodes could then begin, and a node that is confirming its own memory of the message would deny having any.
+A connection can still be marked wrongly, which now costs a reconnection. A message whose resend was given up in this way has had a connection in between, and can count twice.
+
+`aConnectionThatItsClientSeemsToHaveLeftAnswersNothing` and `twoNodesThatAskAboutOneResendDoNotWaitForEachOther` failed before.

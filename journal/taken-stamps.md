@@ -17,10 +17,26 @@ A table of each key's last stamp would have been smaller. But a message that had
 
 The verdict still catches a collision between two nodes, now row by row. A row that was waiting for a new stamp when its connection ended also used to be sent again with the taken one.
 
-**Still open.** Two nodes give one key the same millisecond, and the loser's reply is lost. Giving each node its own milliseconds would divide a key's rate by the number of nodes.
-A mark of the message in the reading would need a new format of log, snapshot and split.
-
 **Cost.** A lookup under one lock for each stamped message, and about 4 MB of heap. Not measured.
 
 **Tests.** In `MappedFaultsTest`, `equalReadingsOfOneMillisecondAllCountThoughTheirAttemptsFail` and `soDoesOneWhoseMessageRepeatsAnotherKey` failed before.
-`aRowThatWaitsForANewStampOutlivesItsConnection` was added afterwards. `soDoesOneWhoseFirstAttemptGotNoReply` is expected to fail. The testers' runs now count 6,000 of 6,000, and 565 of 565.
+`aRowThatWaitsForANewStampOutlivesItsConnection` was added afterwards. The independent tests now count 6,000 of 6,000, and 565 of 565.
+
+## Through two nodes
+
+Two nodes could still give one key the same millisecond. If the loser's reply was lost, its retry found an equal reading and took it for its own.
+
+**Fix** (`2fc34508`). The members take the milliseconds in turn, by the order of their ids. A reading at a node's own millisecond can then only be its own.
+
+| option | why not |
+| --- | --- |
+| Mark each reading with its message | A new format of log, snapshot and split, and more bytes for every open reading. |
+| After a lost reply, ask the other nodes whether they gave that time | The fault that lost the reply may be the death of the one that did. |
+| Borrow other nodes' milliseconds for a burst | A burst after a fault is when two nodes are likeliest to have one key. |
+| A turn for every node, however many | With 1,000 nodes a key would take one message a second. |
+
+**Still open.** There are at most 16 turns, so a larger cluster shares them. And while a node is added or removed, two can differ about the turns for a moment. The verdict still catches those, unless its reply is lost too.
+
+**Cost.** A key takes 333 messages a second at each of three nodes, and 62 at each of 16, where it took 1,000. The last release lost readings well below that, whenever two came in one millisecond. A time is up to 15 ms later, and its message waits as long.
+
+**Tests.** `MappedFaultsTest.soDoTwoThatComeThroughTwoNodes` fails without the turns. It replaces a test that planted the other node's reading by hand, and so could not see them. `soDoTwoThatComeThroughTwoOfSeventeenNodes` is expected to fail.

@@ -15,4 +15,4 @@
 
 Charging each line as it is queued would have been simpler. But the view then still holds its working space, so lines that fit a moment later would be dropped.
 
-**Tests.** `LargeLinesTest` has one for the first, third and fourth, each seen to fail. The second has none. The finder's script passed with 40, 80, 120 and 160 readers, of whom most were told `overloaded` or cut off.
+**Tests.** `LargeLinesTest` has one for each, seen to fail. The finder's script passed with 40, 80, 120 and 160 readers, of whom most were told `overloaded` or cut off.

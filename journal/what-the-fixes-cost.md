@@ -41,7 +41,7 @@ Each came of a rule that was fitted to its first script. They also found that a 
 A later test found the worst: [a fix for restored backups erased intact disks](abandoned-history.md). It was undone.
 
 The later fixes went the same way. Independent tests found new faults in those for [holds](backlogs-that-are-not-held.md), [spills](backlog-past-the-heap.md), [resends](arrival-resends.md), [restores](abandoned-history.md) and [drains](what-a-cluster-can-hold.md), and several of them lost readings that the release kept.
-The project's own tests and seeds had passed on each. Comparing every find with the release told a regression from an old bug, and was the most useful thing that a tester did.
+The project's own tests and seeds had passed on each. Comparing every find with the release told a regression from an old bug, and was the most useful thing that those tests did.
 
 Maven skips the linter for a module whose classes are up to date, so a lint run after a test run proves nothing. `.ci/run` lints a fresh copy.
 

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.surety</groupId>
     <artifactId>surety</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.2.0</version>
   </parent>
 
   <artifactId>surety-sql</artifactId>

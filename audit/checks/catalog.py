@@ -30,7 +30,7 @@ def probed_readings_count_once(evidence: Evidence) -> Iterator[str]:
             continue
         least, most = Counter[int](), Counter[int]()
         for probe in evidence.all(Probe):
-            if probe.name != ledger.name:
+            if probe.name != ledger.name or probe.slide > ledger.until:
                 continue
             if probe.status in SEND_AGAIN:
                 most[probe.slide] += probe.rows

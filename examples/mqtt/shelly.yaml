@@ -19,6 +19,10 @@ streams:
       - topic: shellies/{device}/relay/{channel}/power
         csv: [power]
         time: arrival
+      # Statuses. No message has /none, so this says that they are no readings, and need not be kept for a day.
+      - {topic: "shellies/#", when: /none}
+      - {topic: +/online, when: /none}
+      - {topic: "+/status/#", when: /none}
 tasks:
   shelly_power:
     sql: |

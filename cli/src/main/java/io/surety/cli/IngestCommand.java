@@ -6,7 +6,6 @@ import io.surety.cli.ingest.Load;
 import io.surety.cli.ingest.Replay;
 import io.surety.cli.ingest.Report;
 import io.surety.cli.ingest.Source;
-import io.surety.cli.ingest.VerdictLog;
 import io.surety.client.ClientOptions;
 import io.surety.client.ClusterApi;
 import io.surety.client.StreamWriter;
@@ -71,6 +70,11 @@ final class IngestCommand implements Callable<Integer> {
     boolean keepOpen;
 
     @Option(
+            names = "--skip-old",
+            description = "With --replay: leave out old rows that a load on another machine may have saved.")
+    boolean skipOld;
+
+    @Option(
             names = "--max-gap-days",
             paramLabel = "N",
             description = "With --replay: the longest jump of the clock. Default: judged from the data.")
@@ -103,8 +107,7 @@ final class IngestCommand implements Callable<Integer> {
                                     clockMs,
                                     destination,
                                     report,
-                                    verdictLog(status, writer),
-                                    replaySettings())
+                                    replaySettings(notesDirectory(status, writer)))
                             : Load.direct(destination, report)) {
                 for (int file = 0; file < sources.size(); file++) {
                     read(file, sources.get(file), load, writer.schema());
@@ -155,21 +158,22 @@ final class IngestCommand implements Callable<Integer> {
         }
     }
 
-    private Replay.Settings replaySettings() {
+    private Replay.Settings replaySettings(Path notes) {
         return new Replay.Settings(
                 maxGapDays == null ? null : Duration.ofDays(maxGapDays),
                 keepOpen,
+                skipOld,
+                notes,
                 Math.min(SORT_MEMORY_BYTES, Runtime.getRuntime().maxMemory() / 8),
                 directory("TMPDIR", System.getProperty("java.io.tmpdir")),
                 Instant.now(),
                 System.err::println);
     }
 
-    /** A stream's id is never used again, so a later stream of this name starts with no log. */
-    private static VerdictLog verdictLog(ClusterStatus status, StreamWriter writer) {
+    /** A stream's id is never used again, so a later stream of this name starts with no notes. */
+    private static Path notesDirectory(ClusterStatus status, StreamWriter writer) {
         Path state = directory("XDG_STATE_HOME", System.getProperty("user.home") + "/.local/state");
-        return new VerdictLog(
-                state.resolve("surety", "replays", status.cluster() + "-" + writer.streamId()), System.err::println);
+        return state.resolve("surety", "replays", status.cluster() + "-" + writer.streamId());
     }
 
     private static Path directory(String variable, String byDefault) {

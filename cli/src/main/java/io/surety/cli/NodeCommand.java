@@ -84,7 +84,8 @@ final class NodeCommand implements Callable<Integer> {
         HostPlatform platform = new HostPlatform(
                 directory,
                 new InetSocketAddress(listenAddress, ports.peer()),
-                secrets == null ? null : secrets.peers());
+                secrets == null ? null : secrets.peers(),
+                HostPlatform.haltAfter(new NodeLog()::finish));
         Server.start(
                 start(platform, new NodeSettings(address, seeds, Server.replanner())),
                 secrets == null ? Access.OPEN : secrets.clients(),

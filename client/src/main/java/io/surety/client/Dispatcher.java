@@ -1,6 +1,7 @@
 package io.surety.client;
 
 import io.surety.protocol.ScopedId;
+import io.surety.protocol.Sighting;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.wire.Message;
@@ -22,6 +23,7 @@ final class Dispatcher {
     private final String stream;
     private final long streamId;
     private final Outbox outbox;
+    private final Horizon horizon;
     private final Nodes nodes;
     private final ClientOptions options;
     /** By partition number: those of the route, and earlier ones until they have drained. */
@@ -35,10 +37,11 @@ final class Dispatcher {
     /** The node that was last asked for the route, until it has given one. */
     private @Nullable NodeLink asked;
 
-    Dispatcher(String stream, StreamRoute route, Outbox outbox, Nodes nodes, ClientOptions options) {
+    Dispatcher(String stream, StreamRoute route, Outbox outbox, Horizon horizon, Nodes nodes, ClientOptions options) {
         this.stream = stream;
         this.streamId = route.id();
         this.outbox = outbox;
+        this.horizon = horizon;
         this.nodes = nodes;
         this.options = options;
         follow(route);
@@ -54,7 +57,8 @@ final class Dispatcher {
         }
         // A node that is cut off from its peers still answers pings. Only the others can tell that it no longer leads.
         // An idle writer asks too, or it would know none of the nodes once they had all been replaced.
-        if (nodes.nowNs() - refreshedNs >= (slow == null ? ROUTINE_REFRESH_NS : URGENT_REFRESH_NS)) {
+        boolean urgent = slow != null || horizon.awaited();
+        if (horizon.unrequested() || nodes.nowNs() - refreshedNs >= (urgent ? URGENT_REFRESH_NS : ROUTINE_REFRESH_NS)) {
             refreshRoute(slow);
         }
     }
@@ -65,6 +69,10 @@ final class Dispatcher {
 
     void abort(SuretyException failure) {
         outbox.close();
+        failAll(failure);
+    }
+
+    void failAll(SuretyException failure) {
         lanes.values().forEach(lane -> lane.failAll(failure));
     }
 
@@ -75,13 +83,20 @@ final class Dispatcher {
             return;
         }
         asked = node;
-        node.request(new Message.FindRoute(stream), reply -> {
+        long request = horizon.beginRequest();
+        boolean awaited = horizon.awaited();
+        node.request(new Message.FindRoute(stream, awaited), reply -> {
             // If the stream is gone or replaced, the replies to its batches will say so.
-            if (reply instanceof Message.Route(StreamRoute route) && nodes.follow(node, route)) {
+            if (reply instanceof Message.Route(StreamRoute route, Sighting clock) && nodes.follow(node, route)) {
                 asked = null;
                 if (ScopedId.local(route.id()) == ScopedId.local(streamId) && !nodes.lostClusterOf(streamId)) {
+                    horizon.answer(request, awaited, clock, route.schema().aheadMs());
                     follow(route);
                 }
+            }
+            if (awaited) {
+                horizon.fail(request);
+                active.forEach(Lane::dispatch);
             }
         });
     }
@@ -103,7 +118,7 @@ final class Dispatcher {
                         !current.contains(lane.getKey()) && lane.getValue().drained());
         for (StreamRoute.Target target : route.partitions()) {
             if (!lanes.containsKey(target.number())) {
-                Lane lane = new Lane(streamId, target, outbox, nodes, options);
+                Lane lane = new Lane(streamId, target, outbox, horizon, nodes, options);
                 lane.succeed(lanes.values());
                 lanes.put(target.number(), lane);
             }

@@ -5,10 +5,12 @@ import io.surety.protocol.HashRange;
 import io.surety.protocol.ScopedId;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdicts;
 import io.surety.protocol.merge.MergedBatch;
 import io.surety.protocol.wire.Message;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -29,10 +31,11 @@ final class Lane {
     private static final long BACKOFF_NS_A_ROW = 2000;
     private static final int LEAST_WINDOW_ROWS = 1 << 15;
 
-    /** A batch with no verdicts yet. The first answer counts, whichever attempt it belongs to. */
+    /** A batch with no verdicts yet. The first sure answer counts, whichever attempt it belongs to. */
     private static final class Flight {
         final MergedBatch batch;
-        final Message.Ingest request;
+        final byte[] encoded;
+        final long latestMs;
         final long startedNs;
 
         @Nullable
@@ -40,13 +43,32 @@ final class Lane {
 
         int attempt;
 
+        /** The first request for a sighting that is made after its rows were taken, or after its last failure. */
+        long sightingRequest;
+
         /** Attempts that could still be judged: all but those that were turned away unread. */
         int atLarge;
 
-        Flight(MergedBatch batch, Message.Ingest request, long startedNs) {
+        /** The latest row that was not in the future by some attempt's sighting. None saves a later one that was refused. */
+        long lastTimeMs = Long.MIN_VALUE;
+
+        Flight(MergedBatch batch, byte[] encoded, long startedNs, long sightingRequest) {
             this.batch = batch;
-            this.request = request;
+            this.encoded = encoded;
+            this.latestMs = batch.readings.latestMs();
+            this.sightingRequest = sightingRequest;
             this.startedNs = startedNs;
+        }
+
+        /** The refusals that another attempt could make untrue. */
+        List<Verdicts.Run> doubtful(Verdicts verdicts) {
+            long[] timesMs = batch.readings.longs(batch.readings.schema().timeColumn());
+            return verdicts.runs().stream()
+                    .filter(run -> atLarge > 1 && run.doubtfulAfterResend())
+                    .filter(run -> run.forgotten()
+                            || Arrays.stream(timesMs, run.first(), run.last() + 1)
+                                    .anyMatch(timeMs -> timeMs <= lastTimeMs))
+                    .toList();
         }
 
         /** Whether a node has it, and may be expected to answer. */
@@ -59,6 +81,7 @@ final class Lane {
     private final int partition;
     private final HashRange keys;
     private final Outbox outbox;
+    private final Horizon horizon;
     private final Nodes nodes;
     private final ClientOptions options;
     private final List<Flight> flights = new ArrayList<>();
@@ -76,11 +99,12 @@ final class Lane {
     private long backoffUntilNs;
     private String lastFailure = "no node answered";
 
-    Lane(long streamId, StreamRoute.Target target, Outbox outbox, Nodes nodes, ClientOptions options) {
+    Lane(long streamId, StreamRoute.Target target, Outbox outbox, Horizon horizon, Nodes nodes, ClientOptions options) {
         this.streamId = streamId;
         this.partition = target.number();
         this.keys = target.keys();
         this.outbox = outbox;
+        this.horizon = horizon;
         this.nodes = nodes;
         this.options = options;
         this.leader = target.leader();
@@ -102,7 +126,7 @@ final class Lane {
         }
         for (Flight flight : flights) {
             if (!flight.isOut()) {
-                windowRows = LEAST_WINDOW_ROWS;
+                windowRows = flight.attempt > 0 ? LEAST_WINDOW_ROWS : windowRows;
                 if (rowsOut() < windowRows) {
                     send(flight);
                 }
@@ -114,7 +138,7 @@ final class Lane {
             if (batch == null) {
                 break;
             }
-            flights.add(new Flight(batch, new Message.Ingest(streamId, partition, outbox.encode(batch)), nowNs));
+            flights.add(new Flight(batch, outbox.encode(batch), nowNs, horizon.nextRequest()));
             nextBatchNs = nowNs + options.batchInterval().toNanos();
             send(flights.getLast());
         }
@@ -182,11 +206,20 @@ final class Lane {
 
     private void send(Flight flight) {
         NodeLink node = chooseNode();
-        if (node != null) {
+        Horizon.Seen seen = horizon.covering(flight.latestMs, flight.sightingRequest);
+        if (node != null && seen != null) {
             flight.node = node;
             int attempt = ++flight.attempt;
             flight.atLarge++;
-            node.request(flight.request, reply -> receive(flight, attempt, node, reply));
+            flight.lastTimeMs = Math.max(flight.lastTimeMs, seen.lastTimeMs());
+            node.request(
+                    new Message.Ingest(
+                            streamId,
+                            partition,
+                            flight.encoded,
+                            seen.sighting(),
+                            seen.asked() >= flight.sightingRequest),
+                    reply -> receive(flight, attempt, node, reply));
         }
     }
 
@@ -202,14 +235,15 @@ final class Lane {
             flight.atLarge--;
         }
         if (reply instanceof Message.Judged judged && judged.verdicts().rows() == flight.batch.size()) {
+            List<Verdicts.Run> doubtful = flight.doubtful(judged.verdicts());
+            if (attempt < flight.attempt && doubtful.stream().anyMatch(run -> !run.forgotten())) {
+                // A later attempt goes by a later clock, and its answer will be sure.
+                return;
+            }
             flights.remove(flight);
             backoffNs = 0;
             windowRows += flight.batch.size();
-            if (flight.atLarge > 1) {
-                outbox.completeAfterResend(flight.batch, judged.verdicts());
-            } else {
-                outbox.complete(flight.batch, judged.verdicts());
-            }
+            outbox.complete(flight.batch, judged.verdicts(), doubtful);
             dispatch();
         } else if (attempt == flight.attempt) {
             failed(
@@ -241,6 +275,7 @@ final class Lane {
                     + BACKOFF_NS_A_ROW * flight.batch.size();
         }
         lastFailure = failure.detail();
+        flight.sightingRequest = horizon.nextRequest();
         flight.node = null;
     }
 }

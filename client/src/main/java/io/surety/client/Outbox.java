@@ -22,8 +22,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Where callers' threads meet the client's loop: a stream's readings, merged by partition, within a memory bound. */
 final class Outbox {
-    /** A batch of this many rows is worth a log entry of its own. */
-    private static final int PROMPT_ROWS = 1 << 15;
+    /**
+     * A batch of this many rows is worth a log entry of its own, and takes no further send. A backlog in larger ones would
+     * keep a struggling cluster busy with carrying them, and turning them away.
+     */
+    private static final int FULL_ROWS = 1 << 14;
 
     private static final String AHEAD =
             "a reading is too far ahead of the clock, but an unanswered attempt might still save it later";
@@ -86,7 +89,8 @@ final class Outbox {
 
     synchronized CompletableFuture<Verdicts> add(ReadingBatch batch, Runnable wakeDispatcher) {
         awaitRoom(MergedBatch.leastBytes(schema, batch.size()));
-        Send send = new Send(batch.size());
+        // Its caller may send a failed one again, and nothing of the first may then leave with a later sighting.
+        Send send = new Send(batch.size(), false);
         if (batch.size() == 0) {
             send.answered(0);
         }
@@ -95,7 +99,7 @@ final class Outbox {
             int range = routing.rangeOf(batch.hashOf(row));
             ArrayDeque<MergedBatch> queue = byRange.get(range);
             MergedBatch last = queue.peekLast();
-            if (last == null || last.sealed()) {
+            if (last == null || last.sealed() || (last.size() >= FULL_ROWS && !last.endsWith(send))) {
                 last = new MergedBatch(
                         schema,
                         64 + Math.min(maxBatchRows, batch.size() / partitions * 9 / 8),
@@ -112,7 +116,7 @@ final class Outbox {
                 last.seal();
             }
         }
-        if (batch.size() >= PROMPT_ROWS) {
+        if (batch.size() >= FULL_ROWS) {
             wakeDispatcher.run();
         }
         return send.future;
@@ -127,7 +131,7 @@ final class Outbox {
     synchronized @Nullable MergedBatch take(int partition, boolean due, boolean idle) {
         MergedBatch next = queueOf(partition).peek();
         boolean ready =
-                next != null && (due || next.sealed() || next.size() >= PROMPT_ROWS) && (idle || !next.continuation);
+                next != null && (due || next.sealed() || next.size() >= FULL_ROWS) && (idle || !next.continuation);
         return ready ? queueOf(partition).poll() : null;
     }
 
@@ -141,18 +145,11 @@ final class Outbox {
         return encoded;
     }
 
-    void complete(MergedBatch batch, Verdicts verdicts) {
-        finish(batch, () -> batch.complete(verdicts));
-    }
-
-    /** Completes a batch that has another attempt at large, except for the sends whose refused rows that may have saved. */
-    void completeAfterResend(MergedBatch batch, Verdicts verdicts) {
+    /** Completes a batch, except for the sends with rows in those of its runs that another attempt may have saved. */
+    void complete(MergedBatch batch, Verdicts verdicts, List<Verdicts.Run> doubtful) {
         finish(batch, () -> {
-            for (Verdicts.Run run : verdicts.runs()) {
-                if (run.doubtfulAfterResend()) {
-                    batch.failSendsIn(run, SuretyException.unavailable(run.forgotten() ? FORGOTTEN : AHEAD));
-                }
-            }
+            doubtful.forEach(
+                    run -> batch.failSendsIn(run, SuretyException.unavailable(run.forgotten() ? FORGOTTEN : AHEAD)));
             batch.complete(verdicts);
         });
     }

@@ -59,7 +59,16 @@ public final class SuretyClient implements AutoCloseable {
      *
      * @throws SuretyException if the stream does not exist, or no node answers within 10 seconds
      */
-    public synchronized StreamWriter writer(String stream) {
+    public StreamWriter writer(String stream) {
+        return open(stream, false).writer();
+    }
+
+    /** Opens a writer as {@link #writer} does, for readings that another process may take over. */
+    public LeasedWriter leasedWriter(String stream) {
+        return open(stream, true);
+    }
+
+    private synchronized LeasedWriter open(String stream, boolean leased) {
         if (closed) {
             throw new IllegalStateException("the client is closed");
         }
@@ -67,13 +76,25 @@ public final class SuretyClient implements AutoCloseable {
         loop.execute(() -> lookUp(stream, 0, found, new StringBuilder("no node answered")));
         StreamRoute route = await(found);
         Outbox outbox = new Outbox(route, options, callbacks);
+        Horizon horizon = new Horizon(leased);
         Dispatcher dispatcher = await(CompletableFuture.supplyAsync(
                 () -> {
-                    dispatchers.add(new Dispatcher(stream, route, outbox, nodes, options));
+                    dispatchers.add(new Dispatcher(stream, route, outbox, horizon, nodes, options));
                     return dispatchers.getLast();
                 },
                 loop));
-        return new StreamWriter(ScopedId.local(route.id()), route.schema(), outbox, () -> onLoop(dispatcher::dispatch));
+        return new LeasedWriter(
+                new StreamWriter(
+                        ScopedId.local(route.id()), route.schema(), outbox, () -> onLoop(dispatcher::dispatch)),
+                horizon,
+                () -> abandon(dispatcher));
+    }
+
+    private synchronized void abandon(Dispatcher dispatcher) {
+        if (!closed) {
+            await(CompletableFuture.runAsync(
+                    () -> dispatcher.failAll(SuretyException.unavailable("the send was abandoned")), loop));
+        }
     }
 
     /** Stops at once. Sends with no verdict yet fail, with their outcome unknown: close the writers first. */
@@ -109,7 +130,7 @@ public final class SuretyClient implements AutoCloseable {
             return;
         }
         NodeLink node = nodes.inTurn(turn);
-        node.request(new Message.FindRoute(stream), reply -> {
+        node.request(new Message.FindRoute(stream, false), reply -> {
             if (reply instanceof Message.Route answer) {
                 if (nodes.followForNewWriter(node, answer.route())) {
                     found.complete(answer.route());

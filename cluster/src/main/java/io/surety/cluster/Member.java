@@ -5,6 +5,7 @@ import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.api.NodeSettings;
 import io.surety.cluster.api.Refusals;
 import io.surety.cluster.api.StreamsView;
+import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.control.ControlReplica;
@@ -15,6 +16,7 @@ import io.surety.cluster.dataflow.Guards;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.dataflow.OperatorHeap;
 import io.surety.cluster.dataflow.PartitionHeap;
+import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.FeedStore;
 import io.surety.cluster.gateway.ClientRequests;
 import io.surety.cluster.gateway.StatusReport;
@@ -41,6 +43,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -157,7 +160,7 @@ final class Member {
         Loop loop = services.links().platform().mainLoop();
         List<CompletableFuture<List<String>>> parts = new ArrayList<>();
         parts.add(CompletableFuture.completedFuture(
-                Stream.of(services.control().waitingFor(), services.control().vettingWaitsFor())
+                Stream.of(services.control().waitingFor(), services.control().vettingWaitsFor(), replicas.obstacle())
                         .filter(Objects::nonNull)
                         .toList()));
         ControlReplica replica = controlReplica;
@@ -181,22 +184,29 @@ final class Member {
             services.links().peers().setStandby(state.map().partnersOf(address.id()));
         }
         if (!sweptDisk) {
-            // What was deleted, or moved away, while this node was down.
             sweptDisk = true;
-            services.links().consensus().deleteUnopenedBut(state.map()::isOfAnotherHistory);
-            services.links()
-                    .platform()
-                    .controlLoop()
-                    .execute(() -> services.feeds()
-                            .deleteAllBut(
-                                    services.control().map().feeds().stream()
-                                            .filter(feed -> services.control()
-                                                    .map()
-                                                    .hostsOf(feed)
-                                                    .contains(address.id()))
-                                            .toList(),
-                                    state.map()::isOfAnotherHistory));
+            sweep(state.map());
         }
+    }
+
+    /** Deletes what was deleted, or moved away, while this node was down. */
+    private void sweep(ClusterMap joinedAt) {
+        ControlView control = services.control();
+        List<String> strays = control.strays();
+        services.links()
+                .consensus()
+                .deleteUnopenedBut(group -> strays.contains(group) || joinedAt.isOfAnotherHistory(group));
+        Predicate<String> spared =
+                feed -> (!strays.isEmpty() && FeedId.isOfPartition(feed)) || joinedAt.isOfAnotherHistory(feed);
+        services.links().platform().controlLoop().execute(() -> {
+            ClusterMap map = control.map();
+            services.feeds()
+                    .deleteAllBut(
+                            map.feeds().stream()
+                                    .filter(feed -> map.hostsOf(feed).contains(address.id()))
+                                    .toList(),
+                            spared);
+        });
     }
 
     /**

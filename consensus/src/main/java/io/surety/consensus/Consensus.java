@@ -4,6 +4,7 @@ import io.surety.consensus.replica.Host;
 import io.surety.consensus.replica.LeaderWatch;
 import io.surety.consensus.replica.Mail;
 import io.surety.consensus.replica.Replica;
+import io.surety.consensus.replica.SnapshotTurns;
 import io.surety.consensus.replica.Ticker;
 import io.surety.consensus.store.SnapshotFiles;
 import io.surety.consensus.store.StoredGroup;
@@ -62,6 +63,7 @@ public final class Consensus {
                 new Mail(platform.mainLoop(), transport::send),
                 new WriteAheadLog(platform, segmentBytes, unopened),
                 snapshots,
+                new SnapshotTurns(platform.heapBytes()),
                 snapshotAfterBytes,
                 (group, node) -> lost.contains(node)
                         || excused.getOrDefault(group, Set.of()).contains(node),
@@ -113,6 +115,14 @@ public final class Consensus {
         Replica<R> replica = new Replica<>(host, spec, unopened.remove(spec.name()), machine, machineLoop);
         replicas.put(spec.name(), replica);
         return replica;
+    }
+
+    /** The groups that are not open, and of which this node has entries or a snapshot. */
+    public List<String> unopenedLogs() {
+        return unopened.entrySet().stream()
+                .filter(group -> group.getValue().hasLog())
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     /** Deletes what is stored for groups that are not open. */

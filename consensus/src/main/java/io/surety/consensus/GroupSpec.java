@@ -1,6 +1,7 @@
 package io.surety.consensus;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Names a replica's group.
@@ -11,11 +12,12 @@ import java.util.List;
  * @param holders the nodes that hold the group now, as far as the caller knows. If it has moved and its founders have
  *     deleted their copies, only this stops them from founding it again when it moves back.
  * @param mayFound false if the group is older than this node's disk. An empty log then does not show that nothing
- *     has happened, so this replica does not begin one.
+ *     has happened, so this replica does not begin one. Asked on the main loop, while the replica waits.
  */
-public record GroupSpec(String name, List<String> founders, boolean brandNew, List<String> holders, boolean mayFound) {
+public record GroupSpec(
+        String name, List<String> founders, boolean brandNew, List<String> holders, BooleanSupplier mayFound) {
     public GroupSpec(String name, List<String> founders, boolean brandNew, List<String> holders) {
-        this(name, founders, brandNew, holders, true);
+        this(name, founders, brandNew, holders, () -> true);
     }
 
     /** For a group that at least one founder has held all along. */

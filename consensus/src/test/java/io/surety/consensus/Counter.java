@@ -3,8 +3,8 @@ package io.surety.consensus;
 import java.util.concurrent.CompletableFuture;
 
 /** Counts commands, up to 127. */
-final class Counter implements ReplicatedMachine<Long> {
-    private byte count;
+class Counter implements ReplicatedMachine<Long> {
+    byte count;
 
     @Override
     public Long apply(long index, byte[] command) {

@@ -50,14 +50,33 @@ class OldDiskTest {
     }
 
     @Test
-    void twoEmptyDisksAreRefilledFromTheThird() {
-        cluster.found().run(3000);
-        for (String id : cluster.followers()) {
-            cluster.machine(id).kill();
-            cluster.machine(id).disk().wipe();
-            cluster.start(id, false);
-        }
+    void twoEmptyDisksDoNotElectAStaleThird() {
+        cluster.found().machine("a").kill();
+        cluster.run(2000);
+        SimulatedDisk.Copy real = cluster.empty("b");
+        var _ = cluster.empty("c");
+        FOUNDERS.forEach(id -> cluster.start(id, false));
+        cluster.run(5000);
+        assertThat(cluster.node("b").group().status().waitingFor()).contains("the disk of b or c");
+
+        cluster.machine("b").kill();
+        cluster.machine("b").disk().restore(real);
+        cluster.start("b", false);
         cluster.assertConverges(FOUNDERS);
+    }
+
+    @Test
+    void anEmptyDiskIsRefilledFromTheThirdOnceTheOtherIsDeclaredLost() {
+        cluster.found().run(3000);
+        String survivor = cluster.leader();
+        List<String> emptied = cluster.followers();
+        emptied.forEach(cluster::empty);
+        emptied.forEach(id -> cluster.start(id, false));
+        cluster.run(3000);
+
+        cluster.machine(emptied.getFirst()).kill();
+        cluster.declareLost(emptied.getFirst());
+        cluster.assertConverges(List.of(survivor, emptied.getLast()));
     }
 
     @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.bytes.ByteReader;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,63 @@ class ResourceLimitsTest {
         assertThat(cluster.node(follower).chain().count).isEqualTo(cluster.acknowledged);
         assertThat(cluster.machine(follower).received().bytes() - receivedBefore)
                 .isBetween(70L << 20, 71L << 20);
+    }
+
+    @Test
+    void aSnapshotThatWouldFillTheHeapIsRefusedUntilTheStateHasShrunk() {
+        cluster.found().run(8000);
+        cluster.snapshotBytes = 6 << 20;
+        cluster.run(1000);
+        cluster.stopClient();
+        String follower = cluster.followers().getFirst();
+        cluster.machine(follower).kill();
+        cluster.machine(follower).disk().wipe();
+        cluster.machine(follower).setHeapBytes(16 << 20);
+        cluster.start(follower, false);
+        cluster.run(15_000);
+        assertThat(cluster.node(follower).chain().restores).isZero();
+        assertThat(cluster.node(follower).group().status().waitingFor()).isNotNull();
+
+        cluster.snapshotBytes = 100;
+        cluster.awaitCurrent(FOUNDERS);
+        assertThat(cluster.node(follower).chain().count).isEqualTo(cluster.acknowledged);
+    }
+
+    @Test
+    void largeSnapshotsTakeTurnsAndHoldUpNoSmallOne() {
+        cluster.machine("a").setHeapBytes(16 << 20);
+        cluster.found();
+        List<String> begun = new ArrayList<>();
+        List<CompletableFuture<byte[]>> unfinished = new ArrayList<>();
+        for (String name : List.of("first", "second", "third")) {
+            TestCluster.Node node = cluster.node("a");
+            Counter machine = new Counter() {
+                @Override
+                public CompletableFuture<byte[]> snapshot() {
+                    if (count == 0) {
+                        return super.snapshot();
+                    }
+                    begun.add(name);
+                    unfinished.add(new CompletableFuture<>());
+                    return unfinished.getLast();
+                }
+            };
+            Group<Long> group = node.consensus()
+                    .open(
+                            new GroupSpec(name, List.of("a"), true),
+                            machine,
+                            node.platform().workerLoop(0));
+            cluster.run(500);
+            cluster.sim.await(group.propose(new byte[1 << 20]));
+        }
+        cluster.run(10_000);
+        assertThat(begun).containsExactly("first");
+        assertThat(cluster.node("a").group().status().waitingFor()).isNull();
+        cluster.assertConverges(FOUNDERS);
+
+        unfinished.getFirst().complete(new byte[1]);
+        cluster.run(1000);
+        assertThat(begun).containsExactly("first", "second");
     }
 
     @Test

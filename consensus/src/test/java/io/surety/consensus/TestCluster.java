@@ -3,6 +3,7 @@ package io.surety.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.platform.Platform;
+import io.surety.platform.sim.SimulatedDisk;
 import io.surety.platform.sim.SimulatedMachine;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.SuretyException;
@@ -10,6 +11,7 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -91,6 +93,7 @@ final class TestCluster {
     private final List<Long> history = new ArrayList<>();
     private final Map<Long, String> leadersByTerm = new HashMap<>();
     private final Map<Long, Node> open = new HashMap<>();
+    private final Set<String> withNewDisks = new HashSet<>();
     private Set<String> lost = Set.of();
     private long lastAcknowledgedMs;
     private long commands;
@@ -135,10 +138,21 @@ final class TestCluster {
         return open(id, platform, consensus, brandNew);
     }
 
+    /** Stops a node, and takes away its disk, which it returns. */
+    SimulatedDisk.Copy empty(String id) {
+        machine(id).kill();
+        SimulatedDisk.Copy real = machine(id).disk().copy();
+        machine(id).disk().wipe();
+        withNewDisks.add(id);
+        return real;
+    }
+
     Node open(String id, Platform platform, Consensus consensus, boolean brandNew) {
         Chain chain = new Chain();
-        Group<Long> group =
-                consensus.open(new GroupSpec("g", founders, brandNew, holders), chain, platform.workerLoop(0));
+        Group<Long> group = consensus.open(
+                new GroupSpec("g", founders, brandNew, holders, () -> !withNewDisks.contains(id)),
+                chain,
+                platform.workerLoop(0));
         group.onLeaderChange(() -> {
             GroupStatus status = group.status();
             if (id.equals(status.leader()) && !id.equals(leadersByTerm.computeIfAbsent(status.term(), _ -> id))) {

@@ -46,12 +46,10 @@ final class ContentTarget {
         target.addPartition(Specimen.READINGS, "outliers", second -> Specimen.readings(second, 150 * (int) second));
         target.addPartition(Specimen.REQUESTS, "services", second -> Specimen.requests(second, 20));
         target.addCounts();
+        byte[] head = new Snapshot(new Position(1, 2), Members.founders(List.of("a", "b")), new byte[5]).head();
         return target.decoders
                 .add(List.of(new Globals(Arrays.asList(7L, null), 9, 0.5, "overflow").encode()), Globals::decode)
-                .add(
-                        List.of(new Snapshot(new Position(1, 2), Members.founders(List.of("a", "b")), new byte[5])
-                                .toBytes()),
-                        Snapshot::fromBytes);
+                .add(List.of(Arrays.copyOf(head, head.length + 5)), Snapshot::fromBytes);
     }
 
     private void addPartition(StreamSchema schema, String task, LongFunction<ReadingBatch> readings) {

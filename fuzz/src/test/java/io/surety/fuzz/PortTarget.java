@@ -14,6 +14,7 @@ import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.Sighting;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.wire.Frame;
 import io.surety.protocol.wire.Message;
@@ -83,14 +84,16 @@ final class PortTarget implements Target {
             ReadingBatch batch = stream.equals("readings")
                     ? Specimen.readings(Specimen.START_SECOND + 14, 12)
                     : Specimen.requests(Specimen.START_SECOND + 5, 12);
-            frames.add(new Frame(1, new Message.FindRoute(stream)).encode());
+            frames.add(new Frame(1, new Message.FindRoute(stream, true)).encode());
             route.split(batch)
                     .forEach(part -> frames.add(new Frame(
                                     2,
                                     new Message.Ingest(
                                             route.id(),
                                             part.partition(),
-                                            part.readings().encode()))
+                                            part.readings().encode(),
+                                            new Sighting(0, 0),
+                                            true))
                             .encode()));
         }
         frames.add(new Frame(0, new Message.Hello("token")).encode());

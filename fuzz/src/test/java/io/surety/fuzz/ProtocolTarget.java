@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.Sighting;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
@@ -25,9 +26,9 @@ final class ProtocolTarget {
                 .build(9);
         List<byte[]> frames = Stream.of(
                         new Message.Hello("token"),
-                        new Message.FindRoute("readings"),
-                        new Message.Route(new Specimen().route("requests")),
-                        new Message.Ingest(1, 0, new byte[3]),
+                        new Message.FindRoute("readings", true),
+                        new Message.Route(new Specimen().route("requests"), new Sighting(5, 1)),
+                        new Message.Ingest(1, 0, new byte[3], new Sighting(5, 1), true),
                         new Message.Judged(verdicts),
                         new Message.Failure(ErrorCode.OVERLOADED, "wait"))
                 .map(message -> new Frame(7, message).encode())

@@ -3,9 +3,11 @@ package io.surety.ingest;
 import io.surety.protocol.Outage;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
+import io.surety.storage.MissingSlidesException;
 import io.surety.storage.block.BlockStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The counts of the newest closed slides: those that make the usual one, and all that another partition may hold. Replicated. */
 final class ClosedCounts {
@@ -20,6 +22,9 @@ final class ClosedCounts {
     private final BlockStore store;
     private final Cutoffs cutoffs;
     private final IntArrayList counts = new IntArrayList();
+
+    /** The slides up to this one were counted from their blocks. What they had lent is forgotten, so they lend no more. */
+    private long recountedThrough = Long.MIN_VALUE;
 
     /** The slide of the first live reading. It is seldom whole, and those before it say nothing of the fleet. */
     private long begunAt = NOT_BEGUN;
@@ -53,14 +58,42 @@ final class ClosedCounts {
                 ofAll.leastReadings(below), Math.max(ofLive.leastReadings(below), ofFleet.leastReadings(below)));
     }
 
-    /** The slides past this one are open, or their counts are known. */
+    /** The slides past this one are open, or their counts have been known since they closed. */
     long after() {
-        return store.closedThrough() - counts.size();
+        return Math.max(recountedThrough, knownAfter());
     }
 
     /** The readings of a slide past {@link #after}. */
     int readingsIn(long slide) {
-        return slide > store.closedThrough() ? store.rowsIn(slide) : counts.getInt((int) (slide - after() - 1));
+        return slide > store.closedThrough() ? store.rowsIn(slide) : counts.getInt((int) (slide - knownAfter() - 1));
+    }
+
+    /**
+     * At the leader, the counts of a backfill that an earlier release closed; null if none are wanted. They go through the
+     * log since replicas may not all have the blocks.
+     */
+    Command.@Nullable Recount recount(long origin) {
+        if (!cutoffs.hasOldBackfill(store.closedThrough())) {
+            return null;
+        }
+        IntArrayList found = new IntArrayList();
+        try {
+            for (long slide = knownAfter(); slide > origin && found.size() < UsualCount.SECONDS; slide--) {
+                found.addFirst(store.nextBlock(slide - 1) == slide ? store.sizeOf(slide) : 0);
+            }
+        } catch (MissingSlidesException _) {
+            // Older blocks are deleted or damaged. The newer ones will do.
+        }
+        return new Command.Recount(knownAfter(), found);
+    }
+
+    /** Ignored unless the slides are just before those that are known. */
+    void takeIn(Command.Recount recount) {
+        if (recount.through() == knownAfter()) {
+            counts.addAll(0, recount.counts());
+            recountedThrough = Math.max(recountedThrough, recount.through());
+            measure(store.closedThrough());
+        }
     }
 
     /** Call it just before the store closes these slides. */
@@ -83,20 +116,26 @@ final class ClosedCounts {
     }
 
     void write(ByteWriter out) {
-        Formats.writeList(out, counts, count -> out.putVarint(count));
-        out.putLong(begunAt).putBoolean(keysRepeat);
+        Formats.writeCounts(out, counts);
+        out.putLong(begunAt).putBoolean(keysRepeat).putLong(recountedThrough);
     }
 
     void restore(ByteReader in, int version, long closedThrough) {
         counts.clear();
-        counts.addAll(Formats.readList(in, _ -> in.getCount(Integer.MAX_VALUE)));
+        counts.addAll(Formats.readCounts(in));
         if (version < Formats.SILENCES) {
+            recountedThrough = Long.MIN_VALUE;
             followOldRules();
         } else {
             begunAt = in.getLong();
             keysRepeat = in.getBoolean();
+            recountedThrough = in.getLong();
         }
         measure(closedThrough);
+    }
+
+    private long knownAfter() {
+        return store.closedThrough() - counts.size();
     }
 
     private long keptAfter(long through) {

@@ -18,6 +18,7 @@ final class Closer {
     private final PartitionContext context;
     private final PartitionMachine machine;
     private final Proposer proposer;
+    private final Lookout lookout;
     private long proposedThrough = Long.MIN_VALUE;
     private long proposedFloor = Long.MIN_VALUE;
     private List<Terms> proposedTerms = List.of();
@@ -31,6 +32,7 @@ final class Closer {
         this.context = context;
         this.machine = machine;
         this.proposer = proposer;
+        lookout = new Lookout(loop, context, machine, proposer);
     }
 
     void leaderChanged() {
@@ -70,7 +72,7 @@ final class Closer {
             proposedTerms = List.copyOf(context.terms());
             proposer.hurry(new Command.Sync(), _ -> synced(), _ -> restart(RETRY_MS));
         }
-        context.holds(machine.hold());
+        followHold();
         long nextMs = machine.timetable().dueAtMs(machine.timetable().dueThrough(clockMs) + 1);
         long releaseAtMs = machine.releaseAtMs();
         if (releaseAtMs > clockMs) {
@@ -101,8 +103,13 @@ final class Closer {
                 && Terms.isNewer(context.terms(), proposedTerms);
     }
 
-    private void synced() {
+    private void followHold() {
         context.holds(machine.hold());
+        lookout.look();
+    }
+
+    private void synced() {
+        followHold();
         if (machine.releaseAtMs() <= machine.clockMs()) {
             checkIn(0);
         }

@@ -22,6 +22,9 @@ sealed interface Command {
             case Inherit.TAG -> new Inherit(in.getSigned());
             case Import.TAG -> new Import(Extract.read(in));
             case Recall.TAG -> new Recall(Formats.readList(in, Spills.Returned::read));
+            case Answer.TAG -> new Answer(Sequel.Question.read(in));
+            case Foresee.TAG -> new Foresee(Sequel.read(in));
+            case Recount.TAG -> new Recount(in.getSigned(), Formats.readCounts(in));
             default -> throw new MalformedBytesException("a partition's log has the unknown command " + tag);
         };
     }
@@ -106,6 +109,36 @@ sealed interface Command {
         @Override
         public void write(ByteWriter out) {
             out.putByte(TAG).putSigned(parentFence);
+        }
+    }
+
+    /** Hears of a parent's silence. Yields this partition's part of that one's {@link Sequel}. */
+    record Answer(Sequel.Question question) implements Command {
+        static final int TAG = 9;
+
+        @Override
+        public void write(ByteWriter out) {
+            question.write(out.putByte(TAG));
+        }
+    }
+
+    /** Takes in what has followed the fence. */
+    record Foresee(Sequel sequel) implements Command {
+        static final int TAG = 10;
+
+        @Override
+        public void write(ByteWriter out) {
+            sequel.write(out.putByte(TAG));
+        }
+    }
+
+    /** Gives the counts of the closed slides up to one, which entries of an older format did not keep. */
+    record Recount(long through, List<Integer> counts) implements Command {
+        static final int TAG = 11;
+
+        @Override
+        public void write(ByteWriter out) {
+            Formats.writeCounts(out.putByte(TAG).putSigned(through), counts);
         }
     }
 

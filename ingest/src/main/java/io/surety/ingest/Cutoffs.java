@@ -9,6 +9,7 @@ import java.util.Objects;
 /** Which readings are too late or too early for a partition. No change of timing takes back a refusal. Replicated. */
 final class Cutoffs {
     private final Timing first;
+    private final long origin;
     private final FutureRefusals refusals = new FutureRefusals();
     private Timetable timetable;
     private List<Terms> terms = List.of();
@@ -33,7 +34,8 @@ final class Cutoffs {
     Cutoffs(PartitionSpec spec) {
         first = Timing.of(spec.schema(), null);
         timetable = new Timetable(first, List.of(), false);
-        lateThrough = spec.origin();
+        origin = spec.origin();
+        lateThrough = origin;
     }
 
     Timetable timetable() {
@@ -49,6 +51,11 @@ final class Cutoffs {
         return liveFrom == Long.MAX_VALUE;
     }
 
+    /** Whether slides have closed under a manual clock, and only by entries that are too old to note it. */
+    boolean hasOldBackfill(long closedThrough) {
+        return !wallClock && !isBackfilling() && closedThrough > origin;
+    }
+
     /** The slide in which a manual clock became the wall's: Long.MAX_VALUE until then, and Long.MIN_VALUE if it never was manual. */
     long liveFrom() {
         return liveFrom;
@@ -59,7 +66,8 @@ final class Cutoffs {
         oldRules = version < Formats.SETTLED_TERMS;
         refusals.forgetThrough(closedThrough);
         if (!oldRules && !wallClock) {
-            liveFrom = !wall ? Long.MAX_VALUE : liveFrom == Long.MAX_VALUE ? StreamSchema.slideOf(clockMs) : liveFrom;
+            boolean wasManual = isBackfilling() || hasOldBackfill(closedThrough);
+            liveFrom = !wall ? Long.MAX_VALUE : wasManual ? StreamSchema.slideOf(clockMs) : liveFrom;
         }
         if (!Terms.isNewer(known, terms) && (wallClock || !wall)) {
             return;
@@ -120,10 +128,9 @@ final class Cutoffs {
         if (oldRules && stamp.clockMs() < aheadRaisedAtMs) {
             aheadMs = Math.min(aheadMs, shorterAheadMs);
         }
-        for (int index = stamp.adopted(); index < terms.size(); index++) {
+        for (Terms since : Terms.since(terms, stamp.adopted())) {
             aheadMs = Math.min(
-                    aheadMs,
-                    Objects.requireNonNullElse(terms.get(index).timing(), first).aheadMs());
+                    aheadMs, Objects.requireNonNullElse(since.timing(), first).aheadMs());
         }
         return Math.min(stamp.clockMs(), clockMs) + aheadMs;
     }

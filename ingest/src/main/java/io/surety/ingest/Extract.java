@@ -11,6 +11,8 @@ import io.surety.storage.block.Block;
 import io.surety.storage.block.BlockSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * The readings that a range of keys has in the closed slides (after, through], as encoded batches. A large slide is shared
@@ -24,21 +26,22 @@ public record Extract(long after, int skipped, long through, boolean more, List<
     private static final int MAX_SLIDES = 1_024;
 
     /** Well within a log entry. */
-    private static final int MAX_BYTES = 4 << 20;
+    public static final int MAX_BYTES = 4 << 20;
 
     /**
      * Extracts as many slides as make a few milliseconds of work, or as much of the first as fits.
      *
+     * @param mostBytes from 1 to {@link #MAX_BYTES}. The last reading may pass it.
      * @throws MissingSlidesException if a block awaits repair
      */
-    public static Extract of(BlockSource source, HashRange keys, long after, int skipped, long limit) {
+    public static Extract of(BlockSource source, HashRange keys, long after, int skipped, long limit, int mostBytes) {
         List<byte[]> batches = new ArrayList<>();
         ReadingBatch batch = new ReadingBatch(source.schema(), 0);
         long through = after;
         int toSkip = skipped;
         int bytes = 0;
         for (int scanned = 0, slides = 0;
-                through < limit && scanned < MAX_ROWS_SCANNED && slides < MAX_SLIDES && bytes < MAX_BYTES;
+                through < limit && scanned < MAX_ROWS_SCANNED && slides < MAX_SLIDES && bytes < mostBytes;
                 slides++) {
             long next = source.nextBlock(through);
             through = Math.min(next, limit);
@@ -46,15 +49,16 @@ public record Extract(long after, int skipped, long through, boolean more, List<
                 Block block = source.read(next);
                 scanned += block.size();
                 int[] ids = block.keyIds();
+                IntToLongFunction[] columns = columnsOf(source.schema(), block);
                 for (int row = 0; row < block.size(); row++) {
                     if (!keys.contains(hashOf(source, ids[row])) || toSkip-- > 0) {
                         continue;
                     }
-                    if (bytes >= MAX_BYTES) {
+                    if (bytes >= mostBytes) {
                         through = next - 1;
                         break;
                     }
-                    bytes += copyRow(source, block, row, batch);
+                    bytes += copyRow(source, ids[row], columns, row, batch);
                     flushAt(ReadingBatch.MAX_ROWS, batch, batches);
                 }
             }
@@ -91,20 +95,27 @@ public record Extract(long after, int skipped, long through, boolean more, List<
         }
     }
 
+    /** Decoding whole columns would take several times the block's size. There is none for a key's columns. */
+    private static IntToLongFunction[] columnsOf(StreamSchema schema, Block block) {
+        return IntStream.range(0, schema.columns().size())
+                .mapToObj(column -> schema.keyColumns().contains(column) ? null : block.inOrder(column))
+                .toArray(IntToLongFunction[]::new);
+    }
+
     /** Returns about how many bytes the row takes. */
-    private static int copyRow(BlockSource source, Block block, int row, ReadingBatch into) {
+    private static int copyRow(BlockSource source, int keyId, IntToLongFunction[] columns, int row, ReadingBatch into) {
         StreamSchema schema = source.schema();
         int added = into.addRow();
         int bytes = Long.BYTES * schema.columns().size();
         for (int column = 0; column < schema.columns().size(); column++) {
             int keyPosition = schema.keyColumns().indexOf(column);
             if (keyPosition < 0) {
-                into.longs(column)[added] = block.column(column)[row];
+                into.longs(column)[added] = columns[column].applyAsLong(row);
             } else if (isText(schema, keyPosition)) {
-                into.strings(column)[added] = source.keys().stringPart(block.keyIds()[row], keyPosition);
+                into.strings(column)[added] = source.keys().stringPart(keyId, keyPosition);
                 bytes += into.strings(column)[added].length();
             } else {
-                into.longs(column)[added] = source.keys().longPart(block.keyIds()[row], keyPosition);
+                into.longs(column)[added] = source.keys().longPart(keyId, keyPosition);
             }
         }
         return bytes;

@@ -25,6 +25,9 @@ final class Formats {
     /** The first in which held readings go to disk. */
     static final int SPILLS = 5;
 
+    /** The first whose snapshots say how much heap they need. */
+    static final int SIZED_SNAPSHOTS = 5;
+
     /** It has no timing in its terms, and no held slides. */
     static final int OLDEST_VERSION = 3;
 
@@ -43,13 +46,21 @@ final class Formats {
         return items;
     }
 
+    static void writeCounts(ByteWriter out, List<Integer> counts) {
+        writeList(out, counts, count -> out.putVarint(count));
+    }
+
+    static List<Integer> readCounts(ByteReader in) {
+        return readList(in, _ -> in.getCount(Integer.MAX_VALUE));
+    }
+
     static void writeTerms(ByteWriter out, List<Terms> terms) {
         writeList(out, terms, each -> {
             out.putSigned(each.fromSlide()).putVarint(each.readingsPerSlide()).putBoolean(each.timing() != null);
             if (each.timing() != null) {
                 each.timing().write(out);
             }
-            out.putBoolean(each.tentative());
+            out.putBoolean(each.tentative()).putVarint(each.forgotten());
         });
     }
 
@@ -60,7 +71,8 @@ final class Formats {
                         in.getSigned(),
                         in.getVarint(),
                         version > OLDEST_VERSION && in.getBoolean() ? Timing.read(in) : null,
-                        version >= SETTLED_TERMS && in.getBoolean()));
+                        version >= SETTLED_TERMS && in.getBoolean(),
+                        version < SETTLED_TERMS ? 0 : in.getCount(Integer.MAX_VALUE)));
     }
 
     /** Of an entry or a snapshot. */

@@ -24,6 +24,7 @@ final class Holds {
 
     private final BlockStore store;
     private final Cutoffs cutoffs;
+    private final Tenure tenure;
     private final NavigableMap<Long, Waiting> waiting = new TreeMap<>();
     private final ClosedCounts closed;
     private final Silences silences;
@@ -32,6 +33,7 @@ final class Holds {
     Holds(BlockStore store, Cutoffs cutoffs, Tenure tenure) {
         this.store = store;
         this.cutoffs = cutoffs;
+        this.tenure = tenure;
         closed = new ClosedCounts(store, cutoffs);
         silences = new Silences(store, cutoffs, tenure, closed);
     }
@@ -128,6 +130,25 @@ final class Holds {
         }
     }
 
+    Sequel.Question questionForHeirs() {
+        return silences.questionForHeirs();
+    }
+
+    Sequel answer(Sequel.Question question, long clockMs) {
+        return silences.answer(question, clockMs);
+    }
+
+    /** A backlog that is sent newest first reaches the children first, and shows that the rest is coming. */
+    void foresee(Sequel sequel, long clockMs) {
+        silences.foresee(sequel, clockMs);
+        for (int index = 0; index < sequel.counts().size(); index++) {
+            long slide = tenure.through() + 1 + index;
+            if (silences.covers(slide)) {
+                noteGain(slide, sequel.count(index), clockMs);
+            }
+        }
+    }
+
     void noteGains(long clockMs) {
         noteGains(Long.MIN_VALUE, dueThrough, clockMs);
     }
@@ -138,7 +159,11 @@ final class Holds {
         waiting.headMap(through, true).clear();
     }
 
-    /** The slides past this one are open, or their counts are known. */
+    ClosedCounts closedCounts() {
+        return closed;
+    }
+
+    /** The slides past this one are open, or their counts have been known since they closed. */
     long countedAfter() {
         return closed.after();
     }

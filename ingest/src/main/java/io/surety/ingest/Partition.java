@@ -36,8 +36,18 @@ public final class Partition {
         /** A snapshot has replaced the state, so the key table is new and the block log may have a hole. */
         void restored();
 
-        /** The heap that the replica holds, and the weight of its keys, after an entry or a snapshot. */
+        /** The heap that the replica holds, and the weight of its keys, after an entry, a snapshot or a read. */
         default void resized(long heapBytes, int keys) {}
+
+        /** The heap that its cached blocks may take now. */
+        default long mostCachedBytes() {
+            return Long.MAX_VALUE;
+        }
+
+        /** Whether a snapshot may be taken whose keys and open readings need so much more heap than the replica's own. */
+        default CompletableFuture<Boolean> mayGrowBy(long heapBytes) {
+            return CompletableFuture.completedFuture(true);
+        }
 
         /** Whether a snapshot that has closed up to a slide may be taken: see {@link ReplicatedMachine#prepareFor}. */
         default CompletableFuture<Boolean> maySkipTo(long slide, String sender) {
@@ -75,13 +85,7 @@ public final class Partition {
         spillKeeper = new SpillKeeper(loop, spills, machine);
         machine.secureSpillsBy(spillKeeper::secure);
         group = openGroup.apply(machine);
-        proposer = new Proposer(
-                loop,
-                platform.clock(),
-                group,
-                context,
-                machine.allowances(),
-                () -> machine.store().keys().weight());
+        proposer = new Proposer(loop, platform.clock(), group, context, machine);
         borrower = new Borrower(loop, context, machine, proposer);
         intake = new Intake(loop, machine, proposer, borrower);
         closer = new Closer(loop, group, context, machine, proposer);
@@ -139,6 +143,11 @@ public final class Partition {
     /** Lets a child take readings for the slides past its parent's fence. */
     public CompletableFuture<?> inherit(long parentFence) {
         return commit(new Command.Inherit(parentFence));
+    }
+
+    /** Answers an ancestor's {@link PartitionContext#askHeirs}. */
+    public CompletableFuture<Sequel> answer(Sequel.Question question) {
+        return commit(new Command.Answer(question)).thenApply(Sequel.class::cast);
     }
 
     /** Closes a child's next slides with its parent's readings. */

@@ -12,7 +12,7 @@ public interface PartitionContext {
     /** Whether the clock moves by itself. If not, {@link Partition#sync} is called when it has moved. */
     boolean wallClock();
 
-    /** In slide order. Terms are only ever added or settled. Tentative ones may come after their first slide has taken readings. */
+    /** In slide order. Terms are added or settled, and forgotten once long past. Tentative ones may come after their first slide has taken readings. */
     List<Terms> terms();
 
     /** Nothing needs the blocks up to this slide any more. */
@@ -31,4 +31,9 @@ public interface PartitionContext {
 
     /** Calls {@link Partition#lend} at the leader of another partition of the stream. May fail, or run twice. */
     CompletableFuture<byte[]> borrow(int partition, byte[] request);
+
+    /** Calls {@link Partition#answer} at the leader of each partition that this one's keys have been split into. Any may fail. */
+    default List<CompletableFuture<Sequel>> askHeirs(Sequel.Question question) {
+        return List.of();
+    }
 }

@@ -27,7 +27,6 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     /** So many of the oldest open slides never spill, and are called back once half as many are left before the next. */
     private static final int SLIDES_ON_THE_HEAP = 16;
 
-    private static final int LOOSE_ROW_BYTES = 12;
     private static final String SNAPSHOT = "a partition's snapshot";
 
     /** What applying an entry yields: a result for each command, which is the command itself if it has none. */
@@ -73,7 +72,8 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         holds = new Holds(store, cutoffs, tenure);
         allowances = new Allowances(spec, store, tenure, holds, cutoffs);
         judge = new Judge(spec, store, spills, allowances, tenure, cutoffs, holds, loans);
-        footprint = new Footprint(store);
+        footprint = new Footprint(store, listener::mostCachedBytes);
+        store.whenCached(this::reportSize);
         // By the time of a split, the lateness may be far shorter than the first one.
         clockMs = spec.origin() * 1000 + (spec.child() ? 0 : spec.schema().latenessMs());
     }
@@ -110,6 +110,12 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         return new Command.Recall(spills.readThrough(spills.oldestSlide()));
     }
 
+    /** At the leader, what must come first in its next entry, since that may end a backfill. Null for nothing. */
+    @Nullable
+    Command preamble() {
+        return holds.closedCounts().recount(spec.origin());
+    }
+
     Allowances allowances() {
         return allowances;
     }
@@ -133,6 +139,10 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     @Nullable
     Hold hold() {
         return releaseAtMs() == Long.MAX_VALUE || judge.waitsOnlyForLoan(clockMs) ? null : holds.current();
+    }
+
+    Sequel.Question questionForHeirs() {
+        return holds.questionForHeirs();
     }
 
     Timing timing() {
@@ -222,12 +232,9 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         if (stopped) {
             return new CompletableFuture<>();
         }
-        // Sized at once, since doubling would take several times the heap that held slides do.
-        long packedBytes = store.packedBytes() + spills.heapBytes();
-        long mostBytes =
-                packedBytes == 0 ? 0 : packedBytes + store.keys().heapBytes() + LOOSE_ROW_BYTES * store.looseRows();
-        ByteWriter out = new ByteWriter(Math.toIntExact(64 + mostBytes))
+        ByteWriter out = new ByteWriter(Math.toIntExact(64 + store.packedBytes() + spills.heapBytes()))
                 .putByte(Formats.VERSION)
+                .putVarint(neededBytes())
                 .putSigned(store.closedThrough());
         spills.needed().write(out).putSigned(clockMs);
         tenure.write(out);
@@ -247,10 +254,13 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     public CompletableFuture<Boolean> prepareFor(byte[] snapshot, String sender) {
         ByteReader in = new ByteReader(snapshot);
         int version = Formats.readVersion(in, SNAPSHOT);
-        // A snapshot starts with its newest closed slide.
+        long moreBytes = readNeededBytes(in, version) - neededBytes();
         long closedThrough = in.getSigned();
-        return spillsSecured
-                .apply(readSpills(in, version), sender)
+        Spills.Range named = readSpills(in, version);
+        return listener.mayGrowBy(moreBytes)
+                .thenCompose(fits -> fits && !stopped
+                        ? spillsSecured.apply(named, sender)
+                        : CompletableFuture.completedFuture(false))
                 .thenCompose(secured -> secured && !stopped
                         ? listener.maySkipTo(closedThrough, sender)
                         : CompletableFuture.completedFuture(false));
@@ -263,6 +273,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         }
         ByteReader in = new ByteReader(snapshot);
         int version = Formats.readVersion(in, SNAPSHOT);
+        var _ = readNeededBytes(in, version);
         long closedThrough = in.getSigned();
         unnamedByLast = readSpills(in, version).after();
         unnamedByLastTwo = unnamedByLast;
@@ -290,6 +301,15 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         reportSize();
     }
 
+    /** The same at every replica. */
+    private long neededBytes() {
+        return Room.bytesOf(spec.schema(), store.keys().weight(), judge.openReadings());
+    }
+
+    private static long readNeededBytes(ByteReader in, int version) {
+        return version < Formats.SIZED_SNAPSHOTS ? 0 : in.getVarint();
+    }
+
     private static Spills.Range readSpills(ByteReader in, int version) {
         return version < Formats.SPILLS ? Spills.Range.NONE : Spills.Range.read(in);
     }
@@ -313,6 +333,9 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     }
 
     private void reportSize() {
+        if (stopped) {
+            return;
+        }
         // A split partition's keys still take their bytes, but count against the share for keys at its children alone.
         boolean retired = store.closedThrough() >= tenure.through();
         listener.resized(
@@ -338,6 +361,12 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
                 tenure.inherit(parentFence);
                 cutoffs.refusals().inherit(endMs);
             }
+            case Command.Answer(Sequel.Question question) -> {
+                // Batches later in this entry may have come before its end, so the clock stays.
+                return holds.answer(question, clockMs);
+            }
+            case Command.Foresee(Sequel sequel) -> holds.foresee(sequel, endMs);
+            case Command.Recount recount -> holds.closedCounts().takeIn(recount);
             case Command.Import(Extract extract) -> takeIn(extract);
             case Command.Recall(List<Spills.Returned> pages) -> {
                 pages.forEach(spills::takeBack);

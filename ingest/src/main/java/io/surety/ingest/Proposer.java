@@ -10,7 +10,6 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,8 +41,7 @@ final class Proposer {
     private final Clock clock;
     private final Group<Object> group;
     private final PartitionContext context;
-    private final Allowances allowances;
-    private final IntSupplier keyCount;
+    private final PartitionMachine machine;
 
     /** How many batches still lack their verdicts, by when they arrived. */
     private final NavigableMap<Long, Integer> unanswered = new TreeMap<>();
@@ -60,19 +58,12 @@ final class Proposer {
     private Loop.@Nullable Timer linger;
     private boolean stopped;
 
-    Proposer(
-            Loop loop,
-            Clock clock,
-            Group<Object> group,
-            PartitionContext context,
-            Allowances allowances,
-            IntSupplier keyCount) {
+    Proposer(Loop loop, Clock clock, Group<Object> group, PartitionContext context, PartitionMachine machine) {
         this.loop = loop;
-        this.keyCount = keyCount;
         this.clock = clock;
         this.group = group;
         this.context = context;
-        this.allowances = allowances;
+        this.machine = machine;
         lastBatchesMs = clock.monotonicMs();
     }
 
@@ -139,6 +130,10 @@ final class Proposer {
         if (stopped || waiting.isEmpty()) {
             return;
         }
+        Command preamble = machine.preamble();
+        if (preamble != null) {
+            waiting.addFirst(new Pending(preamble, 0, _ -> {}, _ -> {}));
+        }
         if (queuedBatches > 0) {
             crowded = queuedBatches > 1;
             lastBatchesMs = clock.monotonicMs();
@@ -162,9 +157,9 @@ final class Proposer {
         List<Terms> terms = context.terms();
         Entry entry = new Entry(
                 Formats.VERSION,
-                Terms.isNewer(terms, allowances.terms()) ? terms : List.of(),
+                Terms.isNewer(terms, machine.allowances().terms()) ? terms : List.of(),
                 context.wallClock(),
-                context.room(keyCount.getAsInt()),
+                context.room(machine.store().keys().weight()),
                 merged.stream().map(Pending::command).toList(),
                 clockMs,
                 context.floor(),

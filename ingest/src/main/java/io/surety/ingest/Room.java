@@ -35,6 +35,11 @@ public record Room(int keys, int openReadings) {
                 Math.min(MOST.openReadings, forReadings / bytesPerOpenReading(schema)));
     }
 
+    /** The heap that {@link #within} allows for so many keys and open readings. */
+    static long bytesOf(StreamSchema schema, int keys, long openReadings) {
+        return (long) keys * BYTES_PER_KEY + openReadings * bytesPerOpenReading(schema);
+    }
+
     /** What a key counts as, on a stream with so many keyed tasks. */
     public static int bytesPerKey(int keyedTasks) {
         return BYTES_PER_KEY * (1 + Math.min(keyedTasks, TASKS_IN_A_KEYS_PRICE));

@@ -5,11 +5,12 @@ import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.block.BlockStore;
+import java.util.List;
 import java.util.stream.LongStream;
 
 /**
  * Finds runs of nearly empty seconds. In a small or young partition chance can explain any one second, but not several in
- * a row. Replicated.
+ * a row. A run may cross a split's fence, so a parent and its children tell each other of their parts. Replicated.
  */
 final class Silences {
     /** Bounds an entry's work under a long lateness. A run that is longer is found as it comes due. */
@@ -25,6 +26,8 @@ final class Silences {
 
     /** A slide that waits to see whether the run that it begins, and that reaches the present, grows into a silence. */
     private long suspect = Long.MIN_VALUE;
+
+    private Sequel sequel = Sequel.UNKNOWN;
 
     Silences(BlockStore store, Cutoffs cutoffs, Tenure tenure, ClosedCounts closed) {
         this.store = store;
@@ -50,9 +53,9 @@ final class Silences {
         long first = usual.isLow(readings, outage.below()) ? slide : slide + 1;
         long last = first + usual.silenceSeconds() - 1;
         return readings < usual.leastAfterSilence(outage.below())
-                || (last <= Math.min(silentThrough, tenure.through())
+                || (last <= silentThrough
                         && LongStream.rangeClosed(first, last)
-                                .allMatch(each -> usual.isLow(store.rowsIn(each), outage.below())));
+                                .allMatch(each -> usual.isLow(rowsIn(each), outage.below())));
     }
 
     /** The slides up to this one must stop gaining before a slide closes, since its own readings may be the next to come. */
@@ -68,7 +71,7 @@ final class Silences {
     void examine(long slide, long due, long clockMs) {
         Outage outage = cutoffs.timing().outage();
         suspect = Long.MIN_VALUE;
-        if (outage == null || !applies() || slide <= silentThrough) {
+        if (outage == null || cutoffs.oldRules() || slide <= Math.max(silentThrough, tenure.after())) {
             return;
         }
         UsualCount usual = closed.usual();
@@ -78,8 +81,7 @@ final class Silences {
             long last = lastInSight(due, clockMs);
             long end = followRun(first, due, last, outage);
             long ended = Math.min(end, StreamSchema.slideOf(clockMs)) - first;
-            // Past a fence, nothing more would ever be seen.
-            if (end > last && last < tenure.through() && usual.maySignalSilence(ended)) {
+            if (end > last && usual.maySignalSilence(ended)) {
                 suspect = slide;
             }
         }
@@ -88,43 +90,64 @@ final class Silences {
     /** Looks for silences that the slides in (after, due] complete, while those wait behind older ones. */
     void cameDue(long after, long due, long clockMs) {
         Outage outage = cutoffs.timing().outage();
-        if (outage == null || !applies()) {
+        if (outage == null || cutoffs.oldRules() || due <= tenure.after()) {
             return;
         }
         long last = lastInSight(due, clockMs);
         long known = Math.max(after, cutoffs.lateThrough()) - closed.usual().silenceSeconds();
-        for (long first = Math.max(known, store.closedThrough()) + 1; first <= due; ) {
+        // A child's first slides are its parent's, and only look empty.
+        for (long first = Math.max(known, Math.max(store.closedThrough(), tenure.after())) + 1; first <= due; ) {
             first = followRun(first, due, last, outage) + 1;
         }
     }
 
+    Sequel.Question questionForHeirs() {
+        return new Sequel.Question(tenure.through(), silentThrough);
+    }
+
+    Sequel answer(Sequel.Question question, long clockMs) {
+        silentThrough = Math.max(silentThrough, question.silentThrough());
+        long last = Math.min(StreamSchema.slideOf(clockMs), question.fence() + Sequel.SLIDES);
+        List<Integer> counts = LongStream.rangeClosed(question.fence() + 1, last)
+                .mapToObj(store::rowsIn)
+                .toList();
+        return new Sequel(Math.min(cutoffs.dueThrough(clockMs), last), counts);
+    }
+
+    void foresee(Sequel reported, long clockMs) {
+        sequel = sequel.merge(reported);
+        if (sequel.dueThrough() >= tenure.through()) {
+            cameDue(tenure.through(), sequel.dueThrough(), clockMs);
+        }
+    }
+
     void write(ByteWriter out) {
-        out.putLong(silentThrough).putLong(suspect);
+        sequel.write(out.putLong(silentThrough).putLong(suspect));
     }
 
     void restore(ByteReader in, int version) {
         silentThrough = version < Formats.SILENCES ? Long.MIN_VALUE : in.getLong();
         suspect = version < Formats.SILENCES ? Long.MIN_VALUE : in.getLong();
+        sequel = version < Formats.SILENCES ? Sequel.UNKNOWN : Sequel.read(in);
     }
 
-    /** A child's first slides are its parent's, and only look empty. */
-    private boolean applies() {
-        return !cutoffs.oldRules() && store.closedThrough() >= tenure.after();
+    private int rowsIn(long slide) {
+        return slide > tenure.through() ? sequel.count(slide - tenure.through() - 1) : store.rowsIn(slide);
     }
 
     private long lastInSight(long due, long clockMs) {
-        return Math.min(Math.min(StreamSchema.slideOf(clockMs), due + MOST_SLIDES_AHEAD), tenure.through());
+        return Math.min(StreamSchema.slideOf(clockMs), due + MOST_SLIDES_AHEAD);
     }
 
     /** Returns the first slide that is not low, or else the one after the last. Notes the run if it is a silence. */
     private long followRun(long first, long due, long last, Outage outage) {
         UsualCount usual = closed.usual();
         long end = first;
-        while (end <= last && usual.isLow(store.rowsIn(end), outage.below())) {
+        while (end <= last && usual.isLow(rowsIn(end), outage.below())) {
             end++;
         }
         // A slide that is not due may just be on its way, unless a later one has come.
-        long sureEnd = end <= last ? end : Math.min(end, due + 1);
+        long sureEnd = end <= last ? end : Math.min(end, Math.max(due, sequel.dueThrough()) + 1);
         if (sureEnd - first >= usual.silenceSeconds()) {
             silentThrough = Math.max(silentThrough, sureEnd);
         }

@@ -113,6 +113,24 @@ class ChangingTermsTest {
     }
 
     @Test
+    void aShorterListOfTermsCanBeNewerAndAnAttemptFromBeforeItSavesNothingAhead() {
+        ReadingBatch batch = readings(stream.clockMs() + 15_000, 1);
+        Stamp stamp = Stamp.of(stream.clockMs(), 2);
+        change(ahead(1_000));
+        change(ahead(2_000));
+        change(ahead(20_000));
+
+        stream.limits.subList(1, 3).clear();
+        stream.limits.set(0, Terms.before(ahead(20_000), 2));
+        change(ahead(30_000));
+
+        assertThat(ingest(batch, stamp).elsewhere()).containsExactly(0);
+        assertThat(ingest(batch, Stamp.of(stream.clockMs(), 3)).verdicts()).isEqualTo(Verdicts.allSaved(1));
+        assertThat(stream.send(readings(stream.clockMs() + 25_000, 1))).isEqualTo(Verdicts.allSaved(1));
+        Replay.check(stream, 0);
+    }
+
+    @Test
     void aRowThatWaitsForALoanIsNotSavedAfterItsResendWasRefusedAsFuture() {
         stream = new TestStream(1, PLUGS, 2);
         stream.limits.add(new Terms(Long.MIN_VALUE, 2));

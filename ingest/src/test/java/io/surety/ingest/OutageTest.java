@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The lateness is 5 s, and a second is held for 2 minutes at most. */
 class OutageTest {
@@ -244,27 +243,6 @@ class OutageTest {
         run(20, _ -> 300);
         assertSavesBacklogOf(300);
         Replay.check(stream, 0);
-    }
-
-    @Test
-    void aMissedSecondJustBeforeAFenceIsNotHeld() {
-        run(70, _ -> 6);
-        long last = stream.host.await(partition().fence(slide() + 20));
-        run((int) (last - slide()), _ -> 6);
-        stream.host.simulation().runFor(7_000);
-        assertThat(partition().closedThrough()).isEqualTo(last);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "a parent cannot see that the silence goes on, and its children take the empty seconds for usual",
-            withExceptions = AssertionError.class)
-    void aSilenceThatBeginsJustBeforeAFenceIsHeld() {
-        run(70, _ -> 6);
-        long last = stream.host.await(partition().fence(slide() + 20));
-        run((int) (last - slide()) - 2, _ -> 6);
-        stream.host.simulation().runFor(20_000);
-        assertThat(partition().closedThrough()).isLessThan(last - 1);
     }
 
     @Test

@@ -2,6 +2,11 @@ package io.surety.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.protocol.Outage;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.Verdicts;
+import io.surety.protocol.bytes.ByteReader;
+import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.SlideLog;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,7 +14,10 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The logs were written by the last build with format 4. Each line has an entry, and what that build made of it. */
 class StoredLogTest {
@@ -24,12 +32,76 @@ class StoredLogTest {
         var _ = replay("format-4-silences.log", 1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBackfillThatGoesLiveAfterTheUpgradeHoldsTheGap(boolean syncsFirst) throws IOException {
+        TestStream stream = backfilled();
+        long gap = stream.manualClockMs / 1000 + 2;
+        if (syncsFirst) {
+            stream.advance(0);
+        }
+        stream.limits.add(new Terms(gap + 10, 0, Timing.of(TestStream.PLUGS, new Outage(0.95, 120_000))));
+        stream.wall = true;
+        stream.host.simulation().runFor(3_000);
+
+        for (long slide = gap; slide <= stream.clockMs() / 1000; slide++) {
+            long timeMs = slide * 1000 - 1;
+            ReadingBatch batch = TestStream.plugs(LongStream.range(0, 30)
+                    .mapToObj(plug -> new long[] {timeMs, plug, plug, 1})
+                    .toArray(long[][]::new));
+            assertThat(stream.send(batch)).isEqualTo(Verdicts.allSaved(30));
+        }
+        Replay.check(stream, 0);
+    }
+
+    /** That build forgot a closed slide's loans, so the same allowance could be lent twice. */
+    @Test
+    void slidesThatClosedBeforeTheUpgradeLendNothing() throws IOException {
+        TestStream stream = backfilled();
+        Partition partition = stream.partitions.getFirst();
+        long closed = partition.closedThrough();
+        stream.limits.add(new Terms(closed, 1_000, stream.limits.getFirst().timing()));
+        stream.advance(1_000);
+
+        ByteWriter request = new ByteWriter();
+        List<LoanRequest.Ask> asks = LongStream.of(closed, closed + 1)
+                .mapToObj(slide -> new LoanRequest.Ask(slide, 1_000, 10, new Tally()))
+                .toList();
+        new LoanRequest(1, true, asks).write(request);
+        LoanReply reply = LoanReply.read(new ByteReader(stream.host.await(partition.lend(request.toBytes()))));
+        assertThat(reply.statements()).extracting(LoanReply.Statement::slide).containsExactly(closed + 1);
+    }
+
+    /** With the entries that have a manual clock, which is a minute behind the wall's. */
+    private static TestStream backfilled() throws IOException {
+        TestStream stream = new TestStream(1, TestStream.PLUGS, 1);
+        for (String line : linesOf("format-4-silences.log")) {
+            byte[] entry = Base64.getDecoder().decode(line.split(" ", 2)[0]);
+            if (Entry.decode(entry).wallClock()) {
+                break;
+            }
+            var _ = stream.host.await(stream.groups.getFirst().propose(entry));
+            stream.manualClockMs = Entry.decode(entry).clockMs();
+            stream.limits.addAll(Entry.decode(entry).terms());
+        }
+        stream.host
+                .simulation()
+                .runFor(stream.manualClockMs + 60_000 - stream.host.simulation().nowMs());
+        assertThat(stream.groups.getFirst().log)
+                .allMatch(entry -> Entry.decode(entry).version() == 4);
+        return stream;
+    }
+
+    private static List<String> linesOf(String file) throws IOException {
+        return Files.readAllLines(Path.of("src/test/stored", file));
+    }
+
     private static String replay(String file, int partitions) throws IOException {
         TestStream stream = new TestStream(1, TestStream.PLUGS, partitions);
         SlideLog log = SlideLog.open(stream.host.disk(), "replay", stream.host.loop());
         PartitionMachine machine =
                 new PartitionMachine(stream.specs.getFirst(), () -> log, TestSpills::unwanted, stream, 0);
-        List<String> lines = Files.readAllLines(Path.of("src/test/stored", file));
+        List<String> lines = linesOf(file);
 
         for (int index = 0; index < lines.size(); index++) {
             String[] parts = lines.get(index).split(" ", 2);

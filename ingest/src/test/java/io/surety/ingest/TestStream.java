@@ -57,24 +57,29 @@ final class TestStream implements PartitionContext, Partition.Listener {
         random = host.simulation().random();
         manualClockMs = host.simulation().nowMs();
         for (int number = 0; number < partitionCount; number++) {
-            PartitionSpec spec = new PartitionSpec(schema, number, partitionCount, schema.closedThrough(manualClockMs));
-            specs.add(spec);
-            logs.add(SlideLog.open(host.disk(), "blocks-" + number, host.loop()));
-            SlideLog spillLog = SlideLog.open(host.disk(), "spills-" + number, host.loop());
-            spills.add(new TestSpills(() -> spillLog));
-            partitions.add(new Partition(
-                    host.platform(),
-                    host.loop(),
-                    spec,
-                    this,
-                    () -> logs.get(spec.partition()),
-                    spills.getLast(),
-                    this,
-                    machine -> {
-                        groups.add(new FakeGroup(host.loop(), machine));
-                        return groups.getLast();
-                    }));
+            add(new PartitionSpec(schema, number, partitionCount, schema.closedThrough(manualClockMs)));
         }
+    }
+
+    /** Its number must be the next. */
+    Partition add(PartitionSpec spec) {
+        specs.add(spec);
+        logs.add(SlideLog.open(host.disk(), "blocks-" + spec.partition(), host.loop()));
+        SlideLog spillLog = SlideLog.open(host.disk(), "spills-" + spec.partition(), host.loop());
+        spills.add(new TestSpills(() -> spillLog));
+        partitions.add(new Partition(
+                host.platform(),
+                host.loop(),
+                spec,
+                this,
+                () -> logs.get(spec.partition()),
+                spills.getLast(),
+                this,
+                machine -> {
+                    groups.add(new FakeGroup(host.loop(), machine));
+                    return groups.getLast();
+                }));
+        return partitions.getLast();
     }
 
     /** Rows of ts, home, plug and load. */
@@ -169,6 +174,14 @@ final class TestStream implements PartitionContext, Partition.Listener {
         }
         host.loop().schedule(1000, () -> reply.completeExceptionally(SuretyException.unavailable("no reply")));
         return reply;
+    }
+
+    @Override
+    public List<CompletableFuture<Sequel>> askHeirs(Sequel.Question question) {
+        return specs.stream()
+                .filter(PartitionSpec::child)
+                .map(child -> partitions.get(child.partition()).answer(question))
+                .toList();
     }
 
     private boolean fault() {

@@ -74,8 +74,16 @@ final class Backlog {
     }
 
     /** Whoever gets these partitions next reads on from their committed offsets. */
-    void revoke(Collection<TopicPartition> partitions) {
+    void revoke(Collection<TopicPartition> partitions, Runnable abandonSends) {
         offsets.revoke(partitions);
-        deliveries.forEach(delivery -> delivery.revoke(partitions));
+        boolean anyMayBeRepeated = false;
+        for (Delivery delivery : deliveries) {
+            anyMayBeRepeated |= delivery.revoke(partitions);
+        }
+        // The next renewal would vouch for their readings too.
+        if (anyMayBeRepeated) {
+            abandonSends.run();
+            deliveries.forEach(Delivery::sendAgain);
+        }
     }
 }

@@ -22,11 +22,10 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -38,12 +37,12 @@ final class Delivery {
     private static final int RECORD_BYTES = 512;
 
     private static final int MAX_REASONS = 10;
-    private static final Executor SOON = CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS);
+    private static final long CLOCK_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long RENEWAL_CHECK_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private final List<SinkRecord> records;
-    private final ReadingBatch readings;
     private final Offsets offsets;
-    private final Function<ReadingBatch, CompletableFuture<Verdicts>> sender;
+    private final Sender sender;
     /** For each partition, the offset after its last record here. */
     private final Map<TopicPartition, Long> ends = new HashMap<>();
     /** By the record's index. */
@@ -54,12 +53,15 @@ final class Delivery {
 
     private boolean anyWasEarly;
 
+    private ReadingBatch readings;
+
     /** For each reading, the index of its record and its row there. */
     private int[] recordOf = new int[0];
 
     private int[] rowOf = new int[0];
     private long bytes;
     private CompletableFuture<Verdicts> verdicts;
+    private long sentNs;
     private @Nullable List<Future<Void>> reports;
 
     Delivery(
@@ -67,7 +69,7 @@ final class Delivery {
             StreamSchema schema,
             TextReader.Format format,
             Offsets offsets,
-            Function<ReadingBatch, CompletableFuture<Verdicts>> sender) {
+            Sender sender) {
         this.records = List.copyOf(given);
         this.readings = new ReadingBatch(schema, given.size());
         this.offsets = offsets;
@@ -75,6 +77,7 @@ final class Delivery {
         for (int index = 0; index < records.size(); index++) {
             SinkRecord record = records.get(index);
             bytes += RECORD_BYTES;
+            offsets.begin(partitionOf(record), record.originalKafkaOffset());
             ends.put(partitionOf(record), record.originalKafkaOffset() + 1);
             if (offsets.wasRefusedAsFuture(record)) {
                 refuse(index, "future: a reading was ahead of the clock when this record was first judged");
@@ -83,7 +86,7 @@ final class Delivery {
                 read(index, format);
             }
         }
-        verdicts = sender.apply(readings);
+        verdicts = send();
     }
 
     static TopicPartition partitionOf(SinkRecord record) {
@@ -94,8 +97,31 @@ final class Delivery {
         return ends;
     }
 
-    void revoke(Collection<TopicPartition> partitions) {
-        ends.keySet().removeAll(partitions);
+    /** Returns whether it has a send with readings of these partitions that may still be repeated. */
+    boolean revoke(Collection<TopicPartition> partitions) {
+        return ends.keySet().removeAll(partitions) && isUnjudged();
+    }
+
+    /** After its send was abandoned. Readings of revoked partitions are left out. */
+    void sendAgain() {
+        if (isUnjudged()) {
+            int[] kept = IntStream.range(0, readings.size())
+                    .filter(reading -> ends.containsKey(partitionOf(records.get(recordOf[reading]))))
+                    .toArray();
+            readings = readings.select(kept);
+            recordOf = Arrays.stream(kept).map(reading -> recordOf[reading]).toArray();
+            rowOf = Arrays.stream(kept).map(reading -> rowOf[reading]).toArray();
+            verdicts = send();
+        }
+    }
+
+    private boolean isUnjudged() {
+        return verdicts.state() != Future.State.SUCCESS;
+    }
+
+    private CompletableFuture<Verdicts> send() {
+        sentNs = System.nanoTime();
+        return readings.size() == 0 ? CompletableFuture.completedFuture(Verdicts.allSaved(0)) : sender.send(readings);
     }
 
     boolean hasReadings() {
@@ -187,21 +213,28 @@ final class Delivery {
     }
 
     private Verdicts awaitVerdicts(long deadlineNs) throws InterruptedException, TimeoutException {
-        while (true) {
+        do {
+            if (!verdicts.isDone()) {
+                sender.renewIf(offsets::proveOwnership);
+            }
+            long waitNs = Math.min(deadlineNs - System.nanoTime(), RENEWAL_CHECK_NS);
             try {
-                return verdicts.get(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+                return verdicts.get(waitNs, TimeUnit.NANOSECONDS);
+            } catch (TimeoutException _) {
+                // The send may be waiting for a renewal.
             } catch (ExecutionException e) {
-                if (e.getCause() instanceof SuretyException failure
-                        && failure.code().retryable()) {
-                    verdicts = sender.apply(readings);
-                } else if (e.getCause() instanceof SuretyException failure && failure.code() == ErrorCode.CONFLICT) {
-                    // The stream's manual clock has yet to be set.
-                    verdicts = CompletableFuture.completedFuture(readings).thenComposeAsync(sender, SOON);
-                } else {
+                if (!(e.getCause() instanceof SuretyException failure)
+                        || !(failure.code().retryable() || failure.code() == ErrorCode.CONFLICT)) {
                     throw new ConnectException("cannot send readings: " + e.getCause(), e.getCause());
+                } else if (failure.code().retryable() || System.nanoTime() - sentNs >= CLOCK_RETRY_NS) {
+                    verdicts = send();
+                } else {
+                    // The stream's manual clock has yet to be set.
+                    TimeUnit.NANOSECONDS.sleep(waitNs);
                 }
             }
-        }
+        } while (System.nanoTime() - deadlineNs < 0);
+        throw new TimeoutException();
     }
 
     /** Starts the letters that need no note. */

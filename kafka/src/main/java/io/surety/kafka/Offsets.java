@@ -17,6 +17,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.WakeupException;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,22 @@ final class Offsets {
 
     /** @param consumer the task's own; with none, nothing is noted */
     Offsets(@Nullable Consumer<?, ?> consumer) {
+        if (consumer != null && !usesClassicProtocol(consumer)) {
+            throw new ConnectException(
+                    "set consumer.override.group.protocol=classic. Under the newer protocol, a worker"
+                            + " that was paused can put offsets back, so that readings count in spite of their dead letters.");
+        }
         this.consumer = consumer;
+    }
+
+    /**
+     * Under the other, a consumer that has been put out of its group commits as an outsider, which a broker allows while
+     * the group is empty. A task cannot see its worker's settings, but only the classic protocol counts joins.
+     */
+    private static boolean usesClassicProtocol(Consumer<?, ?> consumer) {
+        return consumer.metrics().isEmpty()
+                || consumer.metrics().keySet().stream()
+                        .anyMatch(metric -> metric.name().equals("join-total"));
     }
 
     /** Reads the notes of new partitions. Until it has returned true, no record may be sent and no offset committed. */
@@ -91,7 +107,21 @@ final class Offsets {
             }
             notesOf(partition).add(record.originalKafkaOffset());
         }
-        return attempt(consumer, () -> consumer.commitSync(committable(partitions), PATIENCE));
+        return commit(consumer, partitions);
+    }
+
+    /** Whether no other task has taken over a partition of which this one holds records. A broker would refuse its commit. */
+    boolean proveOwnership() {
+        return consumer == null || (!finished.isEmpty() && commit(consumer, finished.keySet()));
+    }
+
+    private boolean commit(Consumer<?, ?> member, Collection<TopicPartition> partitions) {
+        return attempt(member, () -> member.commitSync(committable(partitions), PATIENCE));
+    }
+
+    /** The first record that a task is given of a partition comes after all that is finished. */
+    void begin(TopicPartition partition, long offset) {
+        finished.putIfAbsent(partition, offset);
     }
 
     void finish(TopicPartition partition, long end) {

@@ -2,7 +2,7 @@ package io.surety.kafka;
 
 import io.surety.client.ClientOptions;
 import io.surety.client.ClusterApi;
-import io.surety.client.StreamWriter;
+import io.surety.client.LeasedWriter;
 import io.surety.client.SuretyClient;
 import io.surety.protocol.SuretyException;
 import java.lang.reflect.Field;
@@ -35,7 +35,7 @@ public final class SuretySinkTask extends SinkTask {
 
     private @Nullable Started started;
     private @Nullable SuretyClient client;
-    private @Nullable StreamWriter writer;
+    private @Nullable LeasedWriter writer;
 
     @Override
     public String version() {
@@ -89,7 +89,11 @@ public final class SuretySinkTask extends SinkTask {
         if (!records.isEmpty()) {
             task.backlog()
                     .add(new Delivery(
-                            records, writer.schema(), task.settings().format(), task.offsets(), writer::send));
+                            records,
+                            writer.writer().schema(),
+                            task.settings().format(),
+                            task.offsets(),
+                            Sender.of(writer)));
         }
     }
 
@@ -103,7 +107,9 @@ public final class SuretySinkTask extends SinkTask {
 
     @Override
     public void close(Collection<TopicPartition> partitions) {
-        Objects.requireNonNull(started).backlog().revoke(partitions);
+        Objects.requireNonNull(started)
+                .backlog()
+                .revoke(partitions, () -> Objects.requireNonNull(writer).abandonSends());
     }
 
     @Override
@@ -129,7 +135,7 @@ public final class SuretySinkTask extends SinkTask {
         }
     }
 
-    private StreamWriter connect(Started task) {
+    private LeasedWriter connect(Started task) {
         // One batch at a time for each partition, so that the earlier record wins an identity. The backlog bounds
         // memory.
         ClientOptions options = ClientOptions.DEFAULTS
@@ -140,7 +146,7 @@ public final class SuretySinkTask extends SinkTask {
         try {
             stop();
             client = SuretyClient.connect(ingestAddresses(task.cluster()), options);
-            return client.writer(task.settings().stream());
+            return client.leasedWriter(task.settings().stream());
         } catch (SuretyException e) {
             throw e.code().retryable() ? new RetriableException(e.detail(), e) : new ConnectException(e.detail(), e);
         } catch (InterruptedException e) {

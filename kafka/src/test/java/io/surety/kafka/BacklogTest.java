@@ -28,6 +28,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -42,7 +44,6 @@ import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class BacklogTest {
@@ -65,6 +66,7 @@ class BacklogTest {
     private final List<ReadingBatch> batches = new CopyOnWriteArrayList<>();
     private final List<CompletableFuture<Verdicts>> sends = new CopyOnWriteArrayList<>();
     private final Map<Long, String> refused = new TreeMap<>();
+    private final List<SinkRecord> letters = new ArrayList<>();
     private final CompletableFuture<Void> deadLettersWritten = new CompletableFuture<>();
     /** How many of the next reports are done on return, as Connect's are if the producer turns them down. */
     private int dropped;
@@ -89,6 +91,21 @@ class BacklogTest {
         }
     };
 
+    private boolean renewalDue;
+    private final Sender sender = new Sender() {
+        @Override
+        public CompletableFuture<Verdicts> send(ReadingBatch batch) {
+            batches.add(batch);
+            sends.add(new CompletableFuture<>());
+            return sends.getLast();
+        }
+
+        @Override
+        public void renewIf(BooleanSupplier stillMine) {
+            renewalDue = renewalDue && !stillMine.getAsBoolean();
+        }
+    };
+
     private Offsets offsets;
     private Backlog backlog;
     private StreamSchema schema = SCHEMA;
@@ -110,6 +127,7 @@ class BacklogTest {
             return CompletableFuture.completedFuture(null);
         }
         assertThat(refused.put(record.kafkaOffset(), reason.getMessage())).isNull();
+        letters.add(record);
         return deadLettersWritten;
     }
 
@@ -119,11 +137,13 @@ class BacklogTest {
             records.add(new SinkRecord("readings", 0, null, null, null, value, read++)
                     .newRecord("renamed by a transform", 5, null, null, null, value, null));
         }
-        backlog.add(new Delivery(records, schema, format, offsets, batch -> {
-            batches.add(batch);
-            sends.add(new CompletableFuture<>());
-            return sends.getLast();
-        }));
+        backlog.add(new Delivery(records, schema, format, offsets, sender));
+    }
+
+    private void revoke(TopicPartition partition) {
+        backlog.revoke(
+                List.of(partition),
+                () -> sends.forEach(send -> send.completeExceptionally(SuretyException.unavailable("abandoned"))));
     }
 
     private void put(Object... values) {
@@ -170,7 +190,6 @@ class BacklogTest {
     @Test
     void aDeadLetterThatCannotBeWrittenIsNotPassed() {
         put("nonsense");
-        sends.getLast().complete(Verdicts.allSaved(0));
         assertThat(committed()).isZero();
         deadLettersWritten.completeExceptionally(new IllegalStateException("too large"));
         assertThat(committed()).isZero();
@@ -183,7 +202,6 @@ class BacklogTest {
         put(GOOD);
         sends.getLast().complete(Verdicts.allSaved(1));
         put("nonsense");
-        sends.getLast().complete(Verdicts.allSaved(0));
         assertThat(committed()).isEqualTo(1);
         assertThatThrownBy(backlog::throwAnyFailure)
                 .hasMessageContainingAll("offset 1 of readings-0", "max.request.size");
@@ -193,7 +211,6 @@ class BacklogTest {
     void aDeadLetterThatMayNotHaveBeenWrittenIsWrittenAgain() {
         dropped = 2;
         put("nonsense");
-        sends.getLast().complete(Verdicts.allSaved(0));
         assertThat(committed()).isZero();
         deadLettersWritten.complete(null);
         assertThat(committed()).isEqualTo(1);
@@ -219,7 +236,7 @@ class BacklogTest {
         sends.getLast().complete(Verdicts.allSaved(1));
         assertThat(committed()).isEqualTo(1);
         put(GOOD);
-        backlog.revoke(List.of(PARTITION));
+        revoke(PARTITION);
         sends.getLast().complete(Verdicts.allSaved(1));
         assertThat(committed()).isZero();
         put(GOOD);
@@ -232,7 +249,6 @@ class BacklogTest {
         backlog = new Backlog(new DeadLetters(this::report, false), offsets, () -> {});
         deadLettersWritten.complete(null);
         put("nonsense");
-        sends.getLast().complete(Verdicts.allSaved(0));
         assertThat(committed()).isEqualTo(1);
     }
 
@@ -261,13 +277,13 @@ class BacklogTest {
     }
 
     @Test
-    void recordsWaitInOrderForAManualClockToBeSet() throws InterruptedException {
+    void recordsWaitInOrderForAManualClockToBeSet() {
         put(GOOD);
         sends.getLast().completeExceptionally(new SuretyException(ErrorCode.CONFLICT, "the clock has not started"));
         assertThat(backlog.makeRoom(Duration.ZERO)).isFalse();
         backlog.throwAnyFailure();
         while (sends.size() < 2) {
-            Thread.sleep(10);
+            backlog.makeRoom(Duration.ofMillis(10));
         }
         sends.getLast().complete(Verdicts.allSaved(1));
         assertThat(backlog.makeRoom(Duration.ofMinutes(1))).isTrue();
@@ -296,8 +312,10 @@ class BacklogTest {
     @Test
     void aRecordThatAnotherTaskWillJudgeAgainIsNoFutureLetter() {
         put(GOOD);
-        backlog.revoke(List.of(PARTITION));
-        refuseAsFuture(1);
+        sends.getLast()
+                .complete(new Verdicts.Builder().add(0, Verdict.FUTURE, "ahead").build(1));
+        revoke(PARTITION);
+        assertThat(committed()).isZero();
         assertThat(refused).isEmpty();
     }
 
@@ -323,14 +341,47 @@ class BacklogTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "what a task holds is sent until it has a verdict, even after a pause in which another has refused it")
     void aTaskThatHasLostItsPartitionSendsItsRecordsNoMore() {
         put(GOOD);
-        backlog.revoke(List.of(PARTITION));
+        revoke(PARTITION);
         sends.getLast().completeExceptionally(SuretyException.unavailable("no majority"));
         committed();
         assertThat(batches).hasSize(1);
+    }
+
+    @Test
+    void itsOtherPartitionsRecordsAreSentAgainInOrder() {
+        SinkRecord other = new SinkRecord("readings", 1, null, null, null, GOOD.replace("7", "8"), 0);
+        SinkRecord own = new SinkRecord("readings", 0, null, null, null, GOOD, read++);
+        backlog.add(new Delivery(List.of(other, own), schema, TextReader.Format.NDJSON, offsets, sender));
+        put(GOOD, GOOD);
+
+        revoke(new TopicPartition("readings", 1));
+
+        assertThat(batches).extracting(ReadingBatch::size).containsExactly(2, 2, 1, 2);
+        assertThat(batches.get(2).longs(1)[0]).isEqualTo(7);
+        sends.get(2)
+                .complete(new Verdicts.Builder().add(0, Verdict.LATE, "closed").build(1));
+        sends.get(3).complete(Verdicts.allSaved(2));
+        assertThat(committed()).isZero();
+        assertThat(letters).containsExactly(own);
+        deadLettersWritten.complete(null);
+        assertThat(committed()).isEqualTo(3);
+    }
+
+    @Test
+    void aLeaseIsRenewedOnlyOnceTheBrokerHasTakenACommit() {
+        read = 40;
+        put(GOOD);
+        renewalDue = true;
+        commitFailure = new CommitFailedException();
+        committed();
+        assertThat(renewalDue).isTrue();
+
+        commitFailure = null;
+        committed();
+        assertThat(renewalDue).isFalse();
+        assertThat(inKafka).containsValue(new OffsetAndMetadata(40));
     }
 
     @Test

@@ -10,12 +10,17 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkTaskContext;
@@ -81,6 +86,32 @@ class SinkTaskTest {
         }
         assertThat(objectionsTo(settings(Map.of(ISOLATION, "read_committed")))).isEmpty();
         assertThat(objectionsTo(settings(Map.of(ON_THE_WORKER, "true")))).isEmpty();
+    }
+
+    @Test
+    void aConsumerWhoseCommitsCanOutliveItsMembershipIsRefused() throws Exception {
+        try (ServerSocket broker = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            Consumer<byte[], byte[]> classic = consumer(broker, "classic");
+            Consumer<byte[], byte[]> newer = consumer(broker, "consumer");
+            try {
+                assertThat(new Offsets(classic).load()).isTrue();
+                assertThatThrownBy(() -> new Offsets(newer)).hasMessageContaining("group.protocol=classic");
+            } finally {
+                List.of(classic, newer).forEach(each -> each.close(CloseOptions.timeout(Duration.ofMillis(100))));
+            }
+        }
+    }
+
+    private static Consumer<byte[], byte[]> consumer(ServerSocket broker, String protocol) {
+        return new KafkaConsumer<>(
+                Map.of(
+                        "bootstrap.servers", "127.0.0.1:" + broker.getLocalPort(),
+                        "group.id", "sink",
+                        "group.protocol", protocol,
+                        "enable.auto.commit", "false",
+                        "enable.metrics.push", "false"),
+                new ByteArrayDeserializer(),
+                new ByteArrayDeserializer());
     }
 
     private static List<String> objectionsTo(Map<String, String> settings) {

@@ -41,6 +41,11 @@ public interface Loop extends Executor {
             public Buffers buffers() {
                 return inner.buffers();
             }
+
+            @Override
+            public long sinceLastTaskMs() {
+                return inner.sinceLastTaskMs();
+            }
         };
     }
 

@@ -80,6 +80,11 @@ public final class ReadingBatch {
                 .toList();
     }
 
+    /** The time of its latest row, or Long.MIN_VALUE. */
+    public long latestMs() {
+        return Arrays.stream(longs(schema.timeColumn()), 0, size).max().orElse(Long.MIN_VALUE);
+    }
+
     public int size() {
         return size;
     }

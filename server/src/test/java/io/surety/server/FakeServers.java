@@ -14,6 +14,7 @@ final class FakeServers {
     final AtomicLong nowMs = new AtomicLong();
     final AtomicInteger questions = new AtomicInteger();
     volatile boolean oneIsDown;
+    volatile boolean ranked;
     volatile int unansweredQuestions;
     volatile long lastDepartureMs = Long.MIN_VALUE;
     volatile CompletableFuture<Void> beforeAnswers = CompletableFuture.completedFuture(null);
@@ -32,6 +33,11 @@ final class FakeServers {
                                 .toList());
                 questions.incrementAndGet();
                 return beforeAnswers.thenCompose(_ -> answers);
+            }
+
+            @Override
+            public Rank rank() {
+                return ranked ? new Rank(servers.indexOf(self), servers.size()) : Rank.ALONE;
             }
 
             @Override

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.cluster.api.ResultQuery;
+import io.surety.cluster.api.Waited;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.SuretyException;
@@ -203,7 +204,7 @@ class HttpTest {
         for (int tries = 0; tries < 50 && gateway.waits.isEmpty(); tries++) {
             call(READINGS, rows + "2,1,1\n", CSV);
         }
-        assertThat(gateway.waits).singleElement().matches(waited -> waited.whole() == otherRows > 0);
+        assertThat(gateway.waits).singleElement().matches(waited -> ((Waited.InNode) waited).whole() == otherRows > 0);
     }
 
     @Test

@@ -5,31 +5,36 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttMessageIdVariableHeader;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttVersion;
+import io.surety.cluster.api.KeptBatches.Shelf;
+import io.surety.protocol.SuretyException;
 import io.surety.query.Json;
 import io.surety.query.manifest.Manifest;
 import io.surety.server.access.Access;
 import io.surety.sql.ManifestCompiler;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What becomes of an MQTT 3.1.1 message that is not saved. */
@@ -38,6 +43,7 @@ class KeptMessagesTest {
     private static final String CSV = "streams/readings/csv";
     private static final String GOOD = "ts,home,load\n1,17,2.5\n";
     private static final String LATE = "ts,home,load\n-1,17,2.5\n";
+    private static final String LITRES = "{\"at\": 1, \"litres\": 2}";
 
     private final FakeGateway gateway = new FakeGateway();
     private final Server server = Server.start(gateway, Access.OPEN, "127.0.0.1", 0, 0, 0);
@@ -159,20 +165,42 @@ class KeptMessagesTest {
 
     @Test
     void withNoRoomItAloneIsNotAcknowledged() throws Exception {
+        map();
         gateway.kept.hasRoom = space -> completedFuture(space.displacing());
         client.publish(1, CSV, LATE);
-        client.publish(2, "status/plug", "online");
+        client.publish(2, "plug/online", "true");
         client.publish(3, CSV, GOOD);
         assertThat(List.of(nextAnswer(), nextAnswer())).containsExactly("PUBACK 2", "PUBACK 3");
         assertThat(counted()).contains("overloaded 1");
     }
 
-    /**
-     * Publishes to a topic that no stream takes, and says whether the message can be pushed out.
-     *
-     * @param strictBytesHeld in each space that keeps its messages for a day
-     */
-    private boolean givesWay(String payload, long strictBytesHeld) throws IOException {
+    @Test
+    void answersThatAreOnTheirWayOutliveTheEndOfTheConnection() throws Exception {
+        Socket slow = new Socket();
+        slow.setReceiveBufferSize(1);
+        slow.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), server.mqttPort()));
+        client.close();
+        client = new MqttClient(slow);
+        client.send(MqttMessageBuilders.connect()
+                .protocolVersion(MqttVersion.MQTT_3_1_1)
+                .clientId("bridge")
+                .build());
+        client.readConnAck();
+        gateway.kept.hasRoom = _ -> CompletableFuture.failedFuture(SuretyException.unavailable("no leader"));
+        int saved = 1000;
+        for (int packet = 1; packet <= saved + 300; packet++) {
+            client.publish(packet, CSV, packet == saved + 1 ? LATE : GOOD);
+        }
+        while (counted().stream().noneMatch(count -> count.startsWith("unavailable"))) {
+            Thread.sleep(100);
+        }
+
+        for (int packet = 1; packet <= saved; packet++) {
+            assertThat(nextAnswer()).isEqualTo("PUBACK " + packet);
+        }
+    }
+
+    private void map() {
         gateway.mappings = ManifestCompiler.compile("""
                         streams:
                           readings:
@@ -180,63 +208,71 @@ class KeptMessagesTest {
                             time: ts
                             key: [home]
                             lateness: 5s
-                            mqtt: [{topic: "tele/{home}/SENSOR", when: /Power, json: {ts: /Time, load: /Power}}]
+                            mqtt: [{topic: "tele/{home}/SENSOR", when: /Power, json: {ts: /Time, load: /Power}}, {topic: +/online, when: /none}]
                         """, new Manifest(List.of(), List.of()))
                 .streams()
                 .getFirst()
                 .mqtt();
         gateway.streamsVersion.incrementAndGet();
-        AtomicBoolean displacing = new AtomicBoolean();
+    }
+
+    /**
+     * Publishes to a topic that no stream takes, and says where the message is kept.
+     *
+     * @param strictBytesHeld in each space that keeps its messages for a day
+     */
+    private Shelf shelfOf(String topic, String payload, long strictBytesHeld) throws IOException {
+        map();
+        AtomicReference<Shelf> shelf = new AtomicReference<>();
         gateway.kept.hasRoom = space -> {
-            displacing.set(space.displacing());
+            shelf.set(space.shelf());
             return completedFuture(space.displacing() || strictBytesHeld < space.maxBytes());
         };
-        client.publish(1, "mistyped", payload);
+        client.publish(1, topic, payload);
         assertThat(nextAnswer()).isEqualTo("PUBACK 1");
-        return displacing.get();
+        return shelf.get();
     }
 
     @Test
     void aReadingOnAMistypedTopicDoesNotGiveWayToStatuses() throws IOException {
-        assertThat(givesWay(GOOD, 200 << 20)).isFalse();
-        assertThat(givesWay("{\"ts\": 1, \"home\": 17, \"load\": 2}", 200 << 20))
-                .isFalse();
-        flood("{\"Time\": 1, \"Power\": 2}");
-        flood("{\"Time\": 1, \"Uptime\": 2}");
-        flood("online");
-        assertThat(givesWay("{\"Time\": 1, \"Power\": 2}", 0)).isFalse();
-        assertThat(givesWay("{\"Time\": 1, \"Uptime\": 2}", 0)).isTrue();
-        assertThat(givesWay("online", 0)).isTrue();
-    }
-
-    /** Sends 5 MB of such messages, each from another device. */
-    private void flood(String payload) throws IOException {
-        for (int device = 1; device <= 25; device++) {
-            client.publish(
-                    device, "plug-" + device + "/mistyped", payload.replace("2", "2" + device) + " ".repeat(200_000));
-        }
-        for (int device = 1; device <= 25; device++) {
-            assertThat(nextAnswer()).isEqualTo("PUBACK " + device);
-        }
+        assertThat(shelfOf("mistyped", GOOD, 200 << 20)).isEqualTo(Shelf.READINGS);
+        assertThat(shelfOf("mistyped", "{\"ts\": 1, \"home\": 17, \"load\": 2}", 200 << 20))
+                .isEqualTo(Shelf.READINGS);
+        assertThat(shelfOf("mistyped", "{\"Time\": 1, \"Power\": 2}", 0)).isEqualTo(Shelf.READINGS);
+        assertThat(shelfOf("tele/1/SENSOR", "{\"Time\": 1, \"Uptime\": 2}", 0)).isEqualTo(Shelf.PASSING);
+        assertThat(shelfOf("plug/online", "true", 0)).isEqualTo(Shelf.PASSING);
     }
 
     @Test
-    void whatOnlyLooksLikeAMappedReadingBlocksNoDevice() throws IOException {
-        assertThat(givesWay("{\"Time\": 1, \"Power\": 2}", Long.MAX_VALUE)).isTrue();
+    void whatOnlyLooksLikeAMappedReadingLeavesRoomForReadings() throws IOException {
+        assertThat(shelfOf("mistyped", "{\"Time\": 1, \"Power\": 2}", 150 << 20))
+                .isEqualTo(Shelf.STRAYS);
     }
 
     @Test
     void aReadingForAStreamThatIsNotYetDeclaredDoesNotGiveWay() throws IOException {
-        flood("{\"at\": 1, \"uptime\": 2}");
-        assertThat(givesWay("{\"at\": 1, \"litres\": 2}", 0)).isFalse();
-        assertThat(givesWay("{\"at\": 1, \"uptime\": 2}", 0)).isTrue();
+        assertThat(shelfOf("water", LITRES, 0)).isEqualTo(Shelf.STRAYS);
     }
 
     @Test
-    @ExpectedToFail("a flood of readings that no stream could read cannot be told from one of statuses")
     void norDoesAWholeFleetsReading() throws IOException {
-        flood("{\"at\": 1, \"litres\": 2}");
-        assertThat(givesWay("{\"at\": 1, \"litres\": 2}", 0)).isFalse();
+        for (int device = 1; device <= 25; device++) {
+            client.publish(device, "meter-" + device + "/water", LITRES + " ".repeat(200_000));
+        }
+        for (int device = 1; device <= 25; device++) {
+            assertThat(nextAnswer()).isEqualTo("PUBACK " + device);
+        }
+        assertThat(shelfOf("water", LITRES, 0)).isEqualTo(Shelf.STRAYS);
+    }
+
+    @Test
+    void withNoRoomSuchAReadingIsNotAcknowledged() throws IOException {
+        map();
+        gateway.kept.hasRoom = space -> completedFuture(space.displacing());
+        client.publish(1, "water", LITRES);
+        client.publish(2, "mistyped", "{\"Time\": 1, \"Power\": 2}");
+        client.publish(3, CSV, GOOD);
+        assertThat(nextAnswer()).isEqualTo("PUBACK 3");
     }
 
     @Test

@@ -12,6 +12,7 @@ import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttReasonCodes;
 import io.netty.handler.codec.mqtt.MqttVersion;
+import io.surety.protocol.Routing;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
 import io.surety.query.manifest.Manifest;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -281,14 +283,61 @@ class MappedFaultsTest {
         assertThat(gateway.saved).containsOnlyKeys(List.of(7_000L, 1L), List.of(7_001L, 1L), List.of(7_002L, 1L));
     }
 
-    @Test
-    @ExpectedToFail("after a lost reply, a reading that another node stamped cannot be told from this one's own copy")
-    void soDoesOneWhoseFirstAttemptGotNoReply() throws IOException {
-        // Here that reading is another node's, and the first attempt saved nothing.
-        loseFirstReply(() -> setClock(7_001));
+    /** Sends equal readings through two nodes in one millisecond. The second's first attempt gets no reply. */
+    private int countThroughTwoNodes(Server second) throws IOException {
+        gateway.servers.ranked = true;
         client.publish(1, "meter", "1,1");
         assertSaved(client);
-        assertThat(gateway.saved).hasSize(2);
+        gateway.beforeIngest = () -> {
+            gateway.beforeIngest = () -> completedFuture(null);
+            return failedFuture(SuretyException.unavailable("no reply"));
+        };
+        MqttClient another = connect(second);
+        another.publish(1, "meter", "1,1");
+        assertSaved(another);
+        return gateway.saved.size();
+    }
+
+    @Test
+    void soDoTwoThatComeThroughTwoNodes() throws IOException {
+        assertThat(countThroughTwoNodes(other)).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail("past 16 nodes, some share their milliseconds")
+    void soDoTwoThatComeThroughTwoOfSeventeenNodes() throws IOException {
+        for (int node = 3; node < 17; node++) {
+            var _ = gateway.servers.add(question -> question.clone());
+        }
+        assertThat(countThroughTwoNodes(startNode())).isEqualTo(2);
+    }
+
+    /** Its first attempt saves home 1's reading, and the node gives up since it cannot tell. */
+    private void publishUntilGivenUp(String payload) throws IOException {
+        gateway.lateDetail = "long closed, " + Verdicts.MAY_HAVE_COUNTED;
+        loseFirstReply(() -> closeAllBefore(20_000));
+        client.publish(1, "meter", payload);
+        assertThat(client.readDisconnect()).isEqualTo(MqttReasonCodes.Disconnect.SERVER_BUSY);
+        gateway.lateDetail = "closed";
+    }
+
+    @Test
+    void aMessageThatItsNodeGaveUpCountsOnceWhenItIsSentToAnother() throws IOException {
+        publishUntilGivenUp("1,1\n2,1");
+        MqttClient again = connect(other);
+        again.publishAgain(1, AT_LEAST_ONCE, "meter", "1,1\n2,1");
+        assertSaved(again);
+        assertThat(gateway.saved).containsOnlyKeys(List.of(7_000L, 1L), List.of(20_000L, 2L));
+    }
+
+    @Test
+    void itsTimeIsNotGivenToOneThatComesAfterAConnectionInBetween() throws IOException {
+        publishUntilGivenUp("1,1\n2,1");
+        connect(other);
+        MqttClient again = connect(other);
+        again.publishAgain(1, AT_LEAST_ONCE, "meter", "1,1\n2,1");
+        assertSaved(again);
+        assertThat(gateway.saved).hasSize(3);
     }
 
     @Test
@@ -444,6 +493,80 @@ class MappedFaultsTest {
     }
 
     @Test
+    void aConnectionThatItsClientSeemsToHaveLeftAnswersNothing() throws Exception {
+        CompletableFuture<Void> judging = new CompletableFuture<>();
+        gateway.beforeIngest = () -> judging;
+        client.publish(1, "meter", "1,1");
+        ping(client);
+        MqttClient again = connect(other);
+        again.publishAgain(1, AT_LEAST_ONCE, "meter", "1,1");
+        // A question is counted once it has been answered.
+        while (gateway.servers.questions.get() == 0) {
+            Thread.sleep(1);
+        }
+        judging.complete(null);
+
+        // A PUBACK would free an id that the node goes on remembering.
+        assertThat(client.read().fixedHeader().messageType()).isEqualTo(MqttMessageType.DISCONNECT);
+        assertSaved(again);
+        assertThat(gateway.saved).hasSize(1);
+    }
+
+    @Test
+    void twoNodesThatAskAboutOneResendDoNotWaitForEachOther() throws IOException {
+        CompletableFuture<Void> majority = new CompletableFuture<>();
+        gateway.beforeUpdate = () -> majority;
+        client.publishAgain(1, AT_LEAST_ONCE, "meter", "1,1");
+        ping(client);
+        MqttClient again = connect(other);
+        again.publishAgain(1, AT_LEAST_ONCE, "meter", "1,1");
+        ping(again);
+        majority.complete(null);
+
+        assertSaved(again);
+        assertThat(gateway.servers.questions)
+                .as("ten a second at each, until one gives up")
+                .hasValueLessThan(50);
+        assertThat(gateway.saved).hasSize(1);
+    }
+
+    @Test
+    void nothingIsSavedBehindAMessageThatWillEndItsConnection() throws Exception {
+        map(BY_ARRIVAL + ", {topic: timed, csv: [ts, home, load]}");
+        CompletableFuture<Void> judging = new CompletableFuture<>();
+        gateway.beforeIngest = () -> judging;
+        client.publish(1, "meter", "1,1");
+        while (gateway.batches.get() == 0) {
+            Thread.sleep(1);
+        }
+        gateway.lateDetail = "long closed, " + Verdicts.MAY_HAVE_COUNTED;
+        loseFirstReply(() -> {});
+        int home = IntStream.iterate(2, each -> each + 1)
+                .filter(each -> partitionOf(each) != partitionOf(1))
+                .findFirst()
+                .orElseThrow();
+        client.publish(2, "timed", "-1," + home + ",1");
+        while (gateway.refusals.counts().stream()
+                .noneMatch(count -> count.kind().reason().equals("unavailable"))) {
+            Thread.sleep(1);
+        }
+        ping(client);
+        ping(client);
+
+        client.publish(3, "meter", home + ",1");
+        ping(client);
+        assertThat(gateway.refusals.counts())
+                .filteredOn(count -> count.kind().reason().equals("unavailable"))
+                .extracting(count -> count.count())
+                .containsExactlyInAnyOrder(1L, 1L);
+        judging.complete(null);
+    }
+
+    private static int partitionOf(long home) {
+        return Routing.equalRangeOf(Routing.hashOf(home), FakeGateway.PARTITIONS);
+    }
+
+    @Test
     void aNodeThatHasOnlyPausedIsAskedAgain() throws IOException {
         publishWithNoRelease();
         gateway.servers.unansweredQuestions = 1;
@@ -504,6 +627,20 @@ class MappedFaultsTest {
         again.publishAgain(1, EXACTLY_ONCE, "meter", "1,1\n2,x");
         again.readAck();
         assertThat(gateway.saved).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail("a node remembers messages in 1/64 of its heap, and then forgets the oldest")
+    void aMessageThatIsSentAgainAfterManyOthersCountsOnce() throws IOException {
+        publishWithNoRelease();
+        byte[] large = ("2,1" + "\n".repeat(250_000)).getBytes(UTF_8);
+        int count = (int) (Runtime.getRuntime().maxMemory() / 64 / large.length) + 2;
+        for (int packet = 2; packet <= count + 1; packet++) {
+            setClock(7_000 + packet);
+            client.publish(packet, EXACTLY_ONCE, "meter", large);
+            assertSaved(client);
+        }
+        assertThat(countAfterDup(client)).isEqualTo(1 + count);
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.surety.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.Sighting;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.wire.Frame;
 import io.surety.protocol.wire.Message;
@@ -91,7 +92,9 @@ class RefusalCountsTest {
 
     private void sendBatch(long streamId, int bytes) throws IOException {
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.ingestPort())) {
-            socket.getOutputStream().write(new Frame(1, new Message.Ingest(streamId, 0, new byte[bytes])).encode());
+            socket.getOutputStream()
+                    .write(new Frame(1, new Message.Ingest(streamId, 0, new byte[bytes], Sighting.NONE, false))
+                            .encode());
             DataInputStream in = new DataInputStream(socket.getInputStream());
             Message reply;
             do {

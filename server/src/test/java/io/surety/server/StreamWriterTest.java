@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.client.ClientOptions;
+import io.surety.client.LeasedWriter;
 import io.surety.client.Rows;
 import io.surety.client.StreamWriter;
 import io.surety.client.SuretyClient;
+import io.surety.cluster.api.Waited;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.HashRange;
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.Sighting;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
@@ -112,33 +115,80 @@ class StreamWriterTest {
         assertThat(timely.join().refused()).isZero();
     }
 
-    @Test
-    void neverSaysFutureWhileAnEarlierAttemptCouldStillLand() throws Exception {
-        StreamWriter writer = open(ClientOptions.DEFAULTS.withSilence(Duration.ofSeconds(1)));
-        cluster.gateways.forEach(gateway -> gateway.horizonMs = 1000);
+    /** Sends a row at 2 s to a node that holds it and drops the connection. The resend is told `future`. */
+    private CompletableFuture<Verdicts> resendAsFuture(long firstHorizonMs) throws IOException {
+        cluster = new FakeCluster(64 << 20);
+        cluster.gateways.forEach(gateway -> gateway.horizonMs = firstHorizonMs);
+        StreamWriter writer = open(ClientOptions.DEFAULTS.withSilence(Duration.ofMinutes(1)));
+        CompletableFuture<Void> arrived = new CompletableFuture<>();
+        cluster.gateways.getFirst().beforeIngest = () -> {
+            arrived.complete(null);
+            return new CompletableFuture<>();
+        };
         ReadingBatch ahead = readings(1, 1);
         ahead.longs(0)[0] = 2000;
-        assertThat(writer.send(ahead).join().of(0)).isEqualTo(Verdict.FUTURE);
-
-        FakeGateway stalled = cluster.gateways.getFirst();
-        CompletableFuture<Void> arrived = new CompletableFuture<>();
-        CompletableFuture<Void> resumed = new CompletableFuture<>();
-        stalled.beforeIngest = () -> {
-            arrived.complete(null);
-            return resumed;
-        };
-        CompletableFuture<Verdicts> doubtful = writer.send(ahead);
+        CompletableFuture<Verdicts> resent = writer.send(ahead);
         CompletableFuture<Verdicts> timely = writer.send(readings(1, 1));
         arrived.join();
+        cluster.gateways.forEach(gateway -> gateway.horizonMs = 1000);
         cluster.ingest.getFirst().close();
-        assertThatThrownBy(doubtful::join).hasMessageContaining("might still save it");
         assertThat(timely.join().refused()).isZero();
+        return resent;
+    }
 
-        stalled.horizonMs = 2000;
-        resumed.complete(null);
-        while (!cluster.saved.containsKey(List.of(2000L, 1L))) {
-            Thread.sleep(10);
+    @Test
+    void neverSaysFutureWhileAnEarlierAttemptCouldStillLand() throws IOException {
+        assertThatThrownBy(resendAsFuture(2000)::join).hasMessageContaining("might still save it");
+    }
+
+    @Test
+    void saysFutureIfEveryAttemptCarriedASightingBeforeTheRow() throws IOException {
+        assertThat(resendAsFuture(1999).join().of(0)).isEqualTo(Verdict.FUTURE);
+    }
+
+    @Test
+    void aBatchWithARowPastTheLastSightingOfTheClockCarriesANewOne() throws Exception {
+        StreamWriter writer = open(ClientOptions.DEFAULTS.withSilence(Duration.ofMinutes(1)));
+        ReadingBatch batch = readings(1, 1);
+        for (long horizonMs : List.of(20_000L, 30_000L)) {
+            cluster.gateways.forEach(gateway -> gateway.horizonMs = horizonMs);
+            batch.longs(0)[0] = horizonMs + 1;
+            assertThat(writer.send(batch).join().of(0)).isEqualTo(Verdict.FUTURE);
         }
+        assertThat(cluster.gateways.getFirst().waits)
+                .containsExactly(
+                        new Waited.OnTheWay(new Sighting(10_000, 0), true),
+                        new Waited.OnTheWay(new Sighting(20_000, 0), true));
+    }
+
+    @Test
+    void aLeasedWriterSendsByTheClockOfItsLastRenewal() throws Exception {
+        open(ClientOptions.DEFAULTS.withSilence(Duration.ofMinutes(1)));
+        cluster.gateways.forEach(gateway -> gateway.horizonMs = 20_000);
+        LeasedWriter leased = client.leasedWriter("readings");
+        ReadingBatch batch = readings(1, 1);
+        CompletableFuture<Verdicts> first = leased.writer().send(batch);
+        while (!first.isDone()) {
+            leased.renewIf(() -> true);
+            Thread.sleep(1);
+        }
+
+        cluster.gateways.forEach(gateway -> gateway.horizonMs = 30_000);
+        batch.longs(0)[0] = 25_000;
+        CompletableFuture<Verdicts> lost = leased.writer().send(batch);
+        for (AtomicInteger refusals = new AtomicInteger(); refusals.get() < 100; Thread.sleep(2)) {
+            leased.renewIf(() -> refusals.incrementAndGet() < 0);
+        }
+        leased.abandonSends();
+        assertThatThrownBy(lost::join).hasMessageContaining("abandoned");
+
+        batch.longs(0)[0] = 26_000;
+        CompletableFuture<Verdicts> next = leased.writer().send(batch);
+        while (!next.isDone()) {
+            leased.renewIf(() -> true);
+            Thread.sleep(1);
+        }
+        assertThat(cluster.saved).containsOnlyKeys(List.of(0L, 1L), List.of(26_000L, 1L));
     }
 
     @Test
@@ -233,7 +283,8 @@ class StreamWriterTest {
         AtomicInteger calls = new AtomicInteger();
         AtomicBoolean flushing = new AtomicBoolean();
         for (FakeGateway gateway : cluster.gateways) {
-            gateway.horizonMs = -1;
+            gateway.closedBeforeMs = 1;
+            gateway.lateDetail = "long closed, " + Verdicts.MAY_HAVE_COUNTED;
             gateway.beforeIngest =
                     () -> calls.incrementAndGet() > 1 && flushing.get() && flusher.getState() == Thread.State.WAITING
                             ? after(0)
@@ -244,7 +295,7 @@ class StreamWriterTest {
                     flushing.set(true);
                     writer.flush();
                 })
-                .hasMessageContaining("might still save it");
+                .hasMessageContaining("unknown whether");
         assertThat(doubtful).isCompletedExceptionally();
     }
 

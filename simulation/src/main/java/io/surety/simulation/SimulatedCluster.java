@@ -13,6 +13,7 @@ import io.surety.sql.ManifestCompiler;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Real nodes on simulated machines. */
 public final class SimulatedCluster {
@@ -58,6 +59,14 @@ public final class SimulatedCluster {
 
     public String id(int node) {
         return addresses.get(node).id();
+    }
+
+    /** The number of the node with this id. */
+    public int indexOf(String id) {
+        return IntStream.range(0, size())
+                .filter(node -> id(node).equals(id))
+                .findFirst()
+                .orElseThrow();
     }
 
     public SimulatedMachine machine(int node) {

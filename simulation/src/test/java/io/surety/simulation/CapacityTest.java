@@ -20,7 +20,16 @@ class CapacityTest {
     private static final String WINDOW = "TUMBLE(TABLE s0, DESCRIPTOR(ts), INTERVAL '1' SECOND)";
     private static final String SUMS = "SELECT home, SUM(load) FROM " + WINDOW + " GROUP BY window_end, home";
 
-    private SimulatedCluster cluster = new SimulatedCluster(1, 3);
+    private SimulatedCluster cluster = clusterOf(List.of("", "", ""));
+
+    @Test
+    void theFewestCoresSetALimitButOnlyOnGrowth() {
+        apply(streams(1, 400));
+        restartWithCores(cluster.id(0).equals(cluster.status(0).controller()) ? 1 : 0, 2);
+
+        assertRefused(streams(1, 401), "401 partitions, and the limit is 256, at 128 for each core");
+        apply(streams(1, 400).replace("3s", "2s") + tasks(0, 1, SUMS));
+    }
 
     @Test
     void tooManyPartitionsAreRefusedUntilThereAreMoreNodes() {
@@ -49,9 +58,7 @@ class CapacityTest {
 
     @Test
     void theOnlyNodeOfAZoneCountsAsHoldingEverything() {
-        List<String> zones = List.of("a", "b", "c", "b", "c", "b", "c");
-        cluster = new SimulatedCluster(
-                new Simulation(1), zones, FileSizes.DEFAULT, NodeSettings.FAN_OUT, NodeSettings.FAN_IN);
+        cluster = clusterOf(List.of("a", "b", "c", "b", "c", "b", "c"));
 
         assertRefused(streams(3, 500), "1500 partitions, and the limit is 1024");
         cluster.addNode("a");
@@ -105,6 +112,16 @@ class CapacityTest {
     }
 
     @Test
+    void aNodeCanBeReplacedInAClusterWithTooFewCores() {
+        apply(streams(1, 300));
+        cluster.addNode();
+        cluster.awaitServing();
+        restartWithCores(1, 2);
+
+        cluster.simulation().await(cluster.gateway(0).drainNode(cluster.id(2), true));
+    }
+
+    @Test
     void aPlanThatDoublesAtEachStepIsRefused() {
         assertRefused(streams(1, 2) + tasks(0, 40, doubling(60)), "a query's plan may take 1 MiB");
     }
@@ -120,6 +137,22 @@ class CapacityTest {
     @Test
     void tooManyTasksAreRefusedBeforeAnyIsCompiled() {
         assertRefused(streams(1, 2) + tasks(0, 257, "not SQL"), "at most 64 streams and 256 tasks");
+    }
+
+    /** Its machines have cores to spare, and so have those of the nodes that may be added. */
+    private static SimulatedCluster clusterOf(List<String> zones) {
+        Simulation simulation = new Simulation(1);
+        IntStream.rangeClosed(1, 8)
+                .forEach(node -> simulation.machine("n" + node + ":7402").setCores(16));
+        return new SimulatedCluster(simulation, zones, FileSizes.DEFAULT, NodeSettings.FAN_OUT, NodeSettings.FAN_IN);
+    }
+
+    private void restartWithCores(int node, int cores) {
+        cluster.machine(node).kill();
+        cluster.machine(node).setCores(cores);
+        cluster.restart(node);
+        cluster.awaitServing();
+        cluster.simulation().runFor(5_000);
     }
 
     /** Each column has about 2,000 terms. */

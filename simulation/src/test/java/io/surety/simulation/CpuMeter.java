@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Times the tasks of each node's main and control loops in real CPU, which the simulation gives no cost. */
+/** Times the tasks of each node's loops but the workers in real CPU, which the simulation gives no cost. */
 final class CpuMeter {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final int SHOWN = 4;
@@ -25,8 +25,11 @@ final class CpuMeter {
 
     /** The same platform, with those loops timed. */
     Platform watch(String node, Platform platform) {
-        Loop main = timed(node + " main", platform.mainLoop());
-        Loop control = timed(node + " control", platform.controlLoop());
+        Map<String, Loop> loopsByMethod = Map.of(
+                "mainLoop", timed(node + " main", platform.mainLoop()),
+                "logLoop", timed(node + " log", platform.logLoop()),
+                "controlLoop", timed(node + " control", platform.controlLoop()),
+                "controllerLoop", timed(node + " controller", platform.controllerLoop()));
         Network network = new Network() {
             @Override
             public void send(String address, Lane lane, byte[] message) {
@@ -42,9 +45,8 @@ final class CpuMeter {
                 Platform.class.getClassLoader(),
                 new Class<?>[] {Platform.class},
                 (_, method, args) -> switch (method.getName()) {
-                    case "mainLoop" -> main;
-                    case "controlLoop" -> control;
                     case "network" -> network;
+                    case String name when loopsByMethod.containsKey(name) -> loopsByMethod.get(name);
                     default -> method.invoke(platform, args);
                 });
     }
@@ -62,9 +64,11 @@ final class CpuMeter {
         sums.stream()
                 .limit(SHOWN)
                 .forEach(sum -> System.out.printf(" %s %.1f,", sum.getKey(), sum.getValue()[0] / 1e6 / slides));
+        List<Map.Entry<String, long[]>> mains =
+                sums.stream().filter(sum -> sum.getKey().endsWith(" main")).toList();
         System.out.printf(
                 " the median main loop %.1f%nlongest task:",
-                sums.get(sums.size() / 4).getValue()[0] / 1e6 / slides);
+                mains.get(mains.size() / 2).getValue()[0] / 1e6 / slides);
         longest.values().stream()
                 .sorted(Comparator.comparingLong(task -> -task.nanos))
                 .limit(SHOWN)

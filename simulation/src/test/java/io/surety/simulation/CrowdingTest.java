@@ -1,13 +1,17 @@
 package io.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.cluster.api.ClusterStatus;
+import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.Verdict;
+import io.surety.protocol.Verdicts;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -73,6 +77,19 @@ class CrowdingTest {
     }
 
     @Test
+    void theStatusBlamesNoDiskForABusyWorker() {
+        Homes homes = new Homes(1, 3);
+        homes.apply(", partitions: 60", Homes.task("t", "SELECT MEDIAN(load) AS m FROM HOP GROUP BY window_end", ""));
+        homes.run(5);
+        homes.cluster.machine(1).setLightTaskCostUs(30_000);
+        homes.run(4);
+
+        assertThat(homes.cluster.status(1).reasons())
+                .anyMatch(reason -> reason.contains("is waiting for a busy worker"))
+                .noneMatch(reason -> reason.contains("disk"));
+    }
+
+    @Test
     void savingGoesOnWithinCapacity() {
         assertThat(savedASecondAfterAWhile(400)).isEqualTo(400);
     }
@@ -80,6 +97,39 @@ class CrowdingTest {
     @Test
     void savingGoesOnAtTwiceCapacity() {
         assertThat(savedASecondAfterAWhile(1_000)).isGreaterThanOrEqualTo(100);
+    }
+
+    @Test
+    void aBatchIsJudgedByWhenItReachedABusyLeader() {
+        OnePartition partition = new OnePartition();
+        Simulation simulation = partition.homes.simulation;
+        long timeMs = partition.homes.now() * 1000;
+        simulation.runFor(timeMs + 3_900 - simulation.nowMs());
+        setCosts(partition.homes.cluster, 0, 20_000);
+        List<CompletableFuture<Verdicts>> inTime = IntStream.range(0, 10)
+                .mapToObj(home -> partition.send(timeMs, home))
+                .toList();
+        simulation.runFor(110);
+        CompletableFuture<Verdicts> tooLate = partition.send(timeMs, 10);
+
+        assertThat(inTime).extracting(sent -> simulation.await(sent).of(0)).containsOnly(Verdict.SAVED);
+        assertThat(simulation.await(tooLate).of(0)).isEqualTo(Verdict.LATE);
+    }
+
+    @Test
+    void savingGoesOnWhereEveryBatchWaitsForOverASecond() {
+        OnePartition partition = new OnePartition();
+        Simulation simulation = partition.homes.simulation;
+        for (int home = 0; home < 5; home++) {
+            for (int node = 0; node < 3; node++) {
+                partition.homes.cluster.machine(node).stallWorker(0, 1_100);
+                partition.homes.cluster.machine(node).stallWorker(1, 1_100);
+            }
+            assertThat(simulation
+                            .await(partition.send(simulation.nowMs(), home))
+                            .count(Verdict.SAVED))
+                    .isOne();
+        }
     }
 
     @Test
@@ -94,18 +144,41 @@ class CrowdingTest {
 
     @Test
     void aFewPartitionsRefuseNoReading() {
-        assertThat(refusedWithPartitions(6)).isZero();
+        assertThat(refusedWithPartitions(6, 5_000)).isZero();
     }
 
     @Test
-    @ExpectedToFail("apply weighs the heap that partitions need, and not the CPU that they take when idle")
-    void partitionsThatApplyAcceptsRefuseNoReading() {
-        assertThat(refusedWithPartitions(500)).isZero();
+    void partitionsThatTheCoresCannotKeepUpAreRefusedAtApply() {
+        assertThatThrownBy(() -> refusedWithPartitions(500, 5_000))
+                .hasMessageContaining("500 partitions, and the limit is 256, at 128 for each core");
+    }
+
+    /** A real step of an idle replica takes under 0.1 ms. */
+    @Test
+    void asManyPartitionsAsApplyAcceptsRefuseNoReading() {
+        assertThat(refusedWithPartitions(256, 500)).isZero();
+    }
+
+    @Test
+    void aClusterThatHasTooManyPartitionsForItsCoresStillOpens() {
+        LiveCluster live = new LiveCluster(1, 3);
+        live.streamField = "partitions: 130";
+        live.start("a priority: 0");
+        for (int node : List.of(1, 2)) {
+            live.cluster.machine(node).kill();
+            live.cluster.machine(node).setCores(1);
+            live.cluster.restart(node);
+            live.cluster.awaitServing();
+        }
+        live.apply("a priority: 1");
+        live.run(8);
+
+        assertThat(live.checkedLabels("a")).allMatch(label -> label.startsWith("exact"));
     }
 
     /** Cold code is many times slower at first. */
     @Test
-    @ExpectedToFail("a reading is judged when a worker takes it in, however long it has been pushed back")
+    @ExpectedToFail("readings that are pushed back for longer than the lateness are late")
     void aColdStartRefusesNoReading() {
         LiveCluster live = new LiveCluster(1, 3);
         live.start("a priority: 0");
@@ -116,11 +189,11 @@ class CrowdingTest {
         assertThat(live.refused()).isZero();
     }
 
-    private static int refusedWithPartitions(int partitions) {
+    private static int refusedWithPartitions(int partitions, int stepUs) {
         LiveCluster live = new LiveCluster(1, 3);
         live.streamField = "partitions: " + partitions;
         live.start("a priority: 0");
-        setCosts(live.cluster, 5_000, 5_000);
+        setCosts(live.cluster, stepUs, stepUs);
         live.simulation.runFor(10_000);
         setCosts(live.cluster, 0, 0);
         live.simulation.runFor(3_000);
@@ -149,22 +222,15 @@ class CrowdingTest {
 
     /** Sends small batches for 20 s to a partition that can take about 500 a second, and counts the last five seconds. */
     private static int savedASecondAfterAWhile(int batchesASecond) {
-        Homes homes = new Homes(1, 3);
-        homes.apply(", partitions: 1", Homes.task("t", "SELECT COUNT(*) AS n FROM HOP GROUP BY window_end", ""));
-        StreamRoute route = homes.simulation.await(homes.cluster.gateway(0).route("readings"));
-        homes.run(2);
+        OnePartition partition = new OnePartition();
+        Homes homes = partition.homes;
         setCosts(homes.cluster, 0, 2_000);
         int[] saved = new int[20];
         for (int tick = 0; tick < saved.length * 100; tick++) {
             int second = tick / 100;
             for (int home = 0; home < batchesASecond / 100; home++) {
-                ReadingBatch batch = new ReadingBatch(route.schema(), 1);
-                int row = batch.addRow();
-                batch.longs(0)[row] = homes.simulation.nowMs();
-                batch.longs(1)[row] = home;
-                var _ = homes.cluster
-                        .gateway(0)
-                        .ingest(route.id(), 0, batch.encode())
+                var _ = partition
+                        .send(homes.simulation.nowMs(), home)
                         .thenAccept(verdicts -> saved[second] += verdicts.count(Verdict.SAVED));
             }
             homes.simulation.runFor(10);
@@ -184,6 +250,25 @@ class CrowdingTest {
         live.simulation.runFor(35_000);
         live.simulation.requireNoHalt();
         return live.refused();
+    }
+
+    private static final class OnePartition {
+        final Homes homes = new Homes(1, 3);
+        private final StreamRoute route;
+
+        OnePartition() {
+            homes.apply(", partitions: 1", Homes.task("t", "SELECT COUNT(*) AS n FROM HOP GROUP BY window_end", ""));
+            route = homes.simulation.await(homes.cluster.gateway(0).route("readings"));
+            homes.run(2);
+        }
+
+        CompletableFuture<Verdicts> send(long timeMs, long home) {
+            ReadingBatch batch = new ReadingBatch(route.schema(), 1);
+            int row = batch.addRow();
+            batch.longs(0)[row] = timeMs;
+            batch.longs(1)[row] = home;
+            return homes.cluster.gateway(0).ingest(route.id(), 0, batch.encode());
+        }
     }
 
     private static List<String> leadersOf(Homes homes) {

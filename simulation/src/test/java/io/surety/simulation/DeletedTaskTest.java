@@ -11,7 +11,6 @@ import io.surety.protocol.SuretyException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class DeletedTaskTest {
@@ -19,10 +18,7 @@ class DeletedTaskTest {
     void aSubscriptionThatItsTasksDeletionOvertakesIsRefusedWith404() {
         LiveCluster live = new LiveCluster(1, 3);
         live.start("doomed priority: 0");
-        int controller = IntStream.range(0, 3)
-                .filter(index -> live.cluster.id(index).equals(live.status().controller()))
-                .findFirst()
-                .orElseThrow();
+        int controller = live.cluster.indexOf(live.status().controller());
         int node = (controller + 1) % 3;
         SimulatedNetwork network = live.simulation.network();
         String address = live.cluster.machine(node).address();

@@ -25,7 +25,7 @@ class EarlierIdentityTest {
         assertThat(cluster.status(0).nodes().get(2).drained()).isTrue();
         nodes().forEach(node -> cluster.machine(node).kill());
         cluster.machine(3).disk().restore(old);
-        nodes().forEach(this::writeAsAnEarlierRelease);
+        nodes().forEach(node -> writeAsAnEarlierRelease(cluster, node));
 
         nodes().forEach(cluster::restart);
 
@@ -37,7 +37,7 @@ class EarlierIdentityTest {
     void emptyControlNodesDoNotBeginANewCatalog() {
         nodes().forEach(node -> cluster.machine(node).kill());
         List.of(0, 1, 2).forEach(node -> cluster.machine(node).disk().wipe());
-        writeAsAnEarlierRelease(3);
+        writeAsAnEarlierRelease(cluster, 3);
 
         nodes().forEach(cluster::restart);
         cluster.simulation().runFor(20_000);
@@ -49,7 +49,7 @@ class EarlierIdentityTest {
         return IntStream.range(0, cluster.size());
     }
 
-    private void writeAsAnEarlierRelease(int node) {
+    static void writeAsAnEarlierRelease(SimulatedCluster cluster, int node) {
         Disk disk = cluster.machine(node).boot().disk();
         ByteReader in = new ByteReader(Objects.requireNonNull(CheckedFile.read(disk, "identity", 2)));
         String owner = in.getString();

@@ -83,7 +83,7 @@ class FailingQueryTest {
         homes.windowSeconds = 30;
         long first = startAndSendZero("SELECT plug, 1000 / MIN(load) AS s FROM HOP GROUP BY window_end, plug");
         homes.run(7);
-        int controller = homes.indexOf(homes.cluster.status(0).controller());
+        int controller = homes.cluster.indexOf(homes.cluster.status(0).controller());
         homes.cluster.machine(controller).kill();
         homes.run(10);
         int other = (controller + 1) % 3;

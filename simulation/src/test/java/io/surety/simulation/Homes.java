@@ -94,14 +94,7 @@ final class Homes {
     }
 
     void pause(List<String> nodes, long ms) {
-        nodes.forEach(id -> cluster.machine(indexOf(id)).pause(ms));
-    }
-
-    int indexOf(String node) {
-        return IntStream.range(0, cluster.size())
-                .filter(index -> cluster.id(index).equals(node))
-                .findFirst()
-                .orElseThrow();
+        nodes.forEach(id -> cluster.machine(cluster.indexOf(id)).pause(ms));
     }
 
     ClusterStatus.StreamStatus stream() {

@@ -82,7 +82,7 @@ class LabelsTest {
 
         homes.keepSending();
         homes.run(15);
-        int controller = homes.indexOf(homes.cluster.status(0).controller());
+        int controller = homes.cluster.indexOf(homes.cluster.status(0).controller());
 
         long spared = stallWorkers(homes, controller);
         assertThat(homes.results("t", spared - 2, spared + 2))

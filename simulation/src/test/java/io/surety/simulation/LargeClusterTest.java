@@ -39,10 +39,7 @@ class LargeClusterTest {
     @Test
     void aBusySubscriberLoopAtTheControllerDelaysNoResult() {
         LiveCluster live = start(6, 24);
-        String controller = live.status().controller();
-        IntStream.range(0, 24)
-                .filter(node -> live.cluster.id(node).equals(controller))
-                .forEach(node -> live.cluster.machine(node).stallWorker(0, 10_000));
+        live.cluster.machine(live.cluster.indexOf(live.status().controller())).stallWorker(0, 10_000);
         live.run(14);
 
         assertThat(live.checkedLabels(TASK)).containsOnly("exact");
@@ -116,9 +113,9 @@ class LargeClusterTest {
         assertThat(holders).doesNotContain(live.cluster.id(distant));
         long from = live.simulation.nowMs() / 1000 - 8;
         Gateway gateway = live.cluster.gateway(distant);
-        CompletableFuture<byte[]> lines = gateway.subscribe(
-                        TASK, new ResultQuery(from, null, ResultQuery.Rows.ALL, Long.MAX_VALUE, 1, List.of(), false))
-                .thenCompose(Subscription::next);
+        CompletableFuture<Subscription> subscription = gateway.subscribe(
+                TASK, new ResultQuery(from, null, ResultQuery.Rows.ALL, Long.MAX_VALUE, 1, List.of(), false));
+        CompletableFuture<byte[]> lines = subscription.thenCompose(Subscription::next);
         // The links go once it has found the task, and has begun to load.
         assertThat(live.simulation.runUntil(() -> gateway.heap().usedBytes(HeapBudget.Use.SUBSCRIBERS) > 0, 1_000))
                 .isTrue();
@@ -134,6 +131,7 @@ class LargeClusterTest {
 
         live.simulation.runFor(2_000);
         live.simulation.requireNoHalt();
+        assertThat(subscription).isCompleted();
         return lines;
     }
 

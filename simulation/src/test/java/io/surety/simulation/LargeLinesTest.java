@@ -80,6 +80,22 @@ class LargeLinesTest {
                 .isTrue();
     }
 
+    /** It is no longer charged, though its read of the next result has yet to be answered. */
+    @Test
+    void aViewThatHasLostItsReadersIsGarbageAtOnce() {
+        long next = homes.now() + 2;
+        Subscription subscription = homes.simulation.await(gateway().subscribe("t", Homes.query(next, next + 9, ALL)));
+        WeakReference<byte[]> keptByTheView = new WeakReference<>(homes.simulation.await(subscription.next()));
+        var _ = subscription.next();
+        homes.simulation.runFor(50);
+        subscription.close();
+        homes.simulation.runFor(50);
+        System.gc();
+
+        assertThat(gateway().heap().usedBytes(HeapBudget.Use.SUBSCRIBERS)).isZero();
+        assertThat(keptByTheView.get()).isNull();
+    }
+
     @Test
     void aLineThatDoesNotFitEndsNoSubscriberOfOtherRows() {
         homes.cluster.machine(0).kill();

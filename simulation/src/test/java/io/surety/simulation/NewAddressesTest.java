@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Data directories are started on other machines, with seeds that name those. */
 class NewAddressesTest {
@@ -50,6 +49,14 @@ class NewAddressesTest {
         }
 
         List.of(1, 2).forEach(cluster::restart);
+        cluster.simulation().runFor(20_000);
+        for (int node : List.of(1, 2)) {
+            assertThat(cluster.status(node).reasons()).anyMatch(reason -> reason.contains("have started empty"));
+        }
+        cluster.machine(2).kill();
+        cluster.simulation().runFor(3_000);
+        cluster.simulation().await(cluster.gateway(0).removeNode(cluster.id(2)));
+        cluster.addNode();
 
         cluster.awaitServing();
         assertThat(cluster.status(1).serving()).isTrue();
@@ -159,32 +166,66 @@ class NewAddressesTest {
         assertThat(cluster.status(0).nodes().get(1).url()).isEqualTo("http://n3:7400");
     }
 
+    /** The copy of the third node looks like a plain restart, and lists the live addresses of the others. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCopyOnTheMachineThatItsNodeHasLeftStaysApart(boolean withTheOthers) {
+        cluster = new SimulatedCluster(1, 5);
+        SimulatedMachine former = cluster.machine(2);
+        NodeAddress address = moveTheThirdNode();
+        List<SimulatedMachine> live =
+                IntStream.range(0, 5).mapToObj(cluster::machine).toList();
+        List.of(0, 1).forEach(this::copyToSpare);
+        List<String> seeds =
+                List.of(cluster.machine(0).address(), cluster.machine(1).address(), address.peer());
+
+        var _ = startOn(former, address, seeds);
+        for (int node = 0; withTheOthers && node < 2; node++) {
+            String peer = seeds.get(node);
+            var _ = startOn(
+                    cluster.machine(node), new NodeAddress(cluster.id(node), "http://" + peer, peer, peer), seeds);
+        }
+        for (SimulatedMachine machine : live) {
+            machine.pause(3_000);
+            cluster.simulation().runFor(8_000);
+        }
+
+        cluster.simulation().requireNoHalt();
+    }
+
     @Test
-    @ExpectedToFail(
-            value = "a directory at the address that it remembers cannot tell that it is a copy",
-            withExceptions = AssertionError.class)
-    void aCopyOnTheMachineThatItsNodeHasLeftStaysApart() {
+    void aNodeReturnsToTheMachineThatItHasLeftThroughALiveSeed() {
         cluster = new SimulatedCluster(1, 3);
         SimulatedMachine former = cluster.machine(2);
+        NodeAddress address = moveTheThirdNode();
+        cluster.machine(2).kill();
+
+        Gateway returned = startOn(former, address, List.of(cluster.machine(0).address()));
+        cluster.simulation().runFor(10_000);
+
+        assertThat(cluster.simulation().await(returned.status()).serving()).isTrue();
+    }
+
+    /** Returns its former address. */
+    private NodeAddress moveTheThirdNode() {
         NodeAddress address = cluster.status(2).node();
-        former.kill();
+        cluster.machine(2).kill();
         copyToSpare(2);
         cluster.restart(2);
         cluster.awaitServing();
+        return address;
+    }
 
-        Node.start(
-                former.boot(),
+    private static Gateway startOn(SimulatedMachine machine, NodeAddress address, List<String> seeds) {
+        return Node.start(
+                machine.boot(),
                 new NodeSettings(
                         address,
-                        List.of("copy1:7402", "copy2:7402"),
+                        seeds,
                         ManifestCompiler::replan,
                         FileSizes.DEFAULT,
                         NodeSettings.FAN_OUT,
                         NodeSettings.FAN_IN));
-        cluster.machine(2).pause(8_000);
-        cluster.simulation().runFor(20_000);
-
-        cluster.simulation().requireNoHalt();
     }
 
     /** A paused live node would lose its id to any copy that called the live cluster. */

@@ -36,6 +36,15 @@ class OtherServersTest {
     }
 
     @Test
+    void eachMemberHasItsOwnRank() {
+        cluster.addNode();
+        cluster.awaitServing();
+        for (int node = 0; node < 4; node++) {
+            assertThat(serverAt(node).rank()).isEqualTo(new OtherServers.Rank(node, 4));
+        }
+    }
+
+    @Test
     void aMemberThatLeavesIsNoticed() {
         int fourth = cluster.addNode();
         cluster.awaitServing();

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Three tasks on machines whose operators are made to cost more than they can afford. */
@@ -65,6 +67,36 @@ class OverloadTest {
             assertThat(labels.stream().dropWhile(label -> !label.endsWith("by overload")))
                     .allMatch(label -> label.equals("exact") || label.endsWith("by overload"));
         }
+        assertThat(live.refused()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {60_000, 70_000})
+    void anOverloadThatTheLowestPriorityCanBearCostsTheOthersNothing(int sliceUs) {
+        setCost(sliceUs);
+        live.run(60);
+        setCost(0);
+        requireRecovery();
+
+        assertThat(live.checkedLabels("background")).contains("exact delayed by overload");
+        assertThat(live.checkedLabels("strict")).containsOnly("exact");
+        assertThat(live.checkedLabels("tolerant")).containsOnly("exact");
+        assertThat(live.refused()).isZero();
+    }
+
+    /** Tolerant's turn now ends just at its ceiling, so a slice of background that has begun can make it late. */
+    @Test
+    void atTheLimitOfTheMachinesATaskGivesWayOnlyWhereTheLowerPriorityHas() {
+        setCost(80_000);
+        live.run(150);
+        setCost(0);
+        requireRecovery();
+
+        assertThat(live.checkedLabels("tolerant"))
+                .anyMatch(label -> label.contains("degraded"))
+                .allMatch(label -> label.equals("exact") || label.endsWith("by overload"));
+        requireOrderUntilBackgroundCatchesUp();
+        assertThat(live.checkedLabels("strict")).containsOnly("exact");
         assertThat(live.refused()).isZero();
     }
 

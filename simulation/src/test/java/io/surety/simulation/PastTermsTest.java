@@ -1,15 +1,20 @@
 package io.surety.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.surety.cluster.api.Applied;
 import io.surety.cluster.api.Gateway;
 import io.surety.platform.sim.Simulation;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamRoute;
+import io.surety.protocol.Verdict;
 import io.surety.sql.ManifestCompiler;
 import java.time.Duration;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A stream's settings change many times, in a catalog that large tasks have nearly filled. */
+/** A stream's settings change many times, and the catalog forgets those that are long past. */
 class PastTermsTest {
     private static final long START_MS = 1_700_000_000_000L;
     private static final String STREAM = "streams: {%s: {columns: {ts: TIMESTAMP, meter: BIGINT}, time: ts,"
@@ -20,7 +25,6 @@ class PastTermsTest {
     private final Gateway gateway = cluster.gateway(0);
 
     @Test
-    @ExpectedToFail(value = "a stream keeps every setting that it has had", withExceptions = AssertionError.class)
     void settingsThatAreLongPastLeaveRoomForTasks() {
         apply(STREAM.formatted("changing", 10));
         apply(STREAM.formatted("steady", 10));
@@ -41,14 +45,55 @@ class PastTermsTest {
                 .doesNotThrowAnyException();
     }
 
+    @Test
+    void aStreamThatHasForgottenSettingsStillSplitsRestartsAndChanges() {
+        apply(STREAM.formatted("changing", 10).replace("lateness: 1s", "lateness: 1h"));
+        simulation.await(gateway.advanceClock("changing", START_MS));
+        for (int rate = 11; rate < 20; rate++) {
+            apply(STREAM.formatted("changing", rate));
+        }
+        long nowMs = START_MS + 4_000_000;
+        simulation.await(gateway.advanceClock("changing", nowMs));
+        simulation.runFor(10_000);
+        apply(STREAM.formatted("changing", 19).replace("partitions: 1", "partitions: 2"));
+        simulation.runFor(20_000);
+        for (int node = 1; node < 3; node++) {
+            cluster.machine(node).powerLoss();
+            cluster.restart(node);
+            cluster.awaitServing();
+        }
+
+        Applied changed = apply(STREAM.formatted("changing", 5).replace("partitions: 1", "partitions: 2"));
+        long from = Objects.requireNonNull(changed.streams().getFirst().fromSlide());
+        simulation.await(gateway.advanceClock("changing", (from - 1) * 1000));
+        assertThat(savedOfMany((from - 1) * 1000 - 1)).isBetween(16, 19);
+        assertThat(savedOfMany(from * 1000 - 1)).isBetween(4, 5);
+        assertThat(savedOfMany(nowMs - 100_000)).isZero();
+    }
+
+    private int savedOfMany(long timeMs) {
+        StreamRoute route = simulation.await(gateway.route("changing"));
+        ReadingBatch batch = new ReadingBatch(route.schema(), 50);
+        for (int meter = 0; meter < 50; meter++) {
+            batch.longs(0)[batch.addRow()] = timeMs;
+            batch.longs(1)[meter] = meter;
+        }
+        return route.split(batch).stream()
+                .mapToInt(part -> simulation
+                        .await(gateway.ingest(
+                                route.id(), part.partition(), part.readings().encode()))
+                        .count(Verdict.SAVED))
+                .sum();
+    }
+
     private static String paddedTask(int number, int characters) {
         return ("tasks: {t%d: {sql: \"SELECT COUNT(*) /* %s */ FROM TUMBLE(TABLE steady, DESCRIPTOR(ts),"
                         + " INTERVAL '1' SECOND) GROUP BY window_end\", contract: {ceiling: 3s}}}")
                 .formatted(number, "x".repeat(characters));
     }
 
-    private void apply(String manifest) {
-        simulation.await(
+    private Applied apply(String manifest) {
+        return simulation.await(
                 gateway.apply(ManifestCompiler.compile(manifest, simulation.await(gateway.manifest())), false));
     }
 }

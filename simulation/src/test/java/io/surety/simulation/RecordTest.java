@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The record of contracts, refusals and nodes, through faults. */
@@ -177,6 +178,42 @@ class RecordTest {
         assertThat(cluster.status(0).streams().getFirst().refused().readings()).isEqualTo(Map.of("late", 40L));
     }
 
+    /** The run that the record saw last has left the node's file, which has room for the eight that refused. */
+    @Test
+    void refusalsOutliveALongCrashLoop() {
+        assertRefusalsOutlive(8);
+    }
+
+    @Test
+    @ExpectedToFail("the file drops its oldest run, since the node cannot tell which ones the record has")
+    void refusalsOutliveALongerCrashLoop() {
+        assertRefusalsOutlive(12);
+    }
+
+    private void assertRefusalsOutlive(int restarts) {
+        start(1, "wall");
+        long id = simulation.await(cluster.gateway(0).route("s")).id();
+        int node = (controller() + 1) % 3;
+        run(5_000);
+        List<Integer> others = List.of((node + 1) % 3, (node + 2) % 3);
+        others.forEach(other -> cluster.machine(other).kill());
+        for (int round = 0; round < restarts; round++) {
+            cluster.machine(node).powerLoss();
+            cluster.restart(node);
+            run(300);
+            refuseTen(node, id);
+        }
+        cluster.machine(node).powerLoss();
+        IntStream.range(0, 3).forEach(cluster::restart);
+        cluster.awaitServing();
+        run(8_000);
+
+        // With no controller the node knew of no stream, so they count under no name.
+        assertThat(record(0, HOUR_END).streams())
+                .extracting(RecordReport.Tally::counts)
+                .containsExactly(new TreeMap<>(Map.of("late", 10L * restarts)));
+    }
+
     @Test
     void aDeletedTasksLastResultsAndADeletedStreamsLastRefusalsAreCounted() {
         start(1, "manual");
@@ -296,11 +333,7 @@ class RecordTest {
     }
 
     private int controller() {
-        String id = cluster.status(0).controller();
-        return IntStream.range(0, 3)
-                .filter(node -> cluster.id(node).equals(id))
-                .findFirst()
-                .orElseThrow();
+        return cluster.indexOf(cluster.status(0).controller());
     }
 
     private RecordReport record(long first, long last) {

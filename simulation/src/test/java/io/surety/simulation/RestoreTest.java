@@ -8,7 +8,6 @@ import io.surety.platform.sim.SimulatedNetwork;
 import io.surety.storage.SegmentLimits;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,14 +40,12 @@ class RestoreTest extends Restoring {
     @ValueSource(booleans = {false, true})
     void norAreTheyWhereASnapshotSkipsThem(boolean comparisonIsLost) {
         start(new SimulatedCluster(1, 3, new FileSizes(4 << 10, 1 << 10, SegmentLimits.DEFAULT)));
-        send(0, 5, 1);
-        List<SimulatedDisk.Copy> early = backUp();
-        send(5, 15, 1_000);
+        List<SimulatedDisk.Copy> early = backUpAndRunOn();
         SimulatedDisk.Copy late = backUp().getFirst();
-        restartAll(node -> cluster.machine(node).disk().restore(early.get(node)));
+        restoreAll(early);
         cluster.awaitServing();
         // As if this node had lagged from its start, until the others had cut their logs.
-        cluster.machine(0).kill();
+        stop(0);
         SimulatedDisk.Copy lagging = backUp().getFirst();
         cluster.simulation().runFor(2_000);
         send(5, 15, 1);
@@ -66,7 +63,7 @@ class RestoreTest extends Restoring {
     @ParameterizedTest
     @ValueSource(ints = {3, 4, 5})
     void aRangeOwnerThatWasCopiedLaterAndStartsLateDropsItsLaterCounts(int owner) {
-        start(new SimulatedCluster(1, 6), MANIFEST.replace("clock: manual", "clock: manual\n    partitions: 1"));
+        start(new SimulatedCluster(1, 6), withPartitions(1));
         assertThat(cluster.status(0)
                         .streams()
                         .getFirst()
@@ -74,12 +71,10 @@ class RestoreTest extends Restoring {
                         .getFirst()
                         .replicas())
                 .doesNotContain(cluster.id(owner));
-        send(0, 5, 1);
-        List<SimulatedDisk.Copy> early = backUp();
-        send(5, 15, 1_000);
+        List<SimulatedDisk.Copy> early = backUpAndRunOn();
         SimulatedDisk.Copy late = backUp().get(owner);
-        restartAll(node -> cluster.machine(node).disk().restore(early.get(node)));
-        cluster.machine(owner).kill();
+        restoreAll(early);
+        stop(owner);
         cluster.awaitServing();
         send(5, 15, 1);
         restore(owner, late);
@@ -97,22 +92,15 @@ class RestoreTest extends Restoring {
         save(closed + 1, 1);
         cluster.simulation().runFor(5_000);
         List<SimulatedDisk.Copy> intact = backUp();
-        List<Integer> empty = List.of(firstEmpty, firstEmpty + 1, firstEmpty + 2);
-        restartAll(node -> {
-            if (empty.contains(node)) {
-                cluster.machine(node).disk().wipe();
-            }
-        });
+        int[] empty = {firstEmpty, firstEmpty + 1, firstEmpty + 2};
+        restartAllWithEmpty(empty);
         cluster.simulation().runFor(30_000);
         for (int node : empty) {
             assertThat(cluster.status(node).reasons()).anyMatch(reason -> reason.contains("its log, which none of"));
         }
-        empty.forEach(node -> cluster.machine(node).kill());
+        stop(empty);
         cluster.simulation().runFor(2_000);
-        for (int node : empty) {
-            cluster.machine(node).disk().restore(intact.get(node));
-            cluster.restart(node);
-        }
+        restartOn(intact, empty);
         cluster.awaitServing();
 
         send(closed + 1, 12, 1);
@@ -122,19 +110,13 @@ class RestoreTest extends Restoring {
     /** Slides close meanwhile, and the counts that are made of them go with the empty directories. */
     @Test
     void tasksGoOnAfterARangesOwnersHaveOnceBootedWithoutTheirDisks() {
-        start(new SimulatedCluster(1, 6), MANIFEST.replace("clock: manual", "clock: manual\n    partitions: 1"));
+        start(new SimulatedCluster(1, 6), withPartitions(1));
         send(0, 5, 1);
         List<SimulatedDisk.Copy> intact = backUp();
-        restartAll(node -> {
-            if (node >= 3) {
-                cluster.machine(node).disk().wipe();
-            }
-        });
+        restartAllWithEmpty(3, 4, 5);
         cluster.simulation().runFor(5_000);
         send(5, 10, 1);
-        IntStream.range(3, 6).forEach(node -> cluster.machine(node).kill());
-        IntStream.range(3, 6).forEach(node -> cluster.machine(node).disk().restore(intact.get(node)));
-        IntStream.range(3, 6).forEach(cluster::restart);
+        restartOn(intact, 3, 4, 5);
         cluster.awaitServing();
 
         send(10, 12, 1);
@@ -154,11 +136,7 @@ class RestoreTest extends Restoring {
         assertThat(allReasons())
                 .anyMatch(reason -> reason.contains("has lost the readings after slide " + (START + 5)));
 
-        restartAll(node -> {
-            if (node >= 3) {
-                cluster.machine(node).disk().restore(late.get(node));
-            }
-        });
+        restartAllWith(late, 3, 4, 5);
         cluster.awaitServing();
 
         send(10, 12, 1);
@@ -211,28 +189,6 @@ class RestoreTest extends Restoring {
         assertEveryNodeCountsLoadsOfOne(5);
     }
 
-    @Test
-    void aStreamOutlivesOneBootOfTheControlNodesOnCopiesFromBeforeIt() {
-        cluster = new SimulatedCluster(1, 6);
-        cluster.simulation().runFor(3_000);
-        List<SimulatedDisk.Copy> old = backUp();
-        start(cluster);
-        save(1, 1);
-        List<SimulatedDisk.Copy> real = backUp();
-        for (List<SimulatedDisk.Copy> copies : List.of(old, real)) {
-            restartAll(node -> {
-                if (node < 3) {
-                    cluster.machine(node).disk().restore(copies.get(node));
-                }
-            });
-            cluster.awaitServing();
-            cluster.simulation().runFor(5_000);
-        }
-
-        send(1, 5, 1);
-        assertEveryNodeCountsLoadsOfOne(5);
-    }
-
     /** The controller lists it at its first request, which must not count as a run on another directory. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -240,12 +196,8 @@ class RestoreTest extends Restoring {
         start(1, 6);
         List<SimulatedDisk.Copy> early = backUp();
         cluster.simulation().runFor(5_000);
-        restartAll(node -> {
-            if (node < 3) {
-                cluster.machine(node).disk().restore(early.get(node));
-            }
-        });
-        cluster.machine(5).kill();
+        restartAllWith(early, 0, 1, 2);
+        stop(5);
         cluster.simulation().runFor(5_000);
         SimulatedNetwork network = cluster.simulation().network();
         network.eavesdrop((to, message) -> {
@@ -256,14 +208,14 @@ class RestoreTest extends Restoring {
         cluster.restart(5);
         cluster.simulation().runFor(8_000);
         if (restarts) {
-            cluster.machine(5).kill();
+            stop(5);
             cluster.restart(5);
         }
         network.eavesdrop((_, _) -> {});
         network.healAll();
         cluster.awaitServing();
 
-        assertThat(cluster.machine(5).disk().paths()).noneMatch(path -> path.startsWith("set-aside"));
+        assertNothingIsSetAside();
     }
 
     private void isolateAtTheFirstReadOfBlocks(int node) {

@@ -39,20 +39,112 @@ abstract class Restoring {
 
     SimulatedCluster cluster;
 
+    static String withPartitions(int partitions) {
+        return MANIFEST.replace("clock: manual", "clock: manual\n    partitions: " + partitions);
+    }
+
+    static String withoutTasks(String manifest) {
+        return manifest.substring(0, manifest.indexOf("tasks:"));
+    }
+
     void restore(int node, SimulatedDisk.Copy copy) {
-        if (cluster.machine(node).isUp()) {
-            cluster.machine(node).kill();
-        }
+        stop(node);
         cluster.machine(node).disk().restore(copy);
         cluster.restart(node);
         cluster.awaitServing();
     }
 
+    void stop(int... nodes) {
+        IntStream.of(nodes).forEach(node -> cluster.machine(node).kill());
+    }
+
+    /** Stops every node, and starts them all, some on their copies. */
+    void restartAllWith(List<SimulatedDisk.Copy> copies, int... restored) {
+        restartAll(node -> {
+            if (IntStream.of(restored).anyMatch(each -> each == node)) {
+                cluster.machine(node).disk().restore(copies.get(node));
+            }
+        });
+    }
+
+    void restoreAll(List<SimulatedDisk.Copy> copies) {
+        restartAll(node -> cluster.machine(node).disk().restore(copies.get(node)));
+    }
+
+    /** Stops every node, and starts them all, some without their disks. */
+    void restartAllWithEmpty(int... emptied) {
+        restartAllWith(emptyDisks(), emptied);
+    }
+
+    List<SimulatedDisk.Copy> emptyDisks() {
+        return backUp().stream().map(copy -> copy.only("nothing/")).toList();
+    }
+
+    /** Stops some nodes together, and starts them on their copies, while the others run. */
+    void restartOn(List<SimulatedDisk.Copy> copies, int... nodes) {
+        stop(nodes);
+        IntStream.of(nodes).forEach(node -> cluster.machine(node).disk().restore(copies.get(node)));
+        IntStream.of(nodes).forEach(cluster::restart);
+    }
+
+    /** Backs up after second 5, and runs on to second 15 with loads that a wrong result would show. */
+    List<SimulatedDisk.Copy> backUpAndRunOn() {
+        send(0, 5, 1);
+        List<SimulatedDisk.Copy> early = backUp();
+        send(5, 15, 1_000);
+        return early;
+    }
+
+    /** Takes all nodes back to an earlier backup, runs to second 17, and returns the later backup. */
+    List<SimulatedDisk.Copy> giveUpAHistory() {
+        List<SimulatedDisk.Copy> kept = backUpAndRunOn();
+        List<SimulatedDisk.Copy> givenUp = backUp();
+        restoreAll(kept);
+        cluster.awaitServing();
+        send(5, 17, 1);
+        return givenUp;
+    }
+
+    /** Goes back to a backup after second 5, runs to second 8, and returns the first node's disk from 200 ms after that backup. */
+    SimulatedDisk.Copy giveUpOneSecond() {
+        send(0, 5, 1);
+        List<SimulatedDisk.Copy> kept = backUp();
+        save(6, 1_000);
+        closeThrough(6);
+        cluster.simulation().runFor(200);
+        SimulatedDisk.Copy givenUp = backUp().getFirst();
+        restoreAll(kept);
+        cluster.awaitServing();
+        send(5, 8, 1);
+        return givenUp;
+    }
+
+    /** Goes back to three nodes' backup, from a history in which a fourth has replaced the third. That stays down. */
+    void goBackToBeforeANodeWasReplaced() {
+        send(0, 5, 1);
+        List<SimulatedDisk.Copy> kept = backUp();
+        stop(2);
+        int added = cluster.addNode();
+        send(5, 15, 1_000);
+        cluster.simulation().await(cluster.gateway(0).removeNode(cluster.id(2)));
+        cluster.simulation().runFor(60_000);
+        stop(added);
+        restartOn(kept, 0, 1, 2);
+    }
+
     List<String> allReasons() {
+        cluster.simulation().requireNoHalt();
         return IntStream.range(0, cluster.size())
+                .filter(node -> cluster.machine(node).isUp())
                 .boxed()
                 .flatMap(node -> cluster.status(node).reasons().stream())
                 .toList();
+    }
+
+    void assertNothingIsSetAside() {
+        for (int node = 0; node < cluster.size(); node++) {
+            assertThat(cluster.machine(node).disk().paths()).noneMatch(path -> path.startsWith("set-aside"));
+        }
     }
 
     void deleteTasks() {
@@ -121,6 +213,15 @@ abstract class Restoring {
         IntStream.range(0, cluster.size()).forEach(cluster::restart);
     }
 
+    /** A status that says what the cluster waits for will do as well as right results. */
+    void assertWaitsOrCountsTheFirst(int seconds) {
+        cluster.simulation().runFor(30_000);
+        if (allReasons().isEmpty()) {
+            send(seconds, seconds + 1, 1);
+            assertEveryNodeCountsLoadsOfOne(seconds + 1);
+        }
+    }
+
     void assertEveryNodeCountsLoadsOfOne(int through) {
         assertEveryNodeGives(LongStream.rangeClosed(1, through)
                 .mapToObj(second -> HOMES * Math.min(second, WINDOW_SECONDS))
@@ -128,7 +229,9 @@ abstract class Restoring {
     }
 
     void assertEveryNodeGives(List<Long> totals) {
-        for (int node = 0; node < cluster.size(); node++) {
+        for (int node : IntStream.range(0, cluster.size())
+                .filter(each -> cluster.machine(each).isUp())
+                .toArray()) {
             for (String task : List.of("total", "homes")) {
                 assertThat(sums(node, task, totals.size()))
                         .as("%s at %s", task, cluster.id(node))

@@ -194,7 +194,7 @@ class ScalingTest {
                 .filter(node -> before.get(part).contains(node) && !node.equals("n1"))
                 .findFirst()
                 .orElseThrow();
-        live.cluster.machine(indexOf(live, victim)).kill();
+        live.cluster.machine(live.cluster.indexOf(victim)).kill();
 
         live.runUntil(
                 "all is rebuilt and drained",
@@ -219,7 +219,7 @@ class ScalingTest {
                 .findFirst()
                 .orElseThrow();
         String target = action.substring(action.lastIndexOf(' ') + 1);
-        live.cluster.machine(indexOf(live, target)).kill();
+        live.cluster.machine(live.cluster.indexOf(target)).kill();
 
         live.runUntil(
                 "no part that has two copies left counts on the first node",
@@ -249,7 +249,8 @@ class ScalingTest {
                 .findFirst()
                 .orElseThrow();
         Stream.of(victim, move.group(2))
-                .forEach(node -> live.cluster.machine(indexOf(live, node)).kill());
+                .forEach(
+                        node -> live.cluster.machine(live.cluster.indexOf(node)).kill());
 
         live.runUntil(
                 "that partition is on three nodes that stay",
@@ -266,13 +267,6 @@ class ScalingTest {
         List<List<String>> after = live.placements();
         return IntStream.range(0, before.size())
                 .filter(part -> !after.get(part).equals(before.get(part)))
-                .findFirst()
-                .orElseThrow();
-    }
-
-    private static int indexOf(LiveCluster live, String id) {
-        return IntStream.range(0, live.cluster.size())
-                .filter(node -> live.cluster.id(node).equals(id))
                 .findFirst()
                 .orElseThrow();
     }

@@ -248,6 +248,29 @@ class SharedViewTest {
         }
     }
 
+    /** The first subscriber's view has published the second one's first result, and has gone on past those after it. */
+    @Test
+    void changesGoOnFromAResultAfterWhichAnotherSubscriberSkipped() {
+        homes.windowSeconds = 1;
+        homes.apply(", clock: manual", Homes.task("t", SUMS, ""));
+        long start = homes.now() - 1_000;
+        homes.simulation.await(homes.cluster.gateway(0).advanceClock("readings", start * 1000));
+        long slide = homes.send(start * 1000, 0, 3, homes.loads);
+        homes.run(1);
+        homes.simulation.await(homes.cluster.gateway(0).advanceClock("readings", (start + 100) * 1000));
+        homes.run(3);
+        new Follower(slide, ALL, 1, true);
+        homes.run(1);
+
+        Follower changes = new Follower(slide + 1, CHANGES, 1, false);
+        homes.run(3);
+
+        NavigableMap<Long, JsonNode> wholes = new TreeMap<>();
+        homes.results("t", slide, start + 90)
+                .forEach(whole -> wholes.put(whole.get("window_end").asLong(), whole));
+        changes.check(wholes);
+    }
+
     @Test
     void aTimeInMillisecondsIsRefused() {
         long start = start(1, 5);

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** A live task runs on nodes with little heap, while a second stream, with a manual clock, asks for too much of it. */
@@ -82,14 +83,15 @@ class SmallHeapTest {
         assertThat(live.status().reasons()).allMatch(reason -> reason.startsWith("the merged rows of wide"));
     }
 
-    @Test
-    void aMedianOfTooManyDistinctValuesWaitsWhileASumOfTheSameWindowCarriesOn() {
+    /** A tree of 80 seconds is on the edge: it can just fit at one node, which then carries the median on. */
+    @ParameterizedTest
+    @ValueSource(ints = {80, 110})
+    void aMedianOfTooManyDistinctValuesWaitsWhileASumOfTheSameWindowCarriesOn(int seconds) {
         restartAllWithHeap(48 << 20);
         createMeters("");
         addTask("median", "SELECT MEDIAN(load) AS m FROM %s GROUP BY window_end");
         addTask("total", "SELECT COUNT(load) AS n FROM %s GROUP BY window_end");
-        // A tree of 80 seconds can just fit at one node, which then carries the median on.
-        for (int second = 0; second < 110; second++) {
+        for (int second = 0; second < seconds; second++) {
             // Eleven seconds are open, which is more of the budget than ingest is sure of from the start.
             advanceTo(Math.max(0, second - 9));
             assertThat(send(second, 13_000, row -> row)).isEqualTo(13_000);
@@ -230,9 +232,13 @@ class SmallHeapTest {
         live.run(10);
 
         int refusedDuringRestart = live.refused();
-        // Each close gives a little room back, so a single look would depend on when it falls.
+        // Closes and shrinking caches give a little room back, which is taken here as the flood would take it.
         long leastRoom = Long.MAX_VALUE;
         for (int look = 0; look < 400; look++) {
+            for (int node = 0; node < 3; node++) {
+                HeapBudget heap = live.cluster.gateway(node).heap();
+                heap.charge(HeapBudget.Use.READINGS, heap.room(HeapBudget.Use.READINGS));
+            }
             live.simulation.runFor(50);
             leastRoom = Math.min(leastRoom, live.cluster.gateway(0).heap().room(HeapBudget.Use.READINGS));
         }
@@ -304,9 +310,19 @@ class SmallHeapTest {
 
     private void assertOnlyItWaits(String task) {
         assertThat(live.status().reasons()).anyMatch(reason -> reason.contains(task + " need more heap"));
-        assertThat(live.status().tasks().stream().filter(status -> status.name().equals(task)))
-                .singleElement()
-                .matches(status -> status.lagSeconds() > 5, "lags");
+        assertThat(lagOf(task)).isGreaterThan(5);
+        assertOthersCarryOn();
+    }
+
+    private double lagOf(String task) {
+        return live.status().tasks().stream()
+                .filter(status -> status.name().equals(task))
+                .findFirst()
+                .orElseThrow()
+                .lagSeconds();
+    }
+
+    private void assertOthersCarryOn() {
         assertThat(live.checkedLabels("outliers")).containsOnly("exact");
         assertThat(live.refused()).isZero();
     }

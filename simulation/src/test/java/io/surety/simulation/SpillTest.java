@@ -105,7 +105,9 @@ class SpillTest {
         IntStream.range(0, 3).mapToObj(cluster::machine).forEach(SimulatedMachine::powerLoss);
         cluster.machine(1).disk().wipe();
         cluster.machine(2).disk().wipe();
-        IntStream.range(0, 3).forEach(cluster::restart);
+        List.of(0, 1).forEach(cluster::restart);
+        simulation.runFor(3_000);
+        simulation.await(cluster.gateway(0).removeNode(cluster.id(2)));
         assertEverySecondIsWhole();
     }
 

@@ -8,6 +8,7 @@ import io.surety.protocol.HashRange;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Routing;
 import io.surety.protocol.StreamRoute;
+import io.surety.protocol.Verdicts;
 import io.surety.query.manifest.Manifest;
 import io.surety.sql.ManifestCompiler;
 import java.util.List;
@@ -19,9 +20,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
-/** A task withholds the rows of partitions that are held before they have reported any to its root. */
+/** Holds that begin as a partition splits, before its children have reported any rows to a task's root. */
 class SplitInHoldTest {
     private static final int HOMES = 400;
+
+    /** No partition has the ten with which one empty second is short. */
+    private static final int FEW_HOMES = 9;
+
     private static final String MANIFEST = """
             streams:
               readings:
@@ -38,6 +43,7 @@ class SplitInHoldTest {
             """;
 
     private final SimulatedCluster cluster = new SimulatedCluster(1, 3);
+    private int homes = HOMES;
     private BiPredicate<Long, Long> isSilent = (_, _) -> false;
     private long nextSlide = cluster.simulation().nowMs() / 1000 + 1;
 
@@ -73,6 +79,34 @@ class SplitInHoldTest {
         silence(child, Objects.requireNonNull(parent.lastSlide()) + 1);
 
         assertWithholdsThroughAChangeOfRoot(slideSeconds, child, slideSeconds == 1 ? child : parent.hashes());
+    }
+
+    @Test
+    void aSmallPartitionSavesTheBacklogOfASilenceThatBeginsInItsLastSecond() {
+        homes = FEW_HOMES;
+        ClusterStatus.PartitionStatus parent = split(1);
+        long fence = Objects.requireNonNull(parent.lastSlide());
+        assertThat(nextSlide).isLessThanOrEqualTo(fence);
+        silence(parent.hashes(), fence);
+        run(10);
+        replaceRoot();
+        run(20);
+
+        isSilent = (home, _) -> !parent.hashes().contains(Routing.hashOf(home));
+        LongStream.range(fence, nextSlide).forEach(this::send);
+        isSilent = (_, _) -> false;
+        run(10);
+        assertThat(cluster.status(0).streams().getFirst().held()).isNull();
+    }
+
+    @Test
+    void aSmallPartitionThatMissesItsLastSecondIsNotHeld() {
+        homes = FEW_HOMES;
+        ClusterStatus.PartitionStatus parent = split(1);
+        long fence = Objects.requireNonNull(parent.lastSlide());
+        isSilent = (home, slide) -> slide == fence && parent.hashes().contains(Routing.hashOf(home));
+        run(10);
+        assertThat(cluster.status(0).streams().getFirst().held()).isNull();
     }
 
     private ClusterStatus.PartitionStatus split(int slideSeconds) {
@@ -159,7 +193,7 @@ class SplitInHoldTest {
     private void send(long slide) {
         StreamRoute route = cluster.simulation().await(cluster.gateway(0).route("readings"));
         ReadingBatch batch = new ReadingBatch(route.schema(), HOMES);
-        for (long home = 0; home < HOMES; home++) {
+        for (long home = 0; home < homes; home++) {
             if (!isSilent.test(home, slide)) {
                 int row = batch.addRow();
                 batch.longs(0)[row] = slide * 1000 - 1;
@@ -167,12 +201,13 @@ class SplitInHoldTest {
             }
         }
         for (ReadingBatch.Part part : route.split(batch)) {
-            cluster.simulation()
+            Verdicts verdicts = cluster.simulation()
                     .await(cluster.gateway(0)
                             .ingest(
                                     route.id(),
                                     part.partition(),
                                     part.readings().encode()));
+            assertThat(verdicts).isEqualTo(Verdicts.allSaved(part.readings().size()));
         }
     }
 }

@@ -40,6 +40,9 @@ final class StoredCluster {
     private static final long LAST_SECOND = STOPPED_AT + 35;
     private static final int NODES = 3;
 
+    /** As long as a cold process takes to check the stored plans, while the rest of the node runs. */
+    private static final long PLANNING_MS = 3_000;
+
     /** Small enough that there are snapshots, sealed segments and trimmed logs. */
     private static final FileSizes FILE_SIZES = new FileSizes(20_000, 3_000, new SegmentLimits(1_000, 16, 100));
 
@@ -151,6 +154,14 @@ final class StoredCluster {
                 .toList();
     }
 
+    /** How many of each task's results the record has counted, once it has caught up. */
+    List<Long> countedResults() {
+        simulation.runFor(5_000);
+        return cluster.status(0).tasks().stream()
+                .map(task -> task.results().values().stream().reduce(0L, Long::sum))
+                .toList();
+    }
+
     private static String content(JsonNode result) {
         return "%s %s %s %s %s"
                 .formatted(
@@ -192,9 +203,10 @@ final class StoredCluster {
         }
         for (int node = 0; node < NODES; node++) {
             cluster.restart(node);
+            cluster.machine(node).stallController(PLANNING_MS);
         }
         cluster.awaitServing();
         // Groups elect their leaders a moment after their nodes serve.
-        simulation.runFor(2_000);
+        simulation.runFor(PLANNING_MS + 2_000);
     }
 }

@@ -28,6 +28,9 @@ class StoredDataTest {
     /** The newest result that was decided before the stop. */
     private static final long LAST_DECIDED = StoredCluster.STOPPED_AT - 3;
 
+    /** Each task's, by the end of a run. */
+    private static final long RESULTS = 74;
+
     /** To keep this version's formats, copy the archive that this leaves to src/test/stored. */
     @BeforeAll
     static void writeOwnArchive() throws IOException {
@@ -98,6 +101,7 @@ class StoredDataTest {
                 assertThat(cluster.send(second)).hasSize(StoredCluster.PLUGS).containsOnly(Verdict.DUPLICATE);
             }
             assertThat(cluster.finish()).hasSize(3 * 72).isEqualTo(expected);
+            assertThat(cluster.countedResults()).containsExactly(RESULTS, RESULTS, RESULTS);
         }
     }
 

@@ -43,6 +43,17 @@ class StuckTaskTest {
                 .isLessThan(300_000);
     }
 
+    @Test
+    void aStoppedTaskRefusesNoReadingWhileTheDisksHaveRoom() {
+        Homes homes = afterABurst(true);
+        for (int look = 0; look < 24; look++) {
+            homes.run(10);
+            assertThat(sendOne(homes).count(Verdict.SAVED)).isOne();
+        }
+
+        assertThat(homes.cluster.status(0).reasons()).anyMatch(reason -> reason.contains("t need more heap"));
+    }
+
     /** It is promised every slide, so its input stays. The node with the least room follows, and so refuses nothing itself. */
     @Test
     void aStoppedTaskPausesItsStreamBeforeAnyDiskIsFull() {
@@ -128,7 +139,7 @@ class StuckTaskTest {
         homes.sendSeconds(START, 10_000);
         homes.run(1);
         HeapBudget heap = homes.cluster
-                .gateway(homes.indexOf(homes.cluster.status(0).controller()))
+                .gateway(homes.cluster.indexOf(homes.cluster.status(0).controller()))
                 .heap();
         long chargedBytes = heap.limitBytes() * 95 / 100 - heap.usedBytes();
         heap.charge(HeapBudget.Use.REQUESTS, chargedBytes);

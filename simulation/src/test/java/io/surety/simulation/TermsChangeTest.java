@@ -10,6 +10,7 @@ import io.surety.cluster.api.Waited;
 import io.surety.platform.sim.NetworkConditions;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.Sighting;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
@@ -183,7 +184,7 @@ class TermsChangeTest {
         simulation.runFor(3_000);
         StreamRoute route = route();
         long timeMs = simulation.nowMs() + 2_150;
-        Waited waited = new Waited(gateway(0).streams(), whole);
+        Waited waited = new Waited.InNode(gateway(0).streams(), whole);
         assertThat(verdictOf(1, timeMs, 1)).isEqualTo(Verdict.FUTURE);
         simulation.runFor(300);
 
@@ -193,8 +194,84 @@ class TermsChangeTest {
         assertThat(verdictOf(0, timeMs, 1)).isEqualTo(Verdict.SAVED);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"lateness: 20s", "lateness: 20s, clock: manual"})
+    void aHeldUpSendThatCarriesASightingDoesNotCountAfterItsResendWasRefusedAsFuture(String fields) {
+        apply(fields, "21s");
+        boolean manual = fields.contains("manual");
+        long timeMs = simulation.nowMs() + 4_000;
+        if (manual) {
+            advance(simulation.nowMs());
+        }
+        Waited sent = new Waited.OnTheWay(sighting(), true);
+        assertThat(verdictOf(1, timeMs, 1)).isEqualTo(Verdict.FUTURE);
+        simulation.runFor(10_000);
+        if (manual) {
+            advance(simulation.nowMs());
+        }
+
+        simulation.await(isFuture(send(timeMs, 1, sent)));
+
+        assertThat(simulation.await(send(timeMs + 1_000, 1, sent)).of(0))
+                .as("a row of a second that has had no refusal")
+                .isEqualTo(Verdict.SAVED);
+        assertThat(simulation
+                        .await(send(timeMs, 1, new Waited.OnTheWay(sighting(), true)))
+                        .of(0))
+                .as("a new send, which finds that the held-up one has not counted")
+                .isEqualTo(Verdict.SAVED);
+    }
+
     @Test
-    @ExpectedToFail("a send that the network has held up looks the same as a new one, which must be saved")
+    void aRowWhoseTimeCameOnItsWayIsRefusedAndNotSentBackIfItsSightingIsFresh() {
+        apply("lateness: 20s", "21s");
+        long timeMs = simulation.nowMs() + 2_200;
+        Waited sent = new Waited.OnTheWay(sighting(), true);
+        assertThat(verdictOf(1, timeMs, 1)).isEqualTo(Verdict.FUTURE);
+        simulation.runFor(1_000);
+
+        assertThat(simulation.await(send(timeMs, 1, sent)).of(0)).isEqualTo(Verdict.FUTURE);
+    }
+
+    @Test
+    void soIsOneThatAManualClockReachedOnItsWay() {
+        apply("lateness: 20s, clock: manual", "21s");
+        advance(T_MS);
+        Waited sent = new Waited.OnTheWay(sighting(), true);
+        assertThat(verdictOf(1, T_MS + 2_200, 2)).isEqualTo(Verdict.FUTURE);
+        advance(T_MS + 10_000);
+
+        assertThat(simulation.await(send(T_MS + 2_200, 2, sent)).of(0)).isEqualTo(Verdict.FUTURE);
+    }
+
+    @Test
+    void aHeldUpSendDoesNotCountAfterAShorterAheadHasRefusedItsResend() {
+        apply("lateness: 20s", "21s");
+        simulation.await(gateway(0).apply(compile(MANIFEST.replace("2s", "60s"), "lateness: 20s", "21s"), false));
+        long timeMs = simulation.nowMs() + 50_000;
+        Waited sent = new Waited.OnTheWay(sighting(), false);
+        apply("lateness: 20s", "21s");
+        assertThat(verdictOf(1, timeMs, 1)).isEqualTo(Verdict.FUTURE);
+        simulation.runFor(timeMs - simulation.nowMs());
+
+        simulation.await(isFuture(send(timeMs, 1, sent)));
+
+        assertThat(verdictOf(1, timeMs, 1)).isEqualTo(Verdict.SAVED);
+    }
+
+    private Sighting sighting() {
+        return gateway(0).streams().sighting(route().id());
+    }
+
+    private CompletableFuture<Verdicts> send(long timeMs, long home, Waited waited) {
+        StreamRoute route = route();
+        ReadingBatch batch = batchOf(route, timeMs, home);
+        return gateway(0).ingest(route.id(), route.split(batch).getFirst().partition(), batch.encode(), waited);
+    }
+
+    @Test
+    @ExpectedToFail(
+            "over HTTP and MQTT, a send that the network has held up looks the same as a new one, which must be saved")
     void aSendThatTheNetworkHeldUpDoesNotCountAfterItsResendWasRefusedAsFuture() {
         apply("lateness: 5s", "6s");
         long timeMs = simulation.nowMs() + 4_000;
@@ -250,9 +327,11 @@ class TermsChangeTest {
     }
 
     private Applied apply(String fields, String ceiling) {
-        Manifest manifest =
-                ManifestCompiler.compile(MANIFEST.formatted(fields, ceiling), new Manifest(List.of(), List.of()));
-        return simulation.await(gateway(0).apply(manifest, false));
+        return simulation.await(gateway(0).apply(compile(MANIFEST, fields, ceiling), false));
+    }
+
+    private static Manifest compile(String manifest, String fields, String ceiling) {
+        return ManifestCompiler.compile(manifest.formatted(fields, ceiling), new Manifest(List.of(), List.of()));
     }
 
     private static long fromSlide(Applied applied) {

@@ -6,14 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.surety.query.manifest.Manifest;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class MappingTest {
     @ParameterizedTest
-    @ValueSource(strings = {"tasmota", "shelly", "zigbee2mqtt"})
-    void theManifestInForceHasThemAsTheyWereApplied(String example) {
+    @CsvSource({"tasmota, 2", "shelly, 5", "zigbee2mqtt, 2"})
+    void theManifestInForceHasThemAsTheyWereApplied(String example, int mappings) {
         Manifest applied = ManifestCompiler.compile(Examples.text("mqtt/" + example + ".yaml"), Examples.NOTHING);
-        assertThat(applied.streams().getFirst().mqtt()).hasSize(2);
+        assertThat(applied.streams().getFirst().mqtt()).hasSize(mappings);
         assertThat(ManifestCompiler.compile(ManifestCompiler.render(applied), Examples.NOTHING))
                 .isEqualTo(applied);
     }

@@ -4,6 +4,7 @@ import io.surety.platform.Crc32c;
 import io.surety.platform.Disk;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,7 +23,8 @@ public final class CheckedFile {
 
     private CheckedFile() {}
 
-    public static CompletableFuture<Void> write(Disk disk, String path, int formatVersion, byte[] content) {
+    /** The content may come in pieces. */
+    public static CompletableFuture<Void> write(Disk disk, String path, int formatVersion, byte[]... content) {
         return disk.replace(path, wrap(formatVersion, content));
     }
 
@@ -38,9 +40,13 @@ public final class CheckedFile {
         return stored == null ? null : unwrap(path, oldestVersion, formatVersion, stored);
     }
 
-    static byte[] wrap(int formatVersion, byte[] content) {
-        ByteWriter out = new ByteWriter(content.length + ENVELOPE_BYTES);
-        out.putInt(MAGIC).putInt(formatVersion).putRaw(content, 0, content.length);
+    static byte[] wrap(int formatVersion, byte[]... content) {
+        ByteWriter out = new ByteWriter(
+                Arrays.stream(content).mapToInt(piece -> piece.length).sum() + ENVELOPE_BYTES);
+        out.putInt(MAGIC).putInt(formatVersion);
+        for (byte[] piece : content) {
+            out.putRaw(piece, 0, piece.length);
+        }
         return out.putInt(Crc32c.of(out.reserve(0), 0, out.size())).finish();
     }
 

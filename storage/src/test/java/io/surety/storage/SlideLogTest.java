@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.surety.platform.sim.SimulatedDisk;
 import io.surety.platform.sim.SingleMachine;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -144,6 +146,23 @@ class SlideLogTest {
         log.append(values(1, 2, 100));
         forceAndReopen();
         assertThat(log.heldThrough(0)).isEqualTo(2);
+    }
+
+    /** Those releases know nothing of cuts, and would serve what was cut off. */
+    @Test
+    void readersOfTheFirstVersionRefuseItsFilesButItReadsTheirs() {
+        log.append(values(0, 2, 100));
+        forceAndReopen();
+        String path = disk.paths().iterator().next();
+        byte[] file = Objects.requireNonNull(machine.disk().read(path));
+        byte[] header = Arrays.copyOf(file, CheckedFile.ENVELOPE_BYTES);
+        assertThatThrownBy(() -> CheckedFile.unwrap(path, 1, 1, header)).hasMessageContaining("has format version");
+
+        System.arraycopy(CheckedFile.wrap(1), 0, file, 0, header.length);
+        machine.await(machine.disk().replace(path, file));
+        forceAndReopen();
+        assertThat(log.heldThrough(0)).isEqualTo(2);
+        assertThat(log.get(2)).hasSize(100);
     }
 
     @Test

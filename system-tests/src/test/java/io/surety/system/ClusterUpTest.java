@@ -53,9 +53,7 @@ class ClusterUpTest {
         assertThat(twin.waitFor()).isEqualTo(1);
         assertThat(log()).contains("is in use by another Surety process");
 
-        ProcessHandle killed = ProcessHandle.of(victim.pid()).orElseThrow();
-        killed.destroyForcibly();
-        killed.onExit().join();
+        kill(victim);
         Process restarted = spawn(victim.command());
         assertThat(awaitServing(victim).cluster()).isEqualTo(first.cluster());
 
@@ -72,9 +70,7 @@ class ClusterUpTest {
     void resumesWithoutANodeThatWasRemoved() throws IOException, InterruptedException {
         Process up = surety("cluster", "up", "--dir", clusterDirectory(), "--port", "" + RealCluster.freePorts());
         List<Node> nodes = awaitDescription(up);
-        ProcessHandle first = ProcessHandle.of(nodes.getFirst().pid()).orElseThrow();
-        first.destroyForcibly();
-        first.onExit().join();
+        kill(nodes.getFirst());
         // It is refused while the node still seems to be running.
         while (surety("remove", nodes.getFirst().id(), "--url", nodes.getLast().url())
                         .waitFor()
@@ -87,6 +83,28 @@ class ClusterUpTest {
         List<Node> resumed = awaitDescription(surety("cluster", "up", "--dir", clusterDirectory()));
 
         assertThat(resumed).map(Node::id).containsExactly("node2", "node3");
+    }
+
+    @Test
+    void aNodeWhoseLogIsStuckServes() throws IOException, InterruptedException {
+        List<Node> nodes = awaitDescription(
+                surety("cluster", "up", "--dir", clusterDirectory(), "--port", "" + RealCluster.freePorts()));
+        Node victim = nodes.getLast();
+        kill(victim);
+
+        // Nobody reads the pipe, and `yes` fills it.
+        List<String> command = new ArrayList<>(List.of("sh", "-c", "yes & exec \"$@\" 2>&1", "sh"));
+        command.addAll(victim.command());
+        children.add(new ProcessBuilder(command).start());
+
+        assertThat(awaitServing(victim).cluster())
+                .isEqualTo(awaitServing(nodes.getFirst()).cluster());
+    }
+
+    private static void kill(Node node) {
+        ProcessHandle process = ProcessHandle.of(node.pid()).orElseThrow();
+        process.destroyForcibly();
+        process.onExit().join();
     }
 
     private String clusterDirectory() {

@@ -9,6 +9,8 @@ import io.surety.server.text.Chunk;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** Readings that know which file and line they came from, and their text if it was kept. */
 final class Batch {
@@ -72,6 +74,12 @@ final class Batch {
         if (!from.texts.isEmpty()) {
             texts.add(from.texts.get(row));
         }
+    }
+
+    Batch select(IntPredicate wanted) {
+        Batch chosen = new Batch(readings.schema());
+        IntStream.range(0, size()).filter(wanted).forEach(row -> chosen.add(this, row));
+        return chosen;
     }
 
     int size() {

@@ -4,6 +4,7 @@ import io.surety.client.ClusterApi;
 import io.surety.client.StreamWriter;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Verdicts;
+import io.surety.query.Json;
 import java.math.BigDecimal;
 import java.util.concurrent.CompletableFuture;
 
@@ -16,8 +17,8 @@ public interface Destination {
 
     void advanceClock(long nowMs) throws InterruptedException;
 
-    /** Moves the manual clock until each task can make a result that holds this time. */
-    void closeWindows(long timeMs) throws InterruptedException;
+    /** Moves the manual clock until each task can make a result that holds this time. Returns the time that this takes. */
+    long closeWindows(long timeMs) throws InterruptedException;
 
     static Destination of(StreamWriter writer, ClusterApi api, String stream) {
         return new Destination() {
@@ -37,11 +38,13 @@ public interface Destination {
             }
 
             @Override
-            public void closeWindows(long timeMs) throws InterruptedException {
-                api.post(
+            public long closeWindows(long timeMs) throws InterruptedException {
+                String reply = api.post(
                         "/v1/streams/" + stream + "/clock",
                         "application/json",
                         "{\"close\": " + BigDecimal.valueOf(timeMs, 3) + "}");
+                return Json.MAPPER.readTree(reply).get("window_end").asLong() * 1000
+                        + writer.schema().latenessMs();
             }
         };
     }

@@ -7,10 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * does not move until all the files are known to be readable.
  */
 public final class Replay implements Load {
-    private static final int BATCH_ROWS = 1 << 15;
+    static final int BATCH_ROWS = 1 << 15;
     /** The stream holds open seconds in memory, so a long {@code ahead} is not used to the full. */
     private static final int MAX_OPEN_ROWS = 1 << 21;
 
@@ -33,20 +30,25 @@ public final class Replay implements Load {
      *
      * @param maxGap the longest gap that the clock follows; null to judge that from the data
      * @param keepOpen whether to leave the last windows open
-     * @param notes told what the user should know
+     * @param skipOld whether to go on past rows of which nothing says whether they are saved
+     * @param notesDirectory where this stream's loads note what they have saved
+     * @param messages told what the user should know
      */
     public record Settings(
             @Nullable Duration maxGap,
             boolean keepOpen,
+            boolean skipOld,
+            Path notesDirectory,
             long sortMemoryBytes,
             Path sortDirectory,
             Instant wallTime,
-            Consumer<String> notes) {}
+            Consumer<String> messages) {}
 
     private final StreamSchema schema;
     private final Destination destination;
     private final Report report;
-    private final VerdictLog log;
+    private final LoadNotes notes;
+    private final ClosedRows closedRows;
     private final Settings settings;
     private final TimeSorter sorter;
     private final Timeline timeline = new Timeline();
@@ -57,18 +59,15 @@ public final class Replay implements Load {
 
     /** Takes the stream's clock, or null if it has not started. */
     public Replay(
-            StreamSchema schema,
-            @Nullable Long clockMs,
-            Destination destination,
-            Report report,
-            VerdictLog log,
-            Settings settings)
+            StreamSchema schema, @Nullable Long clockMs, Destination destination, Report report, Settings settings)
             throws IOException {
         this.schema = schema;
         this.clockMs = clockMs;
         this.destination = destination;
         this.report = report;
-        this.log = log;
+        long startMs = Objects.requireNonNullElse(clockMs, Long.MIN_VALUE);
+        notes = new LoadNotes(settings.notesDirectory(), startMs, settings.messages());
+        closedRows = new ClosedRows(schema, startMs, destination, report, notes, settings);
         this.settings = settings;
         inFlight = new InFlight(report);
         sorter = new TimeSorter(schema, settings.sortMemoryBytes(), settings.sortDirectory());
@@ -112,6 +111,7 @@ public final class Replay implements Load {
         }
         if (clockMs == null) {
             checkStart(span);
+            notes.answeredAndMovingTo(span.firstMs());
             destination.advanceClock(span.firstMs());
             clockMs = span.firstMs();
         }
@@ -122,7 +122,8 @@ public final class Replay implements Load {
 
     @Override
     public void close() throws IOException {
-        try (sorter) {
+        try (sorter;
+                notes) {
             inFlight.drain();
         }
     }
@@ -138,11 +139,12 @@ public final class Replay implements Load {
         }
     }
 
-    /** Cuts sorted rows into batches as an earlier load did, so that it finds them in the log. */
+    /** Cuts sorted rows into batches that each fit within `ahead`. */
     private final class Sender implements TimeSorter.RowSink {
         private final long followedMs;
         private final long stepMs = Math.max(1, schema.aheadMs());
-        private final NavigableMap<Long, Long> stepsMs;
+        private final long closedAtStart;
+        private final BatchNotes batchNotes = new BatchNotes(settings.notesDirectory());
         private Batch batch = new Batch(schema);
         private long batchFromMs;
         private long nowMs;
@@ -154,14 +156,13 @@ public final class Replay implements Load {
         Sender(long nowMs, long followedMs) {
             this.nowMs = nowMs;
             this.followedMs = followedMs;
-            // Rows up to the clock were cut by the `ahead` of their day.
-            stepsMs = log.steps(nowMs + 1, stepMs);
+            closedAtStart = schema.closedThrough(nowMs);
         }
 
         @Override
         public void add(Batch from, int row) throws IOException, InterruptedException {
             long timeMs = from.timeMs(row);
-            long fromMs = timeMs > followedMs ? Long.MAX_VALUE : startOfStep(timeMs);
+            long fromMs = timeMs > followedMs ? Long.MAX_VALUE : timeMs - Math.floorMod(timeMs, stepMs);
             if (fromMs != batchFromMs || batch.size() == BATCH_ROWS) {
                 send();
                 batchFromMs = fromMs;
@@ -169,23 +170,20 @@ public final class Replay implements Load {
             batch.add(from, row);
         }
 
-        private long startOfStep(long timeMs) {
-            Map.Entry<Long, Long> step = Objects.requireNonNull(stepsMs.floorEntry(timeMs));
-            return Math.max(step.getKey(), timeMs - Math.floorMod(timeMs, step.getValue()));
-        }
-
         void finish() throws IOException, InterruptedException {
             send();
+            closedRows.finish();
             destination.flush();
             inFlight.drain();
+            notes.answeredAndMovingTo(nowMs);
             if (unfollowed > 0) {
-                settings.notes()
+                settings.messages()
                         .accept("The clock did not follow " + unfollowed + (unfollowed == 1 ? " row" : " rows")
                                 + " beyond a gap after " + Instant.ofEpochMilli(followedMs)
                                 + ". If their times are right, load again with a --max-gap-days that spans it.");
             }
             if (newestMs != Long.MIN_VALUE && !settings.keepOpen()) {
-                destination.closeWindows(newestMs);
+                notes.answeredAndMovingTo(destination.closeWindows(newestMs));
             }
         }
 
@@ -197,34 +195,57 @@ public final class Replay implements Load {
             batch = new Batch(schema);
             if (full.timeMs(0) > followedMs) {
                 unfollowed += full.size();
-                inFlight.add(full, destination.send(full.readings), _ -> {});
+                sendOpen(full);
                 return;
             }
             newestMs = full.timeMs(full.size() - 1);
-            VerdictLog.Key key = VerdictLog.Key.of(full.readings);
-            // An open second may take what it refused before, and knows its duplicates.
-            boolean closed = StreamSchema.slideOf(full.timeMs(0)) <= schema.closedThrough(nowMs);
-            Verdicts known = closed ? log.find(key) : null;
+            Batch open = wasClosed(full, 0) ? settleClosed(full) : full;
+            if (open.size() > 0) {
+                sendOpen(open);
+            }
+        }
+
+        private boolean wasClosed(Batch rows, int row) {
+            return StreamSchema.slideOf(rows.timeMs(row)) <= closedAtStart;
+        }
+
+        /** Returns the other rows. An open second may take what it refused before, and knows its duplicates. */
+        private Batch settleClosed(Batch full) throws IOException {
+            Verdicts known = batchNotes.find(full);
             if (known != null) {
-                inFlight.add(full, CompletableFuture.completedFuture(known), _ -> {});
-                return;
+                report.add(full, known);
+                return new Batch(schema);
             }
-            if (full.timeMs(0) > nowMs && (newestMs > nowMs + schema.aheadMs() || openRows >= MAX_OPEN_ROWS)) {
-                moveClock(full.timeMs(0));
+            closedRows.add(full.select(row -> wasClosed(full, row)));
+            return full.select(row -> !wasClosed(full, row));
+        }
+
+        private void sendOpen(Batch open) throws IOException, InterruptedException {
+            closedRows.finish();
+            long firstMs = open.timeMs(0);
+            if (firstMs > nowMs
+                    && firstMs <= followedMs
+                    && (newestMs > nowMs + schema.aheadMs() || openRows >= MAX_OPEN_ROWS)) {
+                moveClock(firstMs);
             }
-            openRows += full.size();
-            inFlight.add(full, destination.send(full.readings), verdicts -> log.add(key, verdicts));
+            openRows += open.size();
+            notes.sending(open);
+            inFlight.add(open, destination.send(open.readings), verdicts -> {
+                notes.add(open, verdicts);
+                return closedRows.withNoted(open, verdicts);
+            });
         }
 
         private void moveClock(long toMs) throws IOException, InterruptedException {
-            // Every verdict is logged before the stream can forget it.
+            // Every verdict is noted before the stream can forget it.
             destination.flush();
             inFlight.drain();
+            notes.answeredAndMovingTo(toMs);
             destination.advanceClock(toMs);
             nowMs = toMs;
             openRows = 0;
             if (++moves == MANY_CLOCK_MOVES && followedMs - toMs > MANY_CLOCK_MOVES * stepMs) {
-                settings.notes()
+                settings.messages()
                         .accept(
                                 "The load has reached " + Instant.ofEpochMilli(toMs)
                                         + ". It waits each time that it moves the clock: a stream declared with 'ahead: 1d' loads faster.");

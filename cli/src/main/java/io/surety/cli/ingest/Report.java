@@ -26,6 +26,7 @@ public final class Report implements Closeable {
     private final @Nullable CsvWriter refusedRows;
     private final Map<Verdict, Long> counts = new EnumMap<>(Verdict.class);
     private final Map<Verdict, String> firstRefusals = new EnumMap<>(Verdict.class);
+    private long skipped;
 
     public Report(StreamSchema schema, List<String> files, @Nullable Writer refused) {
         this.files = files;
@@ -60,6 +61,11 @@ public final class Report implements Closeable {
             }
         }
         flush(verdicts.refused() > 0);
+    }
+
+    /** Rows of which nothing says whether they are saved. */
+    void addSkipped(int rows) {
+        skipped += rows;
     }
 
     String place(int file, long line) {
@@ -100,6 +106,9 @@ public final class Report implements Closeable {
                 refused()));
         firstRefusals.forEach((verdict, first) -> text.append(
                 String.format(Locale.ROOT, "  %,d %s, first at %s%n", count(verdict), verdict.wireName(), first)));
+        if (skipped > 0) {
+            text.append(String.format(Locale.ROOT, "%,d skipped, which an earlier load may have saved%n", skipped));
+        }
         return text.toString();
     }
 

@@ -9,6 +9,7 @@ import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
+import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
 import io.surety.protocol.Verdicts;
 import io.surety.server.text.Chunk;
@@ -22,9 +23,11 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -63,7 +66,9 @@ class LoadTest {
         Long clockMs;
 
         StreamSchema schema = SCHEMA;
+        long startMs;
         long closedMs;
+        int repliesLeft = Integer.MAX_VALUE;
         int movesLeft = Integer.MAX_VALUE;
 
         @Override
@@ -73,16 +78,23 @@ class LoadTest {
             for (int row = 0; row < batch.size(); row++) {
                 long timeMs = batch.longs(0)[row];
                 if (StreamSchema.slideOf(timeMs) <= SCHEMA.closedThrough(nowMs)) {
-                    verdicts.add(row, Verdict.LATE, "closed");
+                    verdicts.add(
+                            row,
+                            Verdict.LATE,
+                            timeMs < startMs ? "before the start" : "closed, " + Verdicts.MAY_HAVE_COUNTED);
                 } else if (timeMs > nowMs + schema.aheadMs()) {
                     verdicts.add(row, Verdict.FUTURE, "ahead");
                 } else if (identities.add(timeMs + " " + batch.strings(1)[row])) {
                     saved.add(new Reading(timeMs, batch.strings(1)[row], batch.longs(2)[row]));
+                } else if (saved.contains(new Reading(timeMs, batch.strings(1)[row], batch.longs(2)[row]))) {
+                    verdicts.add(row, Verdict.DUPLICATE, "");
                 } else {
                     verdicts.add(row, Verdict.CONFLICT, "taken");
                 }
             }
-            return CompletableFuture.completedFuture(verdicts.build(batch.size()));
+            return --repliesLeft == 0
+                    ? CompletableFuture.failedFuture(SuretyException.unavailable("no reply"))
+                    : CompletableFuture.completedFuture(verdicts.build(batch.size()));
         }
 
         @Override
@@ -91,6 +103,7 @@ class LoadTest {
         @Override
         public void advanceClock(long nowMs) throws InterruptedException {
             assertThat(nowMs).isGreaterThan(clockMs == null ? Long.MIN_VALUE : clockMs);
+            startMs = clockMs == null ? nowMs : startMs;
             clockMs = nowMs;
             if (--movesLeft == 0) {
                 throw new InterruptedException();
@@ -98,9 +111,10 @@ class LoadTest {
         }
 
         @Override
-        public void closeWindows(long timeMs) {
+        public long closeWindows(long timeMs) {
             closedMs = timeMs;
             clockMs = Math.max(Objects.requireNonNull(clockMs), timeMs + 1000 + SCHEMA.latenessMs());
+            return timeMs + 1000 + SCHEMA.latenessMs();
         }
     }
 
@@ -111,8 +125,13 @@ class LoadTest {
     private final StringWriter refused = new StringWriter();
     private final List<String> notes = new ArrayList<>();
     private @Nullable Duration maxGap;
+    private boolean skipOld;
 
     private static StreamSchema schema(long aheadMs) {
+        return schema(aheadMs, 5000);
+    }
+
+    private static StreamSchema schema(long aheadMs, long latenessMs) {
         return new StreamSchema(
                 List.of(
                         new Column("ts", ColumnType.TIMESTAMP),
@@ -123,18 +142,24 @@ class LoadTest {
                 -1,
                 1_000_000_000,
                 null,
-                5000,
+                latenessMs,
                 aheadMs,
                 600_000);
     }
 
     /** Sorts in so little memory that a few thousand rows fill hundreds of runs. */
     private String replay(String... files) throws IOException, InterruptedException {
-        Replay.Settings settings =
-                new Replay.Settings(maxGap, false, 2000, directory, Instant.ofEpochSecond(1_800_000_000), notes::add);
-        VerdictLog log = new VerdictLog(directory.resolve("log"), notes::add);
+        Replay.Settings settings = new Replay.Settings(
+                maxGap,
+                false,
+                skipOld,
+                directory.resolve("log"),
+                2000,
+                directory,
+                Instant.ofEpochSecond(1_800_000_000),
+                notes::add);
         try (Report report = new Report(SCHEMA, List.of("a", "b", "c"), refused);
-                Load load = new Replay(stream.schema, stream.clockMs, stream, report, log, settings)) {
+                Load load = new Replay(stream.schema, stream.clockMs, stream, report, settings)) {
             for (int file = 0; file < files.length; file++) {
                 InputStream in = new ByteArrayInputStream(files[file].getBytes(UTF_8));
                 TextReader reader = TextReader.open(TextReader.Format.CSV, in, stream.schema, OPTIONS);
@@ -219,18 +244,109 @@ class LoadTest {
     }
 
     @Test
-    @ExpectedToFail("only notes on the first machine say which rows were saved")
     void aLoadResumedOnAnotherMachineCallsNoSavedRowLate(@TempDir Path otherMachine)
             throws IOException, InterruptedException {
         String text = file(IntStream.range(0, 100).mapToObj(row -> 60L * row));
         stream.movesLeft = 41;
         assertThatThrownBy(() -> replay(text)).isInstanceOf(InterruptedException.class);
+        Path firstMachine = directory;
         directory = otherMachine;
-        assertThat(replay(text)).startsWith("60 saved, 40 duplicate, 0 refused");
+        Long clockMs = stream.clockMs;
+        assertThatThrownBy(() -> replay(text))
+                .hasMessageContainingAll("nothing was loaded", "a line 2", "another machine", "--skip-old");
+        assertThat(stream.saved).hasSize(40);
+        assertThat(stream.clockMs).isEqualTo(clockMs);
+
+        skipOld = true;
+        assertThat(replay(text)).startsWith("60 saved, 0 duplicate, 0 refused").contains("40 skipped");
+        directory = firstMachine;
+        assertThat(replay(text)).startsWith("0 saved, 40 duplicate, 0 refused").contains("60 skipped");
+        assertThat(refused.toString()).doesNotContain("late");
     }
 
     @Test
-    @ExpectedToFail("notes are filed by the digest of a batch, which holds rows of every file")
+    void aRowThatWasSavedWithNoReplyIsNotCalledLateAfterOtherFilesHaveMovedTheClock() throws Exception {
+        String text = file(IntStream.range(0, 100).mapToObj(row -> 60L * row));
+        stream.repliesLeft = 41;
+        assertThatThrownBy(() -> replay(text)).hasMessageContaining("no reply");
+        replay(text.replace(",a,", ",b,"));
+        skipOld = true;
+        assertThat(replay(text)).startsWith("0 saved, 40 duplicate, 59 refused").contains("1 skipped");
+    }
+
+    @Test
+    void savedRowsAreNotLateAfterTheLatenessIsRaised() throws IOException, InterruptedException {
+        String text = file(IntStream.range(0, 100).mapToObj(row -> 60L * row));
+        replay(text);
+        stream.schema = schema(10_000, 3_600_000);
+        assertThat(replay(text)).startsWith("0 saved, 100 duplicate, 0 refused");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void rowsThatARestoreGaveUpAreNoDuplicates(int hoursInBackup) throws IOException, InterruptedException {
+        loadTwoHoursAndGoBackTo(hoursInBackup);
+        replay(hour(2));
+        skipOld = true;
+        assertThat(replay(hour(0), hour(1))).startsWith("0 saved, " + 60 * hoursInBackup + " duplicate");
+    }
+
+    @Test
+    @ExpectedToFail("only a clock that is behind the notes shows that the cluster went back")
+    void norAreTheyIfTheClockHasBeenMovedPastThem() throws IOException, InterruptedException {
+        loadTwoHoursAndGoBackTo(1);
+        stream.advanceClock((START + 3 * 3600) * 1000);
+        skipOld = true;
+        assertThat(replay(hour(1))).startsWith("0 saved, 0 duplicate");
+    }
+
+    private void loadTwoHoursAndGoBackTo(int hoursInBackup) throws IOException, InterruptedException {
+        replay(hour(0));
+        Long backedUpMs = hoursInBackup == 0 ? null : stream.clockMs;
+        replay(hour(1));
+        stream.clockMs = backedUpMs;
+        stream.saved.subList(60 * hoursInBackup, 120).clear();
+    }
+
+    private static String hour(int number) {
+        return file(IntStream.range(0, 60).mapToObj(minute -> 3600L * number + 60 * minute));
+    }
+
+    @Test
+    void aCorrectedRowIsLateAndItsNeighboursAreNot() throws IOException, InterruptedException {
+        String text = file(IntStream.range(0, 100).mapToObj(row -> (long) row));
+        replay(text);
+        assertThat(replay(text.replace("7,a,1", "7,a,2"))).startsWith("0 saved, 90 duplicate, 10 refused");
+    }
+
+    @Test
+    void rowsOfOneTimeAreFoundWhateverBatchesTheyWereIn() throws IOException, InterruptedException {
+        String first = IntStream.range(0, 40_000)
+                .mapToObj(id -> START + ",a" + id + ",1\n")
+                .collect(Collectors.joining("", HEADER, ""));
+        String second = first.replace(",a", ",b");
+        replay(first, second);
+        assertThat(replay(second)).startsWith("0 saved, 40,000 duplicate, 0 refused");
+    }
+
+    @Test
+    void notesOfVersion1AreRead() throws Exception {
+        ReadingBatch batch = new ReadingBatch(SCHEMA, 1);
+        batch.longs(0)[batch.addRow()] = START * 1000;
+        batch.strings(1)[0] = "a";
+        batch.longs(2)[0] = 1000;
+        Base64.Encoder base64 = Base64.getEncoder();
+        Files.writeString(
+                Files.createDirectory(directory.resolve("log")).resolve(START / 86_400 + ".v1"),
+                "\n"
+                        + base64.encodeToString(
+                                MessageDigest.getInstance("SHA-256").digest(batch.encode())) + " "
+                        + base64.encodeToString(Verdicts.allSaved(1).encode()));
+        stream.clockMs = (START + 60) * 1000;
+        assertThat(replay(file(Stream.of(0L, 60L)))).startsWith("1 saved, 1 duplicate, 0 refused");
+    }
+
+    @Test
     void aLoadResumedWithFewerFilesCallsNoSavedRowLate() throws IOException, InterruptedException {
         String text = file(IntStream.range(0, 100).mapToObj(row -> 60L * row));
         stream.movesLeft = 41;

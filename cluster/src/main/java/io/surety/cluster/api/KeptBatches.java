@@ -14,7 +14,7 @@ public interface KeptBatches {
         READINGS,
         /** The only one whose oldest batches give way to new ones when it is full. */
         PASSING,
-        /** For messages that no stream takes, and that are few. */
+        /** For messages that no stream takes, and that may be readings. */
         STRAYS
     }
 

@@ -44,6 +44,10 @@ public record NodeAddress(
         return new NodeAddress(id, url, ingest, peer, newZone, generation);
     }
 
+    public NodeAddress withPeer(String newPeer) {
+        return new NodeAddress(id, url, ingest, newPeer, zone, generation);
+    }
+
     public NodeAddress withGeneration(long newGeneration) {
         return new NodeAddress(id, url, ingest, peer, zone, newGeneration);
     }

@@ -1,5 +1,6 @@
 package io.surety.cluster.api;
 
+import io.surety.protocol.Sighting;
 import io.surety.query.manifest.StreamDefinition;
 import java.util.List;
 
@@ -45,7 +46,19 @@ public interface StreamsView {
     /** A stream's clock, or {@link #UNKNOWN_CLOCK}. */
     long clockMs(long streamId);
 
-    /** The same from before any pause of the node, during which a request may have waited to be read. */
+    /** The same for a sender to carry. */
+    default Sighting sighting(long streamId) {
+        return new Sighting(clockMs(streamId), 0);
+    }
+
+    /** Whether a stream exists and has a manual clock. */
+    default boolean hasManualClock(long streamId) {
+        return streams().stream()
+                .anyMatch(stream ->
+                        stream.id() == streamId && !stream.definition().wallClock());
+    }
+
+    /** The clock from before any pause of the node, during which a request may have waited to be read. */
     long clockBeforePauseMs(long streamId);
 
     /** When a slide and all before it are due to close. After a change, earlier slides keep the lateness that they had. */

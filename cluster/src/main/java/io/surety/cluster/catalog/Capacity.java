@@ -15,11 +15,17 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Refuses a change that the cluster cannot hold. Replicas cost heap and files before they have any readings, and nodes cannot
+ * Refuses a change that the cluster cannot hold. Replicas cost CPU, heap and files before they have any readings, and nodes cannot
  * turn them down. Only growth is refused, so a cluster that is past a limit can still change and shrink.
  */
 final class Capacity {
     private static final int MAX_PARTITIONS_A_NODE = 1_024;
+
+    /** So many take about a third of a core with no readings, and all of it while they start. */
+    private static final int PARTITIONS_A_CORE = 128;
+
+    /** Lets a cluster of many nodes on one small machine have a few streams. */
+    private static final int LEAST_LIMIT_OF_PARTITIONS = 64;
 
     /** Each keeps a file open. */
     private static final int MAX_FEEDS_A_NODE = 8_192;
@@ -48,7 +54,11 @@ final class Capacity {
         Manifest after = before.with(manifest);
         CatalogSize.requireCounts(after.streams().size(), after.tasks().size());
         List<NodeAddress> nodes = Placer.nodesFor(draft);
-        excess(shareOf(map, before, nodes), shareOf(map, after, nodes), draft.leastHeapBytes(nodes))
+        Share had = shareOf(map, before, nodes);
+        Share share = shareOf(map, after, nodes);
+        NodeSize least = draft.leastSize(nodes);
+        excess(had, share, least)
+                .or(() -> excessForCores(had, share, least.cores()))
                 .ifPresent(excess -> {
                     throw new SuretyException(
                             ErrorCode.INVALID_MANIFEST,
@@ -61,7 +71,7 @@ final class Capacity {
         ClusterMap map = draft.map();
         List<NodeAddress> nodes = Placer.nodesFor(draft);
         Share share = shareOf(map, map.manifest().with(manifest), nodes, Map.of(stream, measures));
-        return excess(new Share(share.partitions, 0, 0), share, draft.leastHeapBytes(nodes))
+        return excess(new Share(share.partitions, 0, 0), share, draft.leastSize(nodes))
                 .isEmpty();
     }
 
@@ -72,7 +82,7 @@ final class Capacity {
         List<NodeAddress> nodes = Placer.nodesFor(draft);
         List<NodeAddress> others =
                 nodes.stream().filter(other -> !other.id().equals(node)).toList();
-        excess(shareOf(map, catalog, nodes), shareOf(map, catalog, others), draft.leastHeapBytes(others))
+        excess(shareOf(map, catalog, nodes), shareOf(map, catalog, others), draft.leastSize(others))
                 .ifPresent(excess -> {
                     throw new SuretyException(
                             ErrorCode.CONFLICT,
@@ -80,7 +90,7 @@ final class Capacity {
                 });
     }
 
-    private static Optional<String> excess(Share had, Share share, long heapBytes) {
+    private static Optional<String> excess(Share had, Share share, NodeSize least) {
         if (share.partitions > Math.max(had.partitions, MAX_PARTITIONS_A_NODE)) {
             return Optional.of(share.partitions + " partitions, and the limit is " + MAX_PARTITIONS_A_NODE);
         }
@@ -89,13 +99,22 @@ final class Capacity {
                     share.feeds + " feeds (one for each partition, value range, and keyed task at a partition),"
                             + " and the limit is " + MAX_FEEDS_A_NODE);
         }
-        long mostBytes = Math.max(LEAST_LIMIT_BYTES, heapBytes / SHARE_OF_HEAP);
+        long mostBytes = Math.max(LEAST_LIMIT_BYTES, least.heapBytes() / SHARE_OF_HEAP);
         if (share.heapBytes > Math.max(had.heapBytes, mostBytes)) {
             return Optional.of(
                     Math.ceilDiv(share.heapBytes, 1 << 20) + " MiB of replicas before any readings, and the limit is "
                             + (mostBytes >> 20) + " MiB, a third of the smallest heap");
         }
         return Optional.empty();
+    }
+
+    /** Not for a drain: a cluster that works though it is past this limit could never replace a node. */
+    private static Optional<String> excessForCores(Share had, Share share, double cores) {
+        long most = Math.max(LEAST_LIMIT_OF_PARTITIONS, (long) (cores * PARTITIONS_A_CORE));
+        return share.partitions > Math.max(had.partitions, most)
+                ? Optional.of(share.partitions + " partitions, and the limit is " + most + ", at " + PARTITIONS_A_CORE
+                        + " for each core of the smallest node (nodes on one host share its cores)")
+                : Optional.empty();
     }
 
     static void requireRoomInMap(ClusterMap before, ClusterMap after) {

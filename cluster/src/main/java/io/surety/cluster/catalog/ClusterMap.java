@@ -143,6 +143,17 @@ public record ClusterMap(
         return feeds;
     }
 
+    /** The groups of partitions and of kept messages that a node hosts. */
+    public List<String> groupsOn(String node) {
+        Stream<String> ofPartitions = streams.stream()
+                .flatMap(stream -> stream.partitions().stream()
+                        .filter(partition -> partition.placement().hosts().contains(node))
+                        .map(partition -> stream.groupOf(partition.number())));
+        boolean hostsKept = kept != null && kept.placement().hosts().contains(node);
+        return Stream.concat(ofPartitions, hostsKept ? Stream.of(KeptEntry.NAME) : Stream.empty())
+                .toList();
+    }
+
     /** The nodes that one must deal with at once, should it take over a group: its peers, and for a root the range owners. */
     public Set<String> partnersOf(String node) {
         List<Placement> ranges = streams.stream()

@@ -31,7 +31,15 @@ public record ControlState(
             @Nullable ClusterMap map,
             SortedMap<Long, Long> clocks,
             SortedMap<String, Mark> marks,
-            SortedMap<Long, Long> settled) {}
+            SortedMap<Long, Long> settled) {
+        /** Whether it was drafted on a state. Only the first of an era skips versions. */
+        public boolean follows(ControlState base) {
+            return version == base.version + 1
+                    || (map != null
+                            && !map.eras().isEmpty()
+                            && map.eras().getLast().afterVersion() == base.version);
+        }
+    }
 
     /** A stream and its blocks' mark, from one state. */
     public record StartedStream(StreamEntry entry, Mark blocks) {}

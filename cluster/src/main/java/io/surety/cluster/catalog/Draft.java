@@ -23,6 +23,9 @@ public final class Draft {
     /** An era skips this many ids at least, and at random as many again. */
     private static final long SKIPPED_IDS = 1 << 20;
 
+    /** More than the controller can commit. */
+    private static final long VERSIONS_A_MS = 16;
+
     private final ControlState base;
     private final long clusterTimeMs;
     private final Map<String, NodeAddress> nodes = new LinkedHashMap<>();
@@ -37,12 +40,13 @@ public final class Draft {
     private final List<String> draining;
     private final List<Era> eras;
     private List<String> unreachable = List.of();
-    private Map<String, Long> heapBytes = Map.of();
+    private Map<String, NodeSize> sizes = Map.of();
     private Overload overload;
     private Placement control;
     private CatalogHistory history;
     private @Nullable KeptEntry kept;
     private long lastId;
+    private long version;
 
     public Draft(ControlState base, long clusterTimeMs) {
         this.base = base;
@@ -64,11 +68,12 @@ public final class Draft {
         history = map.history();
         kept = map.kept();
         lastId = map.lastId();
+        version = base.version() + 1;
     }
 
     /** The version that this draft will have. */
     public long version() {
-        return base.version() + 1;
+        return version;
     }
 
     public long clusterTimeMs() {
@@ -96,6 +101,7 @@ public final class Draft {
 
     /**
      * Begins an era, unless that is done. Clients may hold ids from a history that was given up, so it skips some.
+     * Nodes may hold versions from it, and take only higher ones, so the version goes on from the clock.
      *
      * @param id random in its low bits
      */
@@ -104,22 +110,25 @@ public final class Draft {
             return;
         }
         SortedMap<Long, Long> safe = new TreeMap<>();
-        streams.values().stream()
-                .flatMap(stream -> stream.counts().stream())
-                .forEach(counts -> safe.put(
-                        counts.id(), markOf(FeedId.counts(counts.id(), 0)).safe()));
+        map().feeds().stream()
+                .filter(feed -> feed.isDerived() && marks.containsKey(feed.family()))
+                .forEach(feed -> safe.put(feed.owner(), markOf(feed).safe()));
         long afterId = lastId;
         if (base.version() > 0) {
             lastId += SKIPPED_IDS + Math.floorMod(id, SKIPPED_IDS);
+            version = Math.max(version, clusterTimeMs * VERSIONS_A_MS);
         }
-        eras.add(new Era(id, base.version(), afterId, lastId, safe, List.of()));
+        eras.add(new Era(id, base.version(), afterId, lastId, safe, new TreeMap<>()));
         if (eras.size() > KEPT_ERAS) {
             eras.removeFirst();
         }
     }
 
-    public void witnessEra(String node) {
-        eras.add(eras.removeLast().witnessedBy(node));
+    /** Keeps splits from using a partition's number, or any lower, that another history has used. */
+    void reserveNumber(long streamId, int number) {
+        if (!eras.isEmpty()) {
+            eras.add(eras.removeLast().reserving(streamId, number));
+        }
     }
 
     boolean has(NodeAddress node) {
@@ -197,16 +206,13 @@ public final class Draft {
         unreachable = nodeIds;
     }
 
-    /** The heaps of the nodes that have reported one. Like the unreachable nodes, they are not committed. */
-    public void setHeapBytes(Map<String, Long> byNode) {
-        heapBytes = byNode;
+    /** Of the nodes that have reported theirs. Like the unreachable nodes, they are not committed. */
+    public void setSizes(Map<String, NodeSize> byNode) {
+        sizes = byNode;
     }
 
-    long leastHeapBytes(List<NodeAddress> nodes) {
-        return nodes.stream()
-                .mapToLong(node -> heapBytes.getOrDefault(node.id(), Long.MAX_VALUE))
-                .min()
-                .orElse(Long.MAX_VALUE);
+    NodeSize leastSize(List<NodeAddress> some) {
+        return NodeSize.leastOf(some, sizes);
     }
 
     public List<String> unreachable() {

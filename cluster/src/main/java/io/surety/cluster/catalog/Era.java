@@ -1,18 +1,17 @@
 package io.surety.cluster.catalog;
 
-import java.util.List;
 import java.util.SortedMap;
-import java.util.stream.Stream;
+import java.util.TreeMap;
 
 /**
- * The cluster's history from a start of its whole control group. It may have gone back to a backup just before, so the
- * versions, terms and ids of an era can be those of a history that was given up. Only its own id tells them apart.
+ * The cluster's history from a start of its whole control group, or a removal from that. It may have gone back to a backup just before, so the
+ * terms of an era, and by a wrong clock its versions, can be those of a history that was given up. Only its own id tells them apart.
  *
- * @param id the generation of the controller that began it
+ * @param id the generation of the controller that began it, or one from the time of the removal
  * @param afterVersion the last version of the era before
  * @param afterId the last id that had been given. It skipped those from there up to {@code skippedThrough}.
- * @param witnesses the control nodes that came to it on directories that it follows from
- * @param safe the safe marks of the counts at that version, by their id
+ * @param safe the safe marks of the counts and rows at that version, by their owner's id
+ * @param reserved by stream id, the highest number of a partition that a node has brought to it from another history
  */
 public record Era(
         long id,
@@ -20,19 +19,10 @@ public record Era(
         long afterId,
         long skippedThrough,
         SortedMap<Long, Long> safe,
-        List<String> witnesses) {
-    /** If not, the control group may only have booted without its disks, and what those hold has not been given up. */
-    public boolean isWitnessed() {
-        return witnesses.size() >= NodeEdits.FEWEST_COPIES;
-    }
-
-    Era witnessedBy(String node) {
-        return new Era(
-                id,
-                afterVersion,
-                afterId,
-                skippedThrough,
-                safe,
-                Stream.concat(witnesses.stream(), Stream.of(node)).distinct().toList());
+        SortedMap<Long, Integer> reserved) {
+    Era reserving(long streamId, int number) {
+        SortedMap<Long, Integer> more = new TreeMap<>(reserved);
+        more.merge(streamId, number, Math::max);
+        return new Era(id, afterVersion, afterId, skippedThrough, safe, more);
     }
 }

@@ -1,6 +1,7 @@
 package io.surety.cluster.catalog;
 
 import io.surety.cluster.api.NodeAddress;
+import io.surety.cluster.net.Generation;
 import io.surety.cluster.net.Identity;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
@@ -58,6 +59,10 @@ public final class NodeEdits {
         if (map.removed().size() != removedBefore) {
             throw new SuretyException(
                     ErrorCode.CONFLICT, "node " + id + " was not removed, since another just has been; ask again");
+        }
+        if (map.control().hosts().contains(id)) {
+            // Whatever only that node held is given up, although other nodes may have seen it.
+            draft.beginEra(Generation.lowestAt(draft.clusterTimeMs()));
         }
         draft.removeNode(id);
         draft.record("removed node " + id, "requested");

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * A stream in the catalog.
  *
  * @param start null until its clock has started; only then do its partitions exist
- * @param rateLimits its terms as they were asked for: the first, and then one for each change. See {@link #terms}.
- * @param adoptedFrom for each change that every partition has committed, the slide from which all of them hold to it
+ * @param rateLimits its terms as they were asked for: the first, and then one for each change that is not forgotten. See {@link #terms}.
+ * @param adoptedFrom for each of those changes that every partition has committed, the slide from which all of them hold to it
  * @param partitions in the order of their numbers, which may have gaps
  */
 public record StreamEntry(
@@ -78,14 +78,37 @@ public record StreamEntry(
         for (int index = 1; index < terms.size(); index++) {
             Terms asked = terms.get(index);
             if (asked.tentative()) {
-                boolean settled = index <= adopted();
+                boolean settled = index <= adoptedFrom.size();
                 long from = settled
                         ? adoptedFrom.get(index - 1)
                         : Math.max(asked.fromSlide(), terms.get(index - 1).fromSlide() + 1);
                 terms.set(index, new Terms(from, asked.readingsPerSlide(), asked.timing(), !settled));
             }
         }
+        if (forgotten() > 0) {
+            terms.set(0, Terms.before(Objects.requireNonNull(terms.get(1).timing()), forgotten()));
+        }
         return terms;
+    }
+
+    /** Drops the changes that others had replaced by a slide. The first terms stay, since a partition's log begins by them. */
+    public StreamEntry forgettingTermsBefore(long slide) {
+        int replaced =
+                (int) adoptedFrom.stream().skip(1).filter(from -> from <= slide).count();
+        if (replaced == 0) {
+            return this;
+        }
+        Terms first = rateLimits.getFirst();
+        List<Terms> kept = new ArrayList<>(rateLimits.subList(replaced, rateLimits.size()));
+        kept.set(
+                0,
+                new Terms(first.fromSlide(), first.readingsPerSlide(), first.timing(), false, forgotten() + replaced));
+        List<Long> slides = List.copyOf(adoptedFrom.subList(replaced, adoptedFrom.size()));
+        return new StreamEntry(id, definition, start, kept, slides, partitions, counts);
+    }
+
+    private int forgotten() {
+        return rateLimits.getFirst().forgotten();
     }
 
     private Timing firstTiming() {
@@ -178,17 +201,17 @@ public record StreamEntry(
 
     /** How many times the terms that its partitions judge by have changed. */
     public int changes() {
-        return rateLimits.size() - 1;
+        return forgotten() + rateLimits.size() - 1;
     }
 
     /** How many of those changes every partition has committed. */
     public int adopted() {
-        return adoptedFrom.size();
+        return forgotten() + adoptedFrom.size();
     }
 
     /** For an adopted change that was meant to begin at a slide, where it did. Any other slide is returned as it is. */
     public long adoptedSlide(long intended) {
-        return IntStream.range(0, adopted())
+        return IntStream.range(0, adoptedFrom.size())
                 .filter(change -> rateLimits.get(change + 1).fromSlide() == intended)
                 .mapToLong(adoptedFrom::get)
                 .findFirst()
@@ -205,7 +228,7 @@ public record StreamEntry(
             // A limit may be in use from its own first slide until the next one is adopted.
             for (int index = 0; index < terms.size(); index++) {
                 Terms limit = terms.get(index);
-                long last = index < adopted() ? adoptedFrom.get(index) - 1 : Long.MAX_VALUE;
+                long last = index < adoptedFrom.size() ? adoptedFrom.get(index) - 1 : Long.MAX_VALUE;
                 if (slide < limit.fromSlide()) {
                     end = Math.min(end, limit.fromSlide() - 1);
                 } else if (slide <= last) {
@@ -228,7 +251,19 @@ public record StreamEntry(
 
     /** The name of a partition's consensus group. */
     public String groupOf(int partition) {
-        return "partition-" + id + "-" + partition;
+        return groupPrefix() + partition;
+    }
+
+    /** The numbers of the partitions that some groups' names stand for, in this stream. */
+    IntStream numbersOf(List<String> groups) {
+        return groups.stream()
+                .filter(group -> group.startsWith(groupPrefix()))
+                .mapToInt(
+                        group -> Integer.parseInt(group.substring(groupPrefix().length())));
+    }
+
+    private String groupPrefix() {
+        return "partition-" + id + "-";
     }
 
     public StreamEntry withDefinition(StreamDefinition newDefinition, List<Terms> newLimits) {
@@ -238,7 +273,7 @@ public record StreamEntry(
     /** Every partition has committed its first changes, before it used any slide past {@code inUse}. */
     StreamEntry withAdoptions(int changes, long inUse) {
         List<Long> slides = new ArrayList<>(adoptedFrom);
-        while (slides.size() < changes) {
+        while (forgotten() + slides.size() < changes) {
             long after = slides.isEmpty() ? inUse : Math.max(inUse, slides.getLast());
             slides.add(Math.max(rateLimits.get(slides.size() + 1).fromSlide(), after + 1));
         }

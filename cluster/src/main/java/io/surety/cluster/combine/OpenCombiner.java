@@ -80,13 +80,12 @@ final class OpenCombiner {
         });
     }
 
-    /** What it keeps can be asked for again, so it is charged below every task. */
+    /** What it has merged can be made again, so it is charged below every task. */
     private void weigh() {
         boolean idle = services.links().platform().clock().monotonicMs() - askedAtMs > IDLE_MS;
-        long bytes = inputs.heapBytes()
-                + merged.values().stream()
-                        .mapToLong(piece -> piece.counts().length)
-                        .sum();
+        long bytes = merged.values().stream()
+                .mapToLong(piece -> piece.counts().length)
+                .sum();
         if (idle || !claim.hold(bytes, Integer.MIN_VALUE)) {
             forgetThrough(Long.MAX_VALUE);
             refreshes.clear();

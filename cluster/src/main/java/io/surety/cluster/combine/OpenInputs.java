@@ -9,7 +9,9 @@ import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Rpc;
 import io.surety.cluster.tree.Branch;
 import io.surety.operators.counts.ValueRange;
+import io.surety.platform.HeapBudget;
 import io.surety.platform.Loop;
+import io.surety.protocol.SuretyException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,7 +22,8 @@ import java.util.function.Predicate;
 
 /**
  * The newest that the branches of a scope have said of slides that may still be open, for a range owner or a combiner.
- * A slide's branches hold each key once, so together their pieces are a subset of its saved readings.
+ * A slide's branches hold each key once, so together their pieces are a subset of its saved readings. They can be asked for
+ * again, so they are charged below every task.
  */
 public final class OpenInputs {
     private static final long REPLICA_PATIENCE_MS = 30;
@@ -28,10 +31,16 @@ public final class OpenInputs {
 
     private static final int PIECE_OVERHEAD_BYTES = 80;
 
+    /** Asking for it all again at once would only have the partitions count it again. */
+    private static final long REST_AFTER_EVICTION_MS = 10_000;
+
     private final NodeServices services;
     private final Loop loop;
     private final CountsScope scope;
     private final NavigableMap<Long, Slide> slides = new TreeMap<>();
+    private final HeapBudget.Claim claim;
+    private long heapBytes;
+    private long restUntilMs = Long.MIN_VALUE;
 
     /** A piece for each branch. An answer goes to the slide that was asked about, so one that is forgotten stays so. */
     private static final class Slide {
@@ -44,10 +53,17 @@ public final class OpenInputs {
             Arrays.fill(pieces, new Piece(slide, 0, new byte[0]));
         }
 
-        void take(int branch, Piece piece) {
-            if (piece.version() > pieces[branch].version()) {
-                pieces[branch] = piece;
-            }
+        /** Returns by how many bytes it has grown. */
+        int take(int branch, Piece piece) {
+            Piece old = pieces[branch];
+            pieces[branch] = piece.version() > old.version() ? piece : old;
+            return pieces[branch].counts().length - old.counts().length;
+        }
+
+        long heapBytes() {
+            return Arrays.stream(pieces)
+                    .mapToLong(piece -> PIECE_OVERHEAD_BYTES + piece.counts().length)
+                    .sum();
         }
     }
 
@@ -55,10 +71,14 @@ public final class OpenInputs {
         this.services = services;
         this.loop = loop;
         this.scope = scope;
+        this.claim = services.links().platform().heap().claim(HeapBudget.Use.TASKS, () -> loop.execute(this::charge));
     }
 
-    /** Asks every branch what has changed in (after, through], and waits only briefly for each. */
+    /** Asks every branch what has changed in (after, through], and waits only briefly for each. Throws while heap is short. */
     public List<CompletableFuture<Boolean>> refresh(long after, long through, ValueRange range) {
+        if (nowMs() < restUntilMs) {
+            throw SuretyException.unavailable(services.links().self() + " has no heap for the counts of open slides");
+        }
         List<CompletableFuture<Boolean>> answers = new ArrayList<>();
         for (long from = after; from < through; ) {
             List<PartitionEntry> owners = scope.ownersOf(services.control().map(), from + 1);
@@ -87,20 +107,40 @@ public final class OpenInputs {
                         .toList();
     }
 
-    /** Visits every piece. */
-    long heapBytes() {
-        return slides.values().stream()
-                .flatMap(slide -> Arrays.stream(slide.pieces))
-                .mapToLong(piece -> PIECE_OVERHEAD_BYTES + piece.counts().length)
-                .sum();
-    }
-
     public void forget(Predicate<Long> which) {
-        slides.keySet().removeIf(which);
+        slides.keySet().stream().filter(which).toList().forEach(this::drop);
+        charge();
     }
 
     public void forgetThrough(long last) {
-        slides.headMap(last, true).clear();
+        List.copyOf(slides.headMap(last, true).keySet()).forEach(this::drop);
+        charge();
+    }
+
+    private void drop(long slide) {
+        Slide dropped = slides.remove(slide);
+        heapBytes -= dropped == null ? 0 : dropped.heapBytes();
+    }
+
+    private void charge() {
+        if (heapBytes > 0 && !claim.hold(heapBytes, Integer.MIN_VALUE)) {
+            restUntilMs = nowMs() + REST_AFTER_EVICTION_MS;
+            slides.clear();
+            heapBytes = 0;
+        }
+        if (heapBytes == 0) {
+            claim.release();
+        }
+    }
+
+    private void take(Slide asked, int branch, Piece piece) {
+        if (slides.get(piece.slide()) == asked) {
+            heapBytes += asked.take(branch, piece);
+        }
+    }
+
+    private long nowMs() {
+        return services.links().platform().clock().monotonicMs();
     }
 
     /** A slide by these branches. Pieces of any others go, since a child has copies of its parent's readings. */
@@ -113,10 +153,12 @@ public final class OpenInputs {
         for (int index = 0; old != null && index < old.pieces.length; index++) {
             int branch = branches.indexOf(old.branches.get(index));
             if (branch >= 0) {
-                fresh.take(branch, old.pieces[index]);
+                var _ = fresh.take(branch, old.pieces[index]);
             }
         }
+        drop(slide);
         slides.put(slide, fresh);
+        heapBytes += fresh.heapBytes();
         return fresh;
     }
 
@@ -126,7 +168,8 @@ public final class OpenInputs {
                 scope.request(branch, range, after),
                 asked.stream().map(slide -> slide.pieces[index].version()).toList());
         CompletableFuture<Boolean> taken = Async.map(loop, send(branch, request), pieces -> {
-            pieces.forEach(piece -> asked.get((int) (piece.slide() - after - 1)).take(index, piece));
+            pieces.forEach(piece -> take(asked.get((int) (piece.slide() - after - 1)), index, piece));
+            charge();
             return true;
         });
         // At each level, a combiner may be silent before the next one starts to wait.

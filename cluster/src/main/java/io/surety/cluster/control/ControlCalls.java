@@ -24,7 +24,11 @@ public final class ControlCalls {
     /** The same, while the cluster is not known to do without it. */
     static final long STAY_OUT = -2;
 
-    record Join(NodeAddress node, @Nullable Provenance directory) {}
+    /** The answer to a node that takes itself for new, and has joined before. */
+    static final long NOT_NEW = -3;
+
+    /** @param logs the groups of which the directory has a log */
+    record Join(NodeAddress node, @Nullable Provenance directory, boolean firstProcess, List<String> logs) {}
 
     /** A manifest to apply, or only to try. */
     public record Apply(Manifest manifest, boolean dryRun, Request request) {}

@@ -143,7 +143,7 @@ public final class ControlMachine implements ReplicatedMachine<Boolean> {
             return take(decisions);
         }
         ControlState.Update update = UPDATE_CODEC.read(in);
-        if (update.version() != state.version() + 1) {
+        if (!update.follows(state)) {
             return false;
         }
         adopt(update);

@@ -73,7 +73,7 @@ public final class ControlReplica {
                                 identity.foundingControllers(),
                                 false,
                                 identity.controllers(),
-                                identity.version() == 0),
+                                () -> identity.version() == 0),
                         machine,
                         loop);
         group.onLeaderChange(this::leaderChanged);

@@ -3,7 +3,6 @@ package io.surety.cluster.control;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.ControlState;
-import io.surety.cluster.catalog.Era;
 import io.surety.cluster.feed.FeedDirectory;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.Mark;
@@ -53,17 +52,17 @@ public final class ControlView implements FeedDirectory {
     private final ProvenanceFile provenance;
     private final Vetting vetting;
 
-    /** Whether this node had never joined, so that no other directory of its can have held a part that was made in an era. */
-    private final boolean firstProcess;
+    /**
+     * Whether this node had never joined, so that no other directory of its can have held a part that was made in an era.
+     * A seed may be out of date, so the controller has the last word.
+     */
+    private boolean firstProcess;
 
     private final List<Runnable> listeners = new ArrayList<>();
     private long heardAtMs;
     private boolean catchingUp;
     private boolean followed;
     private volatile ControlState state;
-
-    /** The era that does not follow from all that this directory had seen, if it was restored with older ones. */
-    private volatile @Nullable Era leftAt;
 
     private volatile long joinVersion = Long.MAX_VALUE;
     private volatile String joinObstacle = WAITING_TO_JOIN;
@@ -88,7 +87,7 @@ public final class ControlView implements FeedDirectory {
         this.removals = new Removals(links, formation, this);
         this.firstProcess = formation.identity().nodes().stream()
                 .noneMatch(node -> node.id().equals(links.self()) && node.generation() != 0);
-        this.provenance = new ProvenanceFile(links.platform(), links.self());
+        this.provenance = new ProvenanceFile(links.platform(), links.self(), formation.isOfEarlierRelease());
         this.vetting = new Vetting(links, formation, this, provenance, this::isGivenUpByControl);
     }
 
@@ -139,6 +138,11 @@ public final class ControlView implements FeedDirectory {
         return version > provenance.firstVersion();
     }
 
+    /** The groups whose logs this directory has from another history. Called on the main loop. */
+    public List<String> strays() {
+        return provenance.strays();
+    }
+
     /** Whether this directory is known not to be from a history that was given up. Called on the main loop. */
     public boolean mayHostControl() {
         return joined() || vetting.passed();
@@ -182,8 +186,7 @@ public final class ControlView implements FeedDirectory {
 
     @Override
     public long sharedThrough(FeedId feed) {
-        Era era = leftAt;
-        return era == null ? Long.MAX_VALUE : era.safe().getOrDefault(feed.owner(), Long.MAX_VALUE);
+        return provenance.sharedThrough(feed.owner());
     }
 
     @Override
@@ -265,7 +268,7 @@ public final class ControlView implements FeedDirectory {
                 loop,
                 ask(
                         ControlCalls.JOIN,
-                        new ControlCalls.Join(self.withGeneration(asking), provenance.found()),
+                        new ControlCalls.Join(self.withGeneration(asking), vetting.toBeJudged(), firstProcess, logs()),
                         PATIENCE_MS),
                 version -> {
                     if (version == ControlCalls.SET_ASIDE || version == ControlCalls.STAY_OUT) {
@@ -274,7 +277,8 @@ public final class ControlView implements FeedDirectory {
                         loop.schedule(emptied ? 0 : Vetting.RETRY_MS, () -> join(self));
                         return;
                     }
-                    if (generation.value() != asking) {
+                    firstProcess &= version != ControlCalls.NOT_NEW;
+                    if (version == ControlCalls.NOT_NEW || generation.value() != asking) {
                         join(self);
                         return;
                     }
@@ -308,6 +312,13 @@ public final class ControlView implements FeedDirectory {
                 ? WAITING_TO_JOIN
                 : "at a new address, and waits to be accepted by half of all nodes, which it finds through --seeds";
         return accepted;
+    }
+
+    /** The groups of partitions and kept messages of which this directory has a log, until it has joined. */
+    private List<String> logs() {
+        return links.consensus().unopenedLogs().stream()
+                .filter(group -> !group.equals(ControlCalls.GROUP))
+                .toList();
     }
 
     /** When all nodes start at once, this spreads their attempts. */
@@ -374,10 +385,23 @@ public final class ControlView implements FeedDirectory {
 
     private void adopt(ControlState.Update update) {
         if (update.version() > state.version()) {
+            if (joined() && update.map() != null && Provenance.hasLeft(state, update.map())) {
+                haltKnowing(update.map().removed());
+                return;
+            }
             state = state.apply(update);
             tree.publish(state);
             changed();
         }
+    }
+
+    /** At its next start the control group would otherwise wait for the very node whose removal took it back. */
+    private void haltKnowing(List<String> removed) {
+        loop.when(formation.update(formation.identity().including(List.of(), removed)), _ -> {
+            throw new IllegalStateException(
+                    "the control nodes have gone back to before what this node has seen, while it"
+                            + " ran. It stops before it deletes anything, and checks its directory at the next start");
+        });
     }
 
     private void changed() {
@@ -386,16 +410,16 @@ public final class ControlView implements FeedDirectory {
             Identity identity = formation.identity();
             if (!followed) {
                 followed = true;
-                Provenance found = provenance.found();
-                leftAt = found == null ? null : found.leftAt(map).orElse(null);
+                provenance.join(
+                        map,
+                        firstProcess && !map.eras().isEmpty()
+                                ? map.eras().getFirst().afterVersion()
+                                : joinVersion,
+                        logs());
                 // This state is current. Other removals than its own may be from a history that was given up.
                 identity = identity.withoutRemovals();
             }
-            provenance.follow(
-                    state,
-                    firstProcess && !map.eras().isEmpty()
-                            ? map.eras().getFirst().afterVersion()
-                            : joinVersion);
+            provenance.follow(state);
             loop.when(
                     formation.update(identity.at(
                             state.version(), map.nodes(), map.control().hosts(), map.removed())),

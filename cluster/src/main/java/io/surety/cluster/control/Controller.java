@@ -5,8 +5,9 @@ import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.catalog.CatalogEdits;
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.Draft;
-import io.surety.cluster.catalog.Era;
 import io.surety.cluster.catalog.NodeEdits;
+import io.surety.cluster.catalog.NodeSize;
+import io.surety.cluster.catalog.Partitioning;
 import io.surety.cluster.catalog.Placement;
 import io.surety.cluster.catalog.Request;
 import io.surety.cluster.catalog.UserEdits;
@@ -20,6 +21,7 @@ import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -60,7 +62,7 @@ final class Controller {
     private long surveys;
     private long marksVersion;
 
-    /** The version that the last change of a definition was drafted for. */
+    /** The least version that the last change of a definition can have. */
     private long redefinedAt = -1;
 
     private boolean stopped;
@@ -136,7 +138,7 @@ final class Controller {
         List<Applied> applied = new ArrayList<>();
         return commitOrRefuse(order.request(), draft -> {
                     if (CatalogEdits.redefines(draft.map(), order.manifest())) {
-                        redefinedAt = draft.version();
+                        redefinedAt = replica.state().version() + 1;
                     }
                     return () -> applied.add(UserEdits.apply(draft, order.manifest(), order.request()));
                 })
@@ -162,17 +164,27 @@ final class Controller {
 
     CompletableFuture<Long> join(ControlCalls.Join request) {
         NodeAddress node = request.node();
-        if (request.directory() != null && Provenance.isSuperseded(request.directory(), node.id(), replica.state())) {
-            boolean spare = request.directory()
-                            .leftAt(replica.state().map())
-                            .filter(Era::isWitnessed)
-                            .isPresent()
-                    && survey != null
-                    && survey.runsWithout(node.id(), replica.state().map());
-            return CompletableFuture.completedFuture(spare ? ControlCalls.SET_ASIDE : ControlCalls.STAY_OUT);
+        ClusterMap map = replica.state().map();
+        Provenance directory = request.directory();
+        if (directory != null && Provenance.isSuperseded(directory, node.id(), replica.state())) {
+            boolean spare = survey != null && survey.runsWithout(node.id(), map);
+            if (spare || directory.isOlderThan(map.eras())) {
+                return CompletableFuture.completedFuture(ControlCalls.SET_ASIDE);
+            }
+            if (directory.isDated()) {
+                return CompletableFuture.completedFuture(ControlCalls.STAY_OUT);
+            }
+            // One of an earlier release may as well be the only copy, whose node has once booted without it.
+            if (!admissions.hasOutlastedDoubt(node, links.platform().clock().monotonicMs())) {
+                return Async.unavailable(
+                        "this node has run on another directory since an earlier release wrote this one");
+            }
         }
-        List<String> members =
-                replica.state().map().nodes().stream().map(NodeAddress::id).toList();
+        long listed = map.node(node.id()).map(NodeAddress::generation).orElse(0L);
+        if (request.firstProcess() && listed != 0 && listed != node.generation()) {
+            return CompletableFuture.completedFuture(ControlCalls.NOT_NEW);
+        }
+        List<String> members = map.nodes().stream().map(NodeAddress::id).toList();
         if (!admissions.admit(
                 node.id(),
                 members,
@@ -183,21 +195,12 @@ final class Controller {
         if (members.contains(node.id())) {
             admissions.noteAsked(node);
         }
-        return joins.add(draft -> admit(draft, request), members.size());
-    }
-
-    private void admit(Draft draft, ControlCalls.Join request) {
-        String id = request.node().id();
-        // By the draft, which may be the one that begins the era.
-        if (request.directory() != null && request.directory().awaitsWitnesses(id, draft.map())) {
-            throw SuretyException.unavailable(Vetting.UNWITNESSED);
-        }
-        NodeEdits.admit(draft, request.node(), admissions::whereNow);
-        if (request.directory() != null
-                && replica.state().map().control().hosts().contains(id)
-                && request.directory().leadsTo(draft.map())) {
-            draft.witnessEra(id);
-        }
+        return joins.add(
+                draft -> {
+                    NodeEdits.admit(draft, node, admissions::whereNow);
+                    Partitioning.reserveNumbers(draft, request.logs());
+                },
+                members.size());
     }
 
     /** Completes with a version that was committed after this call. */
@@ -235,8 +238,12 @@ final class Controller {
             throw SuretyException.unavailable("too few nodes agree on the time");
         }
         Draft draft = draftAt(nowMs);
-        draft.setHeapBytes(
-                survey == null ? Map.of(links.self(), links.platform().heapBytes()) : survey.heapBytes());
+        Map<String, NodeSize> sizes = new HashMap<>(survey == null ? Map.of() : survey.sizes());
+        sizes.put(
+                links.self(),
+                new NodeSize(
+                        links.platform().heapBytes(), links.platform().cpu().cores()));
+        draft.setSizes(sizes);
         draft.setUnreachable(replica.state().map().nodes().stream()
                 .map(NodeAddress::id)
                 .filter(node -> !links.peers().reachable(node))

@@ -40,6 +40,12 @@ final class Edits {
         }
     }
 
+    private record Drafted(byte[] command, long version) {
+        static Drafted of(ControlState.Update update) {
+            return new Drafted(ControlMachine.update(update), update.version());
+        }
+    }
+
     private record Edit(Supplier<Draft> base, Change change, CompletableFuture<Long> version) {}
 
     private final ControlReplica replica;
@@ -98,19 +104,17 @@ final class Edits {
 
     /** Refusals wait for a commit too: a deposed leader must not refuse from a stale state. */
     private void commit(Edit edit, ControlState base) {
-        long version = base.version() + 1;
         loop.when(
-                command(edit, base),
-                command -> propose(command, version, edit.version, null),
+                update(edit, base),
+                drafted -> propose(drafted, edit.version, null),
                 refusal -> propose(
-                        ControlMachine.update(
-                                new ControlState.Update(version, null, base.clocks(), base.marks(), base.settled())),
-                        version,
+                        Drafted.of(new ControlState.Update(
+                                base.version() + 1, null, base.clocks(), base.marks(), base.settled())),
                         edit.version,
                         Async.expected(refusal)));
     }
 
-    private CompletableFuture<byte[]> command(Edit edit, ControlState base) {
+    private CompletableFuture<Drafted> update(Edit edit, ControlState base) {
         try {
             Draft draft = edit.base.get();
             Runnable rest = drafting(() -> edit.change.begin(draft));
@@ -122,20 +126,21 @@ final class Edits {
                     () -> drafting(() -> {
                         rest.run();
                         return CompletableFuture.completedFuture(
-                                ControlMachine.update(draft.state().since(base.version())));
+                                Drafted.of(draft.state().since(base.version())));
                     }));
         } catch (SuretyException refusal) {
             return CompletableFuture.failedFuture(refusal);
         }
     }
 
-    private void propose(
-            byte[] command, long version, CompletableFuture<Long> reply, @Nullable SuretyException refusal) {
+    private void propose(Drafted drafted, CompletableFuture<Long> reply, @Nullable SuretyException refusal) {
         loop.when(
-                replica.group().propose(command),
+                replica.group().propose(drafted.command),
                 taken -> finish(
-                        version, reply, taken ? refusal : SuretyException.unavailable("another change came first")),
-                failure -> finish(version, reply, failure));
+                        drafted.version,
+                        reply,
+                        taken ? refusal : SuretyException.unavailable("another change came first")),
+                failure -> finish(drafted.version, reply, failure));
     }
 
     private void finish(long version, CompletableFuture<Long> reply, @Nullable Throwable failure) {

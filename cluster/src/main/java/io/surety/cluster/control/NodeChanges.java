@@ -64,7 +64,10 @@ final class NodeChanges {
     /** Takes the rest of the run that the record last saw, and all of those since. An old disk has neither. */
     private void noteEarlierRuns(@Nullable NodeState last, List<NodeRun.Ended> earlier) {
         boolean reached = last == null;
+        boolean hasLast = last != null && earlier.stream().anyMatch(run -> run.startedAtMs() == last.startedAtMs());
         for (NodeRun.Ended run : earlier) {
+            // The order is surer than the node's clock, but a crash loop or an empty disk leaves only the clock.
+            reached |= last != null && !hasLast && run.startedAtMs() > last.startedAtMs();
             // What was taken for a deleted stream has been forgotten.
             List<Refusals.Count> counts = run.refusals().stream()
                     .filter(count -> count.kind().streamId() == Refusals.NO_STREAM

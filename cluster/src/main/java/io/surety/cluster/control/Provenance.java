@@ -5,7 +5,6 @@ import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.Era;
 import java.util.List;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -18,28 +17,41 @@ import java.util.stream.Stream;
  * @param version the latest that it has seen
  * @param generations of its node and the control nodes, at that version
  * @param asked the generations that have since asked to join from this directory. One may be listed, and never have heard.
+ * @param strays the groups whose logs it has from another history, and which this one has not put there
  */
 record Provenance(
-        long firstVersion, long version, List<Start> eras, SortedMap<String, Long> generations, List<Long> asked) {
+        long firstVersion,
+        long version,
+        List<Era> eras,
+        SortedMap<String, Long> generations,
+        List<Long> asked,
+        List<String> strays) {
     private static final int MAX_ASKED = 64;
 
-    /** An {@link Era}, without its marks. */
-    record Start(long id, long afterVersion) {}
+    /** Of a directory that an earlier release wrote. It may be of any history. */
+    static final Provenance UNDATED =
+            new Provenance(Long.MAX_VALUE, 0, List.of(), new TreeMap<>(), List.of(), List.of());
 
-    static Provenance of(ControlState state, long firstVersion, String node) {
+    static Provenance of(ControlState state, long firstVersion, List<String> strays, String node) {
         ClusterMap map = state.map();
         List<String> controllers = map.control().hosts();
-        return of(state, firstVersion, id -> id.equals(node) || controllers.contains(id));
+        return of(state, firstVersion, strays, id -> id.equals(node) || controllers.contains(id));
+    }
+
+    /** Whether a map with a later version is not of a state's history. */
+    static boolean hasLeft(ControlState state, ClusterMap later) {
+        Provenance seen = of(state, 0, List.of(), _ -> false);
+        return seen.hasLeft(later.eras()) && !seen.isOlderThan(later.eras());
     }
 
     /** Whether a node's directory is from a history that a current state's has replaced. */
     static boolean isSuperseded(Provenance directory, String node, ControlState state) {
-        return of(state, 0, node::equals).supersedes(directory, node, true);
+        return of(state, 0, List.of(), node::equals).supersedes(directory, node, true);
     }
 
     /** The same for its replica of the control group, which is of no use unless this history has one there too. */
     static boolean isSupersededInControl(Provenance directory, String node, ControlState state) {
-        return of(state, 0, state.map().control().hosts()::contains).supersedes(directory, node, true);
+        return of(state, 0, List.of(), state.map().control().hosts()::contains).supersedes(directory, node, true);
     }
 
     /**
@@ -51,79 +63,82 @@ record Provenance(
     boolean supersedes(Provenance directory, String node, boolean ifUnlisted) {
         Long listed = generations.get(node);
         boolean replaced = listed == null
-                ? ifUnlisted
+                ? ifUnlisted && directory.isDated()
                 : listed > directory.generations.getOrDefault(node, 0L) && !directory.asked.contains(listed);
-        return replaced && directory.leftAt(eras).isPresent();
+        return replaced && (!directory.isDated() || directory.hasLeft(eras));
     }
 
     Provenance askingAs(long generation) {
         List<Long> latest = Stream.concat(Stream.of(generation), asked.stream())
                 .limit(MAX_ASKED)
                 .toList();
-        return new Provenance(firstVersion, version, eras, generations, latest);
+        return new Provenance(firstVersion, version, eras, generations, latest, strays);
     }
 
-    /** Whether a map's latest era follows from this directory, which has yet to take part in it. */
-    boolean leadsTo(ClusterMap map) {
-        return !map.eras().isEmpty()
-                && !knows(map.eras().getLast().id())
-                && leftAt(map).isEmpty();
-    }
-
-    /**
-     * Whether it is ahead of a history that may be only a slip of the control nodes'. By joining that, it would drop its later
-     * counts and partitions. The control nodes themselves must join, or there could be no witness.
-     */
-    boolean awaitsWitnesses(String node, ClusterMap map) {
-        return leftAt(map).isPresent()
-                && !map.eras().getLast().isWitnessed()
-                && !map.control().hosts().contains(node);
-    }
-
-    private boolean knows(long eraId) {
-        return eras.stream().anyMatch(era -> era.id == eraId);
+    boolean isDated() {
+        return !eras.isEmpty();
     }
 
     /** By the clocks of the controllers that began them. */
     boolean beganAfter(Provenance other) {
-        return !eras.isEmpty() && !other.eras.isEmpty() && eras.getLast().id > other.eras.getLast().id;
+        return !eras.isEmpty()
+                && !other.eras.isEmpty()
+                && eras.getLast().id() > other.eras.getLast().id();
     }
 
-    /** The first era of a later state that does not follow from all that this directory has seen. */
-    Optional<Era> leftAt(ClusterMap later) {
-        return leftAt(startsOf(later)).map(later.eras()::get);
+    /** Whether it ended before all the eras that are still listed. It may be of their history or not, and is of no use. */
+    boolean isOlderThan(List<Era> later) {
+        return isDated()
+                && !later.isEmpty()
+                && eras.getLast().id() < later.getFirst().id()
+                && lastShared(later, eras) < 0
+                && version <= later.getFirst().afterVersion();
     }
 
-    private Optional<Integer> leftAt(List<Start> later) {
-        if (eras.isEmpty() || later.isEmpty()) {
-            return Optional.empty();
+    /** Whether it has seen more than a later state's history follows from. */
+    boolean hasLeft(List<Era> later) {
+        int next = lastShared(later, eras) + 1;
+        if (eras.isEmpty() || next == later.size()) {
+            return false;
         }
-        int shared = later.size() - 1;
-        while (shared >= 0 && !knows(later.get(shared).id)) {
+        boolean endedThere =
+                next > 0 && later.get(next - 1).id() == eras.getLast().id();
+        return !endedThere || version > later.get(next).afterVersion();
+    }
+
+    /**
+     * The first of a later state's eras that this directory has not been in, and the first of its own that the state lacks.
+     * What it derived from past their marks may be of another history, even if its version does not show that.
+     */
+    List<Era> partings(List<Era> later) {
+        return eras.isEmpty()
+                ? List.of()
+                : Stream.concat(firstUnshared(later, eras), firstUnshared(eras, later))
+                        .toList();
+    }
+
+    private static Stream<Era> firstUnshared(List<Era> in, List<Era> other) {
+        int next = lastShared(in, other) + 1;
+        return in.stream().skip(next).limit(1);
+    }
+
+    /** The place in one list of the last era that another has too, or -1. */
+    private static int lastShared(List<Era> in, List<Era> other) {
+        List<Long> ids = other.stream().map(Era::id).toList();
+        int shared = in.size() - 1;
+        while (shared >= 0 && !ids.contains(in.get(shared).id())) {
             shared--;
         }
-        int next = shared + 1;
-        if (shared >= 0 && later.get(shared).id == eras.getLast().id) {
-            return next == later.size() || version <= later.get(next).afterVersion
-                    ? Optional.empty()
-                    : Optional.of(next);
-        }
-        return next == later.size() ? Optional.empty() : Optional.of(next);
+        return shared;
     }
 
-    private static Provenance of(ControlState state, long firstVersion, Predicate<String> wanted) {
+    private static Provenance of(ControlState state, long firstVersion, List<String> strays, Predicate<String> wanted) {
         SortedMap<String, Long> generations = new TreeMap<>();
         for (NodeAddress node : state.map().nodes()) {
             if (wanted.test(node.id())) {
                 generations.put(node.id(), node.generation());
             }
         }
-        return new Provenance(firstVersion, state.version(), startsOf(state.map()), generations, List.of());
-    }
-
-    private static List<Start> startsOf(ClusterMap map) {
-        return map.eras().stream()
-                .map(era -> new Start(era.id(), era.afterVersion()))
-                .toList();
+        return new Provenance(firstVersion, state.version(), state.map().eras(), generations, List.of(), strays);
     }
 }

@@ -214,6 +214,10 @@ final class Recorder {
         List<ControlState.StartedTask> tasks = state.map().tasks().stream()
                 .flatMap(task -> state.startedTask(task.id()).stream())
                 .toList();
+        // An entry replaces every task's place, also that of one which is not running.
+        state.map()
+                .tasks()
+                .forEach(task -> countedThrough.put(task.id(), machine.history().countedThrough(task.id())));
         boolean more = false;
         for (ControlState.StartedTask started : tasks) {
             TaskEntry task = started.entry();

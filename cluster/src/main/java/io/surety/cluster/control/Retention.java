@@ -59,7 +59,18 @@ final class Retention {
                 blocksFloor = Math.min(blocksFloor, safe);
             }
             draft.advanceMark(FeedId.blocks(stream.id(), 0), blocksFloor - MARGIN_SLIDES, Long.MIN_VALUE);
+            forgetTerms(draft, survey, stream);
         }
+    }
+
+    /** Terms are needed while one of their slides may be open, resent, or in a window whose estimate they bound. */
+    private static void forgetTerms(Draft draft, Survey survey, StreamEntry stream) {
+        FeedId blocks = FeedId.blocks(stream.id(), 0);
+        long floor = Math.min(draft.markOf(blocks).floor(), survey.onTwoDisks(blocks, stream.partitions()));
+        for (CountsEntry counts : stream.counts()) {
+            floor = Math.min(floor, draft.markOf(FeedId.counts(counts.id(), 0)).floor());
+        }
+        draft.put(stream.forgettingTermsBefore(floor));
     }
 
     /** Returns the slide after which the task still needs blocks. */

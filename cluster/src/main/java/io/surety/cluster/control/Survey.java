@@ -2,6 +2,7 @@ package io.surety.cluster.control;
 
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.catalog.ClusterMap;
+import io.surety.cluster.catalog.NodeSize;
 import io.surety.cluster.catalog.Part;
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.StreamEntry;
@@ -42,7 +43,7 @@ final class Survey {
     private final Set<String> hung = new TreeSet<>();
     private final Set<String> low = new TreeSet<>();
     private List<String> missing = List.of();
-    private final Map<String, Long> heapBytes = new HashMap<>();
+    private final Map<String, NodeSize> sizes = new HashMap<>();
     private long missingAtVersion = -1;
 
     private Survey(ClusterMap map, Map<String, NodeReport> reports) {
@@ -60,7 +61,7 @@ final class Survey {
     private void note(String node, NodeReport report) {
         runs.put(node, report.run());
         stopped.putAll(report.stopped());
-        heapBytes.put(node, report.heapBytes());
+        sizes.put(node, new NodeSize(report.heapBytes(), report.load().cores()));
         busy.put(node, report.load().busy());
         if (report.load().disk() == DiskWatch.State.LOW) {
             low.add(node);
@@ -105,8 +106,8 @@ final class Survey {
         return stopped;
     }
 
-    Map<String, Long> heapBytes() {
-        return heapBytes;
+    Map<String, NodeSize> sizes() {
+        return sizes;
     }
 
     /** The longest of a stream's partitions. */

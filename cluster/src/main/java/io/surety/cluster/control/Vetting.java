@@ -35,17 +35,16 @@ final class Vetting {
     static final long RETRY_MS = 250;
     static final String SUPERSEDED = "on a directory from after the point that the cluster has gone back to."
             + " It may hold what the others lack, so keep it. If no backup was restored, stop every node,"
-            + " put back their own directories, and move away those that have served without this one."
+            + " and start each on its latest directory."
             + " If one was restored on purpose, move this directory away, and start the node again";
-
-    static final String UNWITNESSED = "the control nodes have gone back to before this node's data, and most had none"
-            + " of their own. If they started without their disks, stop every node, put those back, and move away the"
-            + " directory of a control node that had been down. If the disks are gone, stop and start all control nodes together";
 
     record Question(String node, Provenance directory) {}
 
-    /** @param current whether the node that answers has joined, so that its word is enough */
-    record Verdict(boolean superseded, boolean current) {}
+    /**
+     * @param outdated whether the directory is older than every era that the answering node knows
+     * @param current whether that node has joined, so that its word is enough
+     */
+    record Verdict(boolean superseded, boolean outdated, boolean current) {}
 
     private static final Method<Question, Verdict> VET =
             new Method<>("control.vet", Network.Lane.URGENT, Codec.json(Question.class), Codec.json(Verdict.class));
@@ -84,6 +83,13 @@ final class Vetting {
         return passed;
     }
 
+    /** What the controller is to check. A directory of an earlier release is past doubting once it has voted. */
+    @Nullable
+    Provenance toBeJudged() {
+        Provenance found = file.found();
+        return found != null && (found.isDated() || !passed) ? found : null;
+    }
+
     @Nullable
     String waitingFor() {
         if (passed || !isController()) {
@@ -114,7 +120,8 @@ final class Vetting {
         Disk disk = links.platform().disk();
         String folder = SET_ASIDE + "/" + links.peers().generation().value();
         LOG.warn(
-                "This directory is from after a backup that the cluster has gone back to. Its data is moved to {},"
+                "This directory is from after a backup that the cluster has gone back to, or is too old to tell."
+                        + " Its data is moved to {},"
                         + " which may be deleted, and the node is refilled from the others",
                 folder);
         formation.copyTo(folder);
@@ -130,11 +137,15 @@ final class Vetting {
     private Verdict judge(Question question) {
         if (control.joined()) {
             return new Verdict(
-                    Provenance.isSupersededInControl(question.directory, question.node, control.state()), true);
+                    Provenance.isSupersededInControl(question.directory, question.node, control.state()),
+                    question.directory.isOlderThan(control.map().eras()),
+                    true);
         }
-        Provenance own = file.found();
+        // Only a controller can tell whether the cluster does without a directory of an earlier release.
+        Provenance own = question.directory.isDated() ? file.found() : null;
         return new Verdict(
                 own != null && own.supersedes(question.directory, question.node, own.beganAfter(question.directory)),
+                own != null && question.directory.isOlderThan(own.eras()),
                 false);
     }
 
@@ -143,7 +154,8 @@ final class Vetting {
         if (passed || found == null || control.joined()) {
             return;
         }
-        if (isController()) {
+        // Until the directory has noted this process, its own join would look like a run on another.
+        if (isController() && file.store(links.peers().generation().value())) {
             objecting.retainAll(unheard());
             if (objecting.isEmpty()
                     && (vouchedFor
@@ -163,7 +175,9 @@ final class Vetting {
                 Async.within(loop, PATIENCE_MS, node, links.rpc().call(node, VET, new Question(links.self(), found))),
                 verdict -> {
                     asking.remove(node);
-                    if (verdict.superseded) {
+                    if (verdict.superseded && verdict.outdated) {
+                        setAsideIfJudged(found);
+                    } else if (verdict.superseded) {
                         objecting.add(node);
                     } else {
                         objecting.remove(node);
@@ -173,6 +187,15 @@ final class Vetting {
                     formation.setWithheld(!objecting.isEmpty());
                 },
                 _ -> asking.remove(node));
+    }
+
+    /** No survey can be waited for: the others may need this node's word before they have a controller. */
+    private void setAsideIfJudged(Provenance judged) {
+        if (!passed
+                && !control.joined()
+                && judged.asked().contains(links.peers().generation().value())) {
+            setAside();
+        }
     }
 
     private void pass() {

@@ -5,6 +5,7 @@ import io.surety.cluster.net.Codec;
 import io.surety.cluster.net.Method;
 import io.surety.ingest.Extract;
 import io.surety.ingest.Receipt;
+import io.surety.ingest.Sequel;
 import io.surety.ingest.Stamp;
 import io.surety.operators.Globals;
 import io.surety.operators.counts.ValueRange;
@@ -42,7 +43,7 @@ public final class PartitionCalls {
     public record RowsReached(long through, long rowCount, long slideReadings, List<FailedSlides> failures) {}
 
     /** Asks a parent for the readings of a child's keys in the closed slides past {@code after}, but for the first {@code skipped}. */
-    public record ExtractRequest(FeedId blocks, HashRange keys, long after, int skipped) {}
+    public record ExtractRequest(FeedId blocks, HashRange keys, long after, int skipped, int mostBytes) {}
 
     /** A client's batch. */
     public record Send(Stamp stamp, byte[] batch) {}
@@ -64,16 +65,24 @@ public final class PartitionCalls {
                             .putVarint(request.keys.from())
                             .putVarint(request.keys.to())
                             .putSigned(request.after)
-                            .putVarint(request.skipped),
+                            .putVarint(request.skipped)
+                            .putVarint(request.mostBytes),
                     in -> new ExtractRequest(
                             FeedId.read(in),
                             new HashRange(in.getVarint(), in.getVarint()),
                             in.getSigned(),
-                            in.getCount(Integer.MAX_VALUE))),
+                            in.getCount(Integer.MAX_VALUE),
+                            in.getCount(Extract.MAX_BYTES))),
             new Codec<>((out, extract) -> extract.write(out), Extract::read));
 
     public static final Method<byte[], byte[]> LEND =
             new Method<>("lend", Network.Lane.URGENT, Codec.BYTES, Codec.BYTES);
+
+    public static final Method<Sequel.Question, Sequel> SEQUEL = new Method<>(
+            "sequel",
+            Network.Lane.URGENT,
+            new Codec<>((out, question) -> question.write(out), Sequel.Question::read),
+            new Codec<>((out, sequel) -> sequel.write(out), Sequel::read));
 
     public static final Method<CountsRequest, Span> COUNTS = new Method<>(
             "partition.counts",

@@ -1,5 +1,7 @@
 package io.surety.cluster.dataflow;
 
+import io.surety.cluster.catalog.PartitionEntry;
+import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.control.ControlView;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.Codec;
@@ -8,11 +10,16 @@ import io.surety.cluster.net.Method;
 import io.surety.platform.HeapBudget;
 import io.surety.platform.Network;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Charges partitions to the node's budget, and says how far each may grow: to a few times what is still free. So an idle
@@ -31,6 +38,12 @@ public final class PartitionHeap {
 
     /** Shared out equally, and never refused, since a stream with a manual clock may hold all the rest for ever. */
     private static final double FLOOR_SHARE = 0.1;
+
+    /** A partition's cached blocks may take one part in so many of what is free, so they shrink before readings are refused. */
+    private static final int CACHE_PARTS = 16;
+
+    /** About how often the readings that a child imports are on one node's heap at once, from its parent to its log. */
+    private static final int IMPORT_COPIES = 8;
 
     private static final long TICK_MS = 250;
 
@@ -109,10 +122,10 @@ public final class PartitionHeap {
         public Amount allowance(Collection<String> hosts) {
             Amount most = grownBy(spare(), 1);
             for (String host : hosts) {
-                Heard heard = warnings.get(host);
-                if (heard != null && heard.untilMs > nowMs()) {
+                Spare heard = heardFrom(host);
+                if (heard != null) {
                     // Other leaders have the same news, and do not see what this one takes.
-                    most = most.least(grownBy(heard.spare, TIMES_FREE));
+                    most = most.least(grownBy(heard, TIMES_FREE));
                 }
             }
             return most;
@@ -124,6 +137,49 @@ public final class PartitionHeap {
                     .least(new Amount(TIMES_FREE * free.bytes, TIMES_FREE * free.keyBytes))
                     .atLeast(spare.floorBytes);
         }
+    }
+
+    /** What one partition's cached blocks may take now. */
+    public long mostCachedBytes() {
+        return budget.room(HeapBudget.Use.READINGS) / CACHE_PARTS;
+    }
+
+    /**
+     * How much one step of a split may carry through this node and these. All their children may take one at once, in
+     * half of what is free. It is never nothing, since a child's own seconds cannot close until its imports are in.
+     */
+    public long mostImportBytes(Collection<String> hosts) {
+        long children = Math.max(
+                1,
+                control.map().startedStreams().stream()
+                        .mapToLong(stream -> childrenOn(hosts, stream))
+                        .sum());
+        return Stream.concat(Stream.of(spare()), hosts.stream().map(this::heardFrom))
+                .filter(Objects::nonNull)
+                .mapToLong(spare -> spare.floorBytes + spare.free.bytes / 2 / children)
+                .map(bytes -> Math.ceilDiv(bytes, IMPORT_COPIES))
+                .min()
+                .orElseThrow();
+    }
+
+    /** Those that may be importing, to or from one of these nodes. */
+    private static long childrenOn(Collection<String> nodes, StreamEntry stream) {
+        Map<Integer, Boolean> isThere = stream.partitions().stream()
+                .collect(Collectors.toMap(
+                        PartitionEntry::number,
+                        entry -> !Collections.disjoint(nodes, entry.placement().hosts())));
+        return stream.partitions().stream()
+                .filter(child -> child.parent() != null
+                        && isThere.containsKey(child.parent().number()))
+                .filter(child -> isThere.getOrDefault(child.number(), false)
+                        || isThere.getOrDefault(
+                                Objects.requireNonNull(child.parent()).number(), false))
+                .count();
+    }
+
+    private @Nullable Spare heardFrom(String host) {
+        Heard heard = warnings.get(host);
+        return heard != null && heard.untilMs > nowMs() ? heard.spare : null;
     }
 
     private Spare spare() {

@@ -16,6 +16,7 @@ import io.surety.platform.Loop;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Routing;
+import io.surety.protocol.Sighting;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdict;
@@ -39,6 +40,11 @@ final class IngestRouter {
     /** For a second's rounding, and clocks that differ. */
     private static final long CLOCK_SLACK_MS = 2_000;
 
+    /** An older sighting of a wall clock is no ground for a refusal: it may be from a node that was behind, or from before an outage. */
+    private static final long FRESH_SIGHTING_MS = 5_000;
+
+    private static final Waited.OnTheWay NOT_SAID = new Waited.OnTheWay(Sighting.NONE, false);
+
     /** Large batches are retried less often, or carrying them would starve the election that they wait for. */
     private static final int RETRY_BYTES_A_MS = 4000;
 
@@ -56,13 +62,18 @@ final class IngestRouter {
         Stalls.Moment beforeStall = stalls.beforeRecent();
         Stalls.Moment earliest = stalls.earliestArrival();
         Stalls.Moment latest = stalls.now();
-        if (waited != null && waited.since() instanceof KnownStreams view) {
+        if (waited instanceof Waited.InNode(KnownStreams view, boolean whole)) {
             earliest =
                     view.earliestArrival().monotonicMs() < earliest.monotonicMs() ? view.earliestArrival() : earliest;
-            latest = waited.whole() ? view.now() : latest;
+            latest = whole ? view.now() : latest;
         }
-        Delivery delivery =
-                new Delivery(stream, links.platform().workerLoop(number), earliest, latest, beforeStall != null);
+        Delivery delivery = new Delivery(
+                stream,
+                links.platform().workerLoop(number),
+                earliest,
+                latest,
+                waited instanceof Waited.OnTheWay said ? said : NOT_SAID,
+                beforeStall != null);
         Stamp stamp = delivery.stamp(beforeStall == null ? stalls.now() : beforeStall);
         PartitionEntry addressed = stream.partition(number)
                 .filter(partition ->
@@ -124,6 +135,7 @@ final class IngestRouter {
         private final Loop loop;
         private final Stalls.Moment earliestArrival;
         private final Stalls.Moment latestArrival;
+        private final Waited.OnTheWay said;
         private final long deadlineMs = nowMs() + PATIENCE_MS;
 
         /** Its sender may have given up, so it gets no second round, which would judge by a later clock. */
@@ -134,7 +146,9 @@ final class IngestRouter {
                 Loop loop,
                 Stalls.Moment earliestArrival,
                 Stalls.Moment latestArrival,
+                Waited.OnTheWay said,
                 boolean heldUp) {
+            this.said = said;
             this.earliestArrival = earliestArrival;
             this.latestArrival = latestArrival;
             this.stream = stream;
@@ -145,14 +159,35 @@ final class IngestRouter {
         Stamp stamp(Stalls.Moment sentAt) {
             Stamp.Known sent = requireTimeAt(stream, sentAt);
             // A node often hears of a new time just after the batch that was sent for it.
-            if (nowMs() - earliestArrival.monotonicMs() < Stalls.LEAST_HITCH_MS) {
-                return new Stamp(sent, sent, Long.MAX_VALUE);
-            }
-            // This node's view of a manual clock may have been old, so it proves nothing about what was in the future.
-            long arrivedByMs = stream.definition().wallClock()
-                    ? requireTimeAt(stream, latestArrival).clockMs()
-                    : Long.MAX_VALUE;
-            return new Stamp(sent, knownAt(stream, earliestArrival), arrivedByMs);
+            boolean prompt = nowMs() - earliestArrival.monotonicMs() < Stalls.LEAST_HITCH_MS;
+            Stamp.Known arrived = prompt ? sent : knownAt(stream, earliestArrival);
+            return new Stamp(
+                    sent,
+                    new Stamp.Known(
+                            Math.min(arrived.clockMs(), said.since().clockMs()),
+                            Math.min(arrived.adopted(), said.since().adopted())),
+                    // A view of a manual clock may have been old, so it proves nothing about what was in the future.
+                    sightedWhole() || (stream.definition().wallClock() && !prompt) ? begunByMs() : Long.MAX_VALUE);
+        }
+
+        /** Whether the sighting shows the true clock at a time when the sender had every row. */
+        private boolean sightedWhole() {
+            long sightedMs = said.since().clockMs();
+            return said.whole()
+                    && !said.since().equals(Sighting.NONE)
+                    && (stream.definition().wallClock()
+                            ? sightedMs >= arrivalMs() - FRESH_SIGHTING_MS
+                            : sightedMs != ClusterClock.UNKNOWN);
+        }
+
+        /** A time by which every row was on its way. Under a manual clock, only a sighting gives one. */
+        private long begunByMs() {
+            long sightedMs = sightedWhole() ? said.since().clockMs() : Long.MAX_VALUE;
+            return stream.definition().wallClock() ? Math.min(sightedMs, arrivalMs()) : sightedMs;
+        }
+
+        private long arrivalMs() {
+            return requireTimeAt(stream, latestArrival).clockMs();
         }
 
         CompletableFuture<Receipt> send(PartitionEntry partition, byte[] batch, Stamp stamp) {
@@ -245,12 +280,12 @@ final class IngestRouter {
             if (verdicts.count(Verdict.FUTURE) == 0) {
                 return CompletableFuture.completedFuture(verdicts);
             }
-            CompletableFuture<Stalls.Moment> newest = stream.definition().wallClock()
-                    ? CompletableFuture.completedFuture(latestArrival)
-                    : Async.call(links.platform().mainLoop(), control::refresh).thenApply(_ -> stalls.now());
-            return Async.map(loop, newest, moment -> {
-                long lastMs = requireTimeAt(stream, moment).clockMs()
-                        + stream.schema().aheadMs();
+            CompletableFuture<Long> newestMs = stream.definition().wallClock() || sightedWhole()
+                    ? CompletableFuture.completedFuture(begunByMs())
+                    : Async.call(links.platform().mainLoop(), control::refresh)
+                            .thenApply(_ -> requireTimeAt(stream, stalls.now()).clockMs());
+            return Async.map(loop, newestMs, clockMs -> {
+                long lastMs = clockMs + stream.schema().aheadMs();
                 long[] timesMs = decode(batch).longs(stream.schema().timeColumn());
                 if (verdicts.runs().stream()
                         .filter(run -> run.verdict() == Verdict.FUTURE)

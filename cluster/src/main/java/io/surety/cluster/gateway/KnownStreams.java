@@ -2,6 +2,8 @@ package io.surety.cluster.gateway;
 
 import io.surety.cluster.api.StreamsView;
 import io.surety.cluster.catalog.ControlState;
+import io.surety.cluster.catalog.StreamEntry;
+import io.surety.protocol.Sighting;
 import io.surety.query.manifest.StreamDefinition;
 import java.util.List;
 
@@ -23,6 +25,13 @@ record KnownStreams(Stalls.Moment now, Stalls.Moment beforePause, Stalls.Moment 
     @Override
     public long clockMs(long streamId) {
         return clockAt(now, streamId);
+    }
+
+    @Override
+    public Sighting sighting(long streamId) {
+        return new Sighting(
+                clockMs(streamId),
+                now.state().map().stream(streamId).map(StreamEntry::adopted).orElse(0));
     }
 
     @Override

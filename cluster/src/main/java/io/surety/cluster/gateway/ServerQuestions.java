@@ -9,6 +9,7 @@ import io.surety.cluster.net.Links;
 import io.surety.cluster.net.Method;
 import io.surety.platform.Network;
 import io.surety.platform.Platform;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -21,11 +22,11 @@ public final class ServerQuestions implements OtherServers {
     private static final long PATIENCE_MS = 2_000;
 
     private final Platform platform;
-    private List<String> members = List.of();
+    private volatile List<String> members = List.of();
     private int removed;
     private volatile long lastDepartureMs = Long.MIN_VALUE;
     private volatile @Nullable UnaryOperator<byte[]> answers;
-    private @Nullable Links links;
+    private volatile @Nullable Links links;
 
     public ServerQuestions(Platform platform) {
         this.platform = platform;
@@ -38,7 +39,7 @@ public final class ServerQuestions implements OtherServers {
             removed = identity.removed().size();
             lastDepartureMs = nowMs();
         }
-        members = identity.nodes().stream().map(NodeAddress::id).toList();
+        members = identity.nodes().stream().map(NodeAddress::id).sorted().toList();
     }
 
     public void answerBy(UnaryOperator<byte[]> server) {
@@ -78,6 +79,14 @@ public final class ServerQuestions implements OtherServers {
                                     .map(node -> known.rpc().call(node, ASK, question))
                                     .toList()));
         });
+    }
+
+    @Override
+    public Rank rank() {
+        Links known = links;
+        List<String> all = members;
+        int index = known == null ? -1 : Collections.binarySearch(all, known.self());
+        return index < 0 ? Rank.ALONE : new Rank(index, all.size());
     }
 
     @Override

@@ -111,8 +111,11 @@ public final class ReplicaHealth {
             Loop main, String name, Loop own, Supplier<List<String>> reasons) {
         CompletableFuture<List<String>> answer =
                 Async.call(own, () -> CompletableFuture.completedFuture(reasons.get()));
-        return Async.orElse(
-                Async.within(main, PATIENCE_MS, name, answer),
-                List.of(name + " is not responding; its disk may be stuck"));
+        return Async.recover(main, Async.within(main, PATIENCE_MS, name, answer), _ -> {
+            String why = own.sinceLastTaskMs() < PATIENCE_MS
+                    ? " is waiting for a busy worker"
+                    : " is not responding; its disk may be stuck, or its machine short of CPU";
+            return CompletableFuture.completedFuture(List.of(name + why));
+        });
     }
 }

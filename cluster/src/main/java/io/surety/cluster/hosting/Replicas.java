@@ -87,6 +87,22 @@ public final class Replicas {
         return health;
     }
 
+    /** Why a replica that the map gives this node is not started, or null. */
+    public @Nullable String obstacle() {
+        List<String> strays = services.control().strays();
+        return strays.isEmpty()
+                ? null
+                : services.control().map().groupsOn(services.links().self()).stream()
+                        .filter(strays::contains)
+                        .findFirst()
+                        .map(group ->
+                                group + " has been given to this node, which has another copy from after the point"
+                                        + " that the cluster has gone back to. If no backup was restored, stop every node, and"
+                                        + " start each on its latest directory. If one was, move this directory away while the"
+                                        + " other nodes serve, and start the node again")
+                        .orElse(null);
+    }
+
     private static Priorities prioritiesOf(ClusterMap map) {
         Map<Work, Integer> byWork = new HashMap<>();
         for (StreamEntry stream : map.streams()) {
@@ -112,6 +128,9 @@ public final class Replicas {
         inTransit.clear();
         for (StreamEntry stream : map.startedStreams()) {
             for (PartitionEntry partition : stream.partitions()) {
+                if (services.control().strays().contains(stream.groupOf(partition.number()))) {
+                    continue;
+                }
                 FeedId blocks = FeedId.blocks(stream.id(), partition.number());
                 long created = Math.max(
                         partition.version(),
@@ -123,7 +142,7 @@ public final class Replicas {
                         partition.placement().founders(),
                         brandNew,
                         partition.placement().replicas(),
-                        services.control().predates(created));
+                        () -> services.control().predates(created));
                 host(
                         blocks,
                         partition.placement(),
@@ -155,7 +174,7 @@ public final class Replicas {
     }
 
     private void placeKept(@Nullable KeptEntry kept, Set<String> unwanted) {
-        if (kept == null) {
+        if (kept == null || services.control().strays().contains(KeptEntry.NAME)) {
             return;
         }
         String self = services.links().self();

@@ -4,6 +4,7 @@ import io.surety.cluster.api.KeptBatches.Batch;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.KeptEntry;
 import io.surety.cluster.catalog.Placement;
+import io.surety.cluster.control.ControlView;
 import io.surety.cluster.dataflow.Hosted;
 import io.surety.cluster.dataflow.NodeServices;
 import io.surety.cluster.load.DiskWatch;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** This node's replica of the group that keeps refused messages. */
@@ -54,11 +56,13 @@ public final class KeptHost implements Hosted {
         this.placement = entry.placement();
         this.machine =
                 new KeptMachine(loop, new PageFiles(links.platform().disk(), loop), services.pace(), this::askPeers);
+        List<String> holders = placement.replicas();
+        ControlView control = services.control();
+        // This group cannot be deleted and made again, so if all its disks are gone, removing a holder gives it up.
+        BooleanSupplier mayFound = () -> control.predates(entry.version())
+                || holders.stream().anyMatch(control.map().removed()::contains);
         this.group = links.consensus()
-                .open(
-                        new GroupSpec(KeptEntry.NAME, placement.founders(), brandNew, placement.replicas()),
-                        machine,
-                        loop);
+                .open(new GroupSpec(KeptEntry.NAME, placement.founders(), brandNew, holders, mayFound), machine, loop);
         links.rpc().serve(KeptCalls.PAGE, page -> Async.call(loop, () -> machine.supply(page)));
         Leaders.Office office = links.leaders().open(KeptEntry.NAME, group, loop);
         office.serve(KeptCalls.KEEP, this::keep);

@@ -13,7 +13,8 @@ import java.util.function.Supplier;
 
 /**
  * Senders' batches that wait for a partition's leader. Only one at a time is queued on its loop, so they never hold up the
- * saving of those before them. One that has waited too long is refused unread, which slows its sender. Any loop may call.
+ * saving of those before them. One that has waited too long gives way to a newer one, and is refused unread, which slows its
+ * sender. Any loop may call.
  */
 public final class BatchQueue {
     /** Longer than a burst takes on a healthy node, and shorter than a sender's patience. */
@@ -45,6 +46,12 @@ public final class BatchQueue {
         return reply;
     }
 
+    /** The monotonic time before which every batch that came has been taken in or refused. */
+    public long takenBeforeMs() {
+        Waiting oldest = waiting.peek();
+        return oldest == null ? clock.monotonicMs() : oldest.sinceMs;
+    }
+
     private void queueTurn() {
         if (!waiting.isEmpty() && turnQueued.compareAndSet(false, true)) {
             loop.execute(this::takeTurn);
@@ -52,15 +59,23 @@ public final class BatchQueue {
     }
 
     private void takeTurn() {
-        Waiting next = waiting.poll();
-        for (; next != null && isOverdue(next); next = waiting.poll()) {
-            next.reply.completeExceptionally(refusal());
-        }
-        if (next != null) {
-            next.start.run();
+        // Another loop may have queued this turn for a batch that the last one took.
+        if (!waiting.isEmpty()) {
+            takeOne();
         }
         turnQueued.set(false);
         queueTurn();
+    }
+
+    private void takeOne() {
+        // Every turn takes one, or a worker that is slow to come round would save nothing.
+        while (isOverdue(waiting.element())
+                && waiting.stream().skip(1).findAny().isPresent()) {
+            waiting.remove().reply.completeExceptionally(refusal());
+        }
+        // It stays in the queue meanwhile, to be judged by its own time.
+        waiting.element().start.run();
+        waiting.remove();
     }
 
     private boolean isOverdue(Waiting batch) {

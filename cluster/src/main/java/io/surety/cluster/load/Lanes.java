@@ -15,6 +15,10 @@ final class Lanes {
         private final Queue<Step> steps = new ArrayDeque<>();
         private long due;
         private long number;
+
+        boolean isEmpty() {
+            return steps.isEmpty();
+        }
     }
 
     private final Queue<Lane> ready = new PriorityQueue<>(

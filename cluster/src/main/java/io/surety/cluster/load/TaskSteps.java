@@ -8,7 +8,6 @@ import java.util.NavigableSet;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /** The steps that wait at a worker on behalf of tasks. The highest priority goes first. Used on the worker's loop. */
 final class TaskSteps {
@@ -42,16 +41,19 @@ final class TaskSteps {
         add(new Waiting(work, priorities.of(work), urgency, added++, nowMs, step));
     }
 
-    /** Takes out a step that has waited for too long, if there is one. Slices may wait for any time, as each task has one. */
-    @Nullable
-    Step takeOverdue(long nowMs) {
-        var oldest = promptByAge.firstEntry();
-        if (oldest == null || nowMs - oldest.getValue().sinceMs < OVERDUE_MS) {
-            return null;
+    /** Whether a step has waited for too long. Slices may wait for any time, as each task has one. */
+    boolean hasOverdue(long nowMs) {
+        return !promptByAge.isEmpty() && nowMs - promptByAge.firstEntry().getValue().sinceMs >= OVERDUE_MS;
+    }
+
+    /** Runs the oldest such step, if one is left, and returns how long that took. Until now it has kept its place in line. */
+    long runOverdue(long nowMs) {
+        if (!hasOverdue(nowMs)) {
+            return 0;
         }
-        promptByAge.remove(oldest.getKey());
-        live.remove(oldest.getValue());
-        return oldest.getValue().step;
+        Waiting oldest = promptByAge.pollFirstEntry().getValue();
+        live.remove(oldest);
+        return oldest.step.run();
     }
 
     /** A task whose priority is raised must not go on waiting at its old one. */

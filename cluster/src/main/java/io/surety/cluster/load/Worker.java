@@ -121,9 +121,8 @@ final class Worker {
         for (Runnable enqueue = arrivals.poll(); enqueue != null; enqueue = arrivals.poll()) {
             enqueue.run();
         }
-        Step overdue = tasks.takeOverdue(clock.monotonicMs());
-        if (overdue != null) {
-            upkeep.add(overdueRequests, overdue);
+        if (overdueRequests.isEmpty() && tasks.hasOverdue(clock.monotonicMs())) {
+            upkeep.add(overdueRequests, () -> tasks.runOverdue(clock.monotonicMs()));
         }
         runNext();
         steppedAtMs = clock.monotonicMs();

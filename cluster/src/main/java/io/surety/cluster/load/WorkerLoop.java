@@ -3,6 +3,8 @@ package io.surety.cluster.load;
 import io.surety.platform.Buffers;
 import io.surety.platform.Loop;
 import io.surety.platform.Platform;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -68,7 +70,13 @@ public sealed class WorkerLoop implements Loop permits PartLoop {
     public Loop forWorkWhile(Work work, BooleanSupplier live) {
         Loop ordered = forWork(work);
         Loop upkeep = upkeep();
-        return loopOf(task -> (live.getAsBoolean() ? ordered : upkeep).execute(task));
+        // A turn of either kind goes to the oldest task, so that none is overtaken when the condition changes.
+        Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+        return loopOf(task -> {
+            tasks.add(task);
+            (live.getAsBoolean() ? ordered : upkeep)
+                    .execute(() -> tasks.remove().run());
+        });
     }
 
     /** How long a step of some work has to wait, as far as calls of this have shown. Safe on any loop. */

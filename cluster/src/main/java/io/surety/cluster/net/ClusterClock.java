@@ -25,8 +25,13 @@ public final class ClusterClock {
 
     /** Epoch milliseconds, or {@link #UNKNOWN}. */
     public long nowMs() {
+        return atMs(clock.monotonicMs());
+    }
+
+    /** The same, for a moment of this node's monotonic clock. */
+    public long atMs(long monotonicMs) {
         long offset = offsetMs;
-        return offset == UNKNOWN ? UNKNOWN : clock.monotonicMs() + offset;
+        return offset == UNKNOWN ? UNKNOWN : monotonicMs + offset;
     }
 
     /** Notes that a node's clock showed {@code wallMs} at some moment between {@code askedAtMs} and now. */

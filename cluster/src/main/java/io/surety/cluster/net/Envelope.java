@@ -11,6 +11,7 @@ import java.util.SortedMap;
  * @param address the sender's
  * @param generation the sender's {@link Generation}
  * @param joined whether the controller has admitted that generation
+ * @param remembered if the sender has yet to join and is at the address that its directory lists, the generation that is listed there. Otherwise {@link #NOTHING}.
  * @param known the latest generations that the sender knows of some other nodes
  */
 public record Envelope(
@@ -21,7 +22,9 @@ public record Envelope(
         String address,
         long generation,
         boolean joined,
+        long remembered,
         SortedMap<String, Long> known) {
+    static final long NOTHING = -1;
     static final Codec<SortedMap<String, Long>> GENERATIONS = Codec.STRING.mapTo(Codec.LONG);
     private static final Messenger.Kind[] KINDS = Messenger.Kind.values();
 
@@ -34,11 +37,13 @@ public record Envelope(
                 in.getString(),
                 in.getLong(),
                 in.getBoolean(),
+                in.getSigned(),
                 GENERATIONS.read(in));
     }
 
     void write(ByteWriter out) {
         out.putByte(kind.ordinal()).putLong(clusterId).putString(from).putString(to);
-        GENERATIONS.write(out.putString(address).putLong(generation).putBoolean(joined), known);
+        GENERATIONS.write(
+                out.putString(address).putLong(generation).putBoolean(joined).putSigned(remembered), known);
     }
 }

@@ -53,6 +53,7 @@ public final class Formation {
     private byte[] encoded = {};
     private boolean invited;
     private boolean withheld;
+    private boolean ofEarlierRelease;
     private volatile @Nullable Identity identity;
     private CompletableFuture<Boolean> lastWrite = CompletableFuture.completedFuture(true);
 
@@ -64,6 +65,7 @@ public final class Formation {
         messenger.handle(Messenger.Kind.ASK_IDENTITY, this::answer);
         messenger.handle(Messenger.Kind.IDENTITY, this::onAnswer);
         messenger.onInvitation(this::acceptInvitation);
+        messenger.onLeftBehind(this::leftBehind);
     }
 
     /** The listener hears of the first identity, and of every change to it. */
@@ -82,7 +84,8 @@ public final class Formation {
                         + messenger.self().id());
             }
             Identity read = CODEC.decode(in.getRaw(in.remaining()));
-            Identity last = stored.version() == OLDEST_FORMAT_VERSION ? read.undated() : read;
+            ofEarlierRelease = stored.version() == OLDEST_FORMAT_VERSION;
+            Identity last = ofEarlierRelease ? read.undated() : read;
             platform.mainLoop().when(update(last.lists(messenger.self()) ? last : last.doubtingAll()), _ -> {});
         }
         // Nodes that were given one list of seeds start at different places in it.
@@ -93,6 +96,11 @@ public final class Formation {
     /** Safe on any loop. */
     public Identity identity() {
         return Objects.requireNonNull(identity);
+    }
+
+    /** Whether an earlier release was the last to use this directory. */
+    public boolean isOfEarlierRelease() {
+        return ofEarlierRelease;
     }
 
     /** Takes a changed identity at once, and completes when it is durable. */
@@ -173,6 +181,15 @@ public final class Formation {
         nextSeedPeriod = periods + Math.min(periods / SEED_BACK_OFF, MAX_SEED_GAP_PERIODS);
     }
 
+    /** So this process is at a new address after all, and only its seeds can say whether it is to be the node or a copy. */
+    private void leftBehind(String address) {
+        LOG.warn(
+                "this node has run at {} since its directory was here, so it finds the others through --seeds",
+                address);
+        platform.mainLoop()
+                .when(update(identity().moving(messenger.self().id(), address).doubtingAll()), _ -> {});
+    }
+
     /** One a period, since each answer lists all the members. */
     private void acceptInvitation(String address) {
         if (!invited) {
@@ -199,12 +216,15 @@ public final class Formation {
                     from,
                     Network.Lane.URGENT,
                     Messenger.Kind.IDENTITY,
-                    out -> ADDRESSES.write(out.putRaw(encoded, 0, encoded.length), messenger.addressesHeard()));
+                    out -> ADDRESSES.write(
+                            out.putRaw(encoded, 0, encoded.length).putBoolean(messenger.reliesOnMemory()),
+                            messenger.addressesHeard()));
         }
     }
 
     private void onAnswer(String from, ByteReader answer) {
         Identity theirs = CODEC.read(answer);
+        boolean fromMemory = answer.getBoolean();
         SortedMap<String, String> addresses = ADDRESSES.read(answer);
         if (identity == null) {
             LOG.info("learnt of this node's cluster from {}", from);
@@ -213,7 +233,9 @@ public final class Formation {
         }
         Identity known = identity == null ? theirs : identity.including(theirs);
         Map<String, String> trusted = new HashMap<>();
-        theirs.confirmedNodes().forEach(node -> trusted.put(node.id(), node.peer()));
+        if (!fromMemory) {
+            theirs.confirmedNodes().forEach(node -> trusted.put(node.id(), node.peer()));
+        }
         trusted.putAll(addresses);
         platform.mainLoop().when(update(known.confirmedBy(trusted)), _ -> {});
         if (!messenger.generation().joined()) {

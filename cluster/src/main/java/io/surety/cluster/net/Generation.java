@@ -91,7 +91,12 @@ public final class Generation {
         refusal = new Refusal(reason, platform.clock().monotonicMs() + REFUSAL_LASTS_MS);
     }
 
+    /** The lowest of a process that starts at a time. */
+    public static long lowestAt(long wallMs) {
+        return wallMs << RANDOM_BITS;
+    }
+
     private long withRandomBits(long count) {
-        return count << RANDOM_BITS | platform.random().nextInt(1 << RANDOM_BITS);
+        return lowestAt(count) | platform.random().nextInt(1 << RANDOM_BITS);
     }
 }

@@ -31,6 +31,8 @@ final class Holders {
         HOLDER,
         /** Lower than a generation that has been accepted. */
         OUTRANKED,
+        /** Higher, but on a directory from before its node moved away, which it does not know. It may be a copy. */
+        LEFT_BEHIND,
         /** Higher, but elsewhere, and the holder has yet to answer or to stay silent for long enough. */
         CHALLENGER,
         /** The same, but the holder has lately answered a challenge. */
@@ -91,6 +93,10 @@ final class Holders {
         }
     }
 
+    void forgetUnheardAddresses() {
+        holders.values().stream().filter(holder -> !holder.heard).forEach(holder -> holder.address = null);
+    }
+
     SortedMap<String, String> addressesHeard() {
         SortedMap<String, String> addresses = new TreeMap<>();
         holders.forEach((node, holder) -> {
@@ -114,6 +120,9 @@ final class Holders {
         }
         boolean elsewhere = holder.address != null && !holder.address.equals(message.address());
         if (elsewhere && message.generation() > holder.floor) {
+            if (message.remembered() != Envelope.NOTHING && message.remembered() < holder.floor) {
+                return Standing.LEFT_BEHIND;
+            }
             if (message.kind() != Messenger.Kind.PING || !hasFallenSilent(holder)) {
                 return clock.monotonicMs() - holder.defendedAtMs < 2 * TAKEOVER_MS
                         ? Standing.RIVAL

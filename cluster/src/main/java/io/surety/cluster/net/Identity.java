@@ -101,6 +101,14 @@ public record Identity(
         return new Identity(clusterId, singleMachine, founders, nodes, controllers, version, List.of(), unconfirmed);
     }
 
+    /** Lists a member at another address. */
+    Identity moving(String id, String peer) {
+        List<NodeAddress> moved = nodes.stream()
+                .map(node -> node.id().equals(id) ? node.withPeer(peer) : node)
+                .toList();
+        return with(moved, controllers, version, List.of());
+    }
+
     Identity doubtingAll() {
         return withUnconfirmed(_ -> true);
     }

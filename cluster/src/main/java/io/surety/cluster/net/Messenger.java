@@ -64,6 +64,8 @@ public final class Messenger {
     private @Nullable Identity identity;
     private Consumer<String> onInvitation = _ -> {};
     private Consumer<String> onContest = _ -> {};
+    private Consumer<String> onLeftBehind = _ -> {};
+    private long listedHere = Envelope.NOTHING;
     private long nextVersionWarningMs = Long.MIN_VALUE;
 
     public Messenger(Platform platform, NodeAddress self) {
@@ -108,13 +110,25 @@ public final class Messenger {
         onContest = listener;
     }
 
+    /** Takes the address that this node has moved to since its directory was last used here. */
+    void onLeftBehind(Consumer<String> listener) {
+        onLeftBehind = listener;
+    }
+
+    /** Whether this process relies on its directory's word that it is the node at this address. */
+    boolean reliesOnMemory() {
+        return listedHere != Envelope.NOTHING && !generation.joined();
+    }
+
     void identify(Identity current) {
         identity = current;
+        listedHere = Envelope.NOTHING;
         Set<String> unconfirmed = Set.copyOf(current.unconfirmed());
         for (NodeAddress node : current.nodes()) {
             holders.list(node, !unconfirmed.contains(node.id()));
             if (node.id().equals(self.id())) {
                 generation.hearOf(node.generation(), node.peer());
+                listedHere = node.peer().equals(self.peer()) ? node.generation() : Envelope.NOTHING;
             }
         }
         if (current.controllers().contains(self.id())) {
@@ -158,6 +172,7 @@ public final class Messenger {
                         self.peer(),
                         generation.value(),
                         generation.joined(),
+                        reliesOnMemory() ? listedHere : Envelope.NOTHING,
                         identity != null && kind == Kind.CONSENSUS
                                 ? holders.floorsFor(node, identity.controllers())
                                 : Collections.emptySortedMap())
@@ -251,14 +266,20 @@ public final class Messenger {
                 Kind.NOT_THE_HOLDER,
                 out -> out.putLong(ping.generation())
                         .putLong(holders.floorOf(ping.from()))
-                        .putString(lastAddressOf(ping.from())));
+                        .putString(lastAddressOf(ping.from()))
+                        .putBoolean(standing == Holders.Standing.LEFT_BEHIND));
     }
 
     private void onNotTheHolder(ByteReader notice) {
         long refused = notice.getLong();
         long floor = notice.getLong();
         String address = notice.getString();
-        if (refused == generation.value()) {
+        if (notice.getBoolean()) {
+            if (reliesOnMemory()) {
+                onLeftBehind.accept(address);
+                holders.forgetUnheardAddresses();
+            }
+        } else if (refused == generation.value()) {
             if (floor < refused) {
                 generation.refusedFor(address);
             }

@@ -10,13 +10,16 @@ import io.surety.cluster.dataflow.PartitionCalls;
 import io.surety.cluster.dataflow.PartitionHeap;
 import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
+import io.surety.cluster.load.BatchQueue;
 import io.surety.cluster.net.Async;
 import io.surety.cluster.net.ClusterClock;
 import io.surety.cluster.net.Leaders;
 import io.surety.cluster.net.Links;
+import io.surety.cluster.net.Method;
 import io.surety.ingest.Hold;
 import io.surety.ingest.PartitionContext;
 import io.surety.ingest.Room;
+import io.surety.ingest.Sequel;
 import io.surety.ingest.Terms;
 import io.surety.query.plan.KeyedPlan;
 import java.util.List;
@@ -28,11 +31,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What a partition needs of the control state. The clock and the terms always come from the same version. */
 final class ClusterContext implements PartitionContext {
-    private static final long BORROW_PATIENCE_MS = 600;
+    private static final long PEER_PATIENCE_MS = 600;
 
     private final Links links;
     private final PartitionHeap.Account heap;
     private final int number;
+    private final BatchQueue batches;
     private final LongSupplier closedThrough;
     private ControlState state;
     private StreamEntry stream;
@@ -52,8 +56,10 @@ final class ClusterContext implements PartitionContext {
             ControlState state,
             StreamEntry stream,
             int number,
+            BatchQueue batches,
             LongSupplier closedThrough) {
         this.closedThrough = closedThrough;
+        this.batches = batches;
         this.heap = heap;
         this.number = number;
         this.links = links;
@@ -87,12 +93,15 @@ final class ClusterContext implements PartitionContext {
         return closedThrough.getAsLong() < knownClosed;
     }
 
-    /** With no clock a partition decides nothing, so it cannot close such a slide again with fewer readings. */
+    /**
+     * A wall clock does not overtake the batches that wait, or a busy leader would call them late. With no clock a partition
+     * decides nothing, so it cannot close a lost slide again with fewer readings.
+     */
     @Override
     public long clockMs() {
         return hasLostSlides()
                 ? ClusterClock.UNKNOWN
-                : state.clockMs(stream, links.clock().nowMs());
+                : state.clockMs(stream, links.clock().atMs(batches.takenBeforeMs()));
     }
 
     @Override
@@ -191,12 +200,25 @@ final class ClusterContext implements PartitionContext {
 
     @Override
     public CompletableFuture<byte[]> borrow(int partition, byte[] request) {
+        return askLeader(partition, PartitionCalls.LEND, request);
+    }
+
+    @Override
+    public List<CompletableFuture<Sequel>> askHeirs(Sequel.Question question) {
+        return stream.partition(number).stream()
+                .flatMap(own -> stream.partitions().stream()
+                        .filter(other -> other.number() > number && own.keys().contains(other.keys())))
+                .map(heir -> askLeader(heir.number(), PartitionCalls.SEQUEL, question))
+                .toList();
+    }
+
+    private <Q, A> CompletableFuture<A> askLeader(int partition, Method<Q, A> method, Q request) {
         List<String> replicas = state.map().replicasOf(FeedId.blocks(stream.id(), partition));
         if (replicas.isEmpty()) {
             return Async.unavailable("partition " + partition + " is gone");
         }
         return links.leaders()
-                .call(stream.groupOf(partition), replicas, BORROW_PATIENCE_MS, PartitionCalls.LEND, request)
+                .call(stream.groupOf(partition), replicas, PEER_PATIENCE_MS, method, request)
                 .thenApply(Leaders.Reply::value);
     }
 }

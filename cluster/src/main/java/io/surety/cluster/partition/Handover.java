@@ -82,9 +82,10 @@ final class Handover {
     CompletableFuture<Extract> extract(BlockCounter blocks, PartitionCalls.ExtractRequest request) {
         return blocks.whenClosedPast(request.after(), through -> {
                     long startedMs = nowMs();
-                    Extract extract =
-                            Extract.of(partition.blocks(), request.keys(), request.after(), request.skipped(), through);
-                    return Async.after(loop, restMs(extract, nowMs() - startedMs), extract);
+                    int mostBytes = Math.min(request.mostBytes(), mostImportBytes());
+                    Extract extract = Extract.of(
+                            partition.blocks(), request.keys(), request.after(), request.skipped(), through, mostBytes);
+                    return Async.after(loop, restMs(extract, mostBytes, nowMs() - startedMs), extract);
                 })
                 .thenCompose(rested -> rested);
     }
@@ -154,6 +155,7 @@ final class Handover {
     private CompletableFuture<?> importNext() {
         FeedId parent =
                 FeedId.blocks(streamId, Objects.requireNonNull(entry.parent()).number());
+        int mostBytes = mostImportBytes();
         CompletableFuture<Answer<Extract>> asked = services.links()
                 .rpc()
                 .askAny(
@@ -164,7 +166,8 @@ final class Handover {
                                 parent,
                                 entry.keys(),
                                 partition.closedThrough(),
-                                partition.readingsIn(partition.closedThrough() + 1)));
+                                partition.readingsIn(partition.closedThrough() + 1),
+                                mostBytes));
         return Async.then(loop, asked, answer -> {
             DiskWatch.requireOwnRoom(services.links());
             Extract extract = answer.value();
@@ -172,19 +175,28 @@ final class Handover {
             return Async.then(
                     loop,
                     partition.takeIn(extract),
-                    _ -> Async.delay(loop, restMs(extract, REPLICAS_PER_LEADER * (nowMs() - startedMs))));
+                    _ -> Async.delay(loop, restMs(extract, mostBytes, REPLICAS_PER_LEADER * (nowMs() - startedMs))));
         });
     }
 
-    /** Only a backlog is background work. A child that has caught up must stay so, or the fence would never come. */
-    private long restMs(Extract extract, long workMs) {
+    private int mostImportBytes() {
+        return Math.clamp(
+                services.partitionHeap().mostImportBytes(entry.placement().hosts()), 1, Extract.MAX_BYTES);
+    }
+
+    /**
+     * Only a backlog is background work. A child that has caught up must stay so, or the fence would never come. The
+     * rests shrink with the steps, so that a short heap does not slow the import.
+     */
+    private long restMs(Extract extract, int mostBytes, long workMs) {
         if (!extract.more()) {
             return 0;
         }
         BackgroundPace pace = services.pace();
+        long longestMs = MAX_REST_MS * mostBytes / Extract.MAX_BYTES;
         long mostMs = pace.isStopped()
-                ? MAX_REST_MS
-                : Math.min(MAX_REST_MS, MAX_REST_MS_PER_SLIDE * (extract.through() - extract.after()));
+                ? longestMs
+                : Math.min(longestMs, MAX_REST_MS_PER_SLIDE * (extract.through() - extract.after()));
         // A rest that is cut short is not charged, or the debt would grow without end.
         return pace.backlogMs() > mostMs ? mostMs : Math.min(mostMs, pace.restAfter((double) workMs));
     }

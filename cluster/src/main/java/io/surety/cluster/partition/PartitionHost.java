@@ -56,6 +56,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
     private final BlockCounter counter;
     private final HeadStart headStart;
     private final Handover handover;
+    private final Arrival arrival;
     private final Map<Long, RowProducer> producers = new TreeMap<>();
     private volatile Weight weight = Weight.NONE;
     private boolean hasCaughtUp;
@@ -69,15 +70,18 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         this.index = entry.number();
         this.groupName = stream.groupOf(index);
         Links links = services.links();
+        BatchQueue batches = new BatchQueue(groupName, loop, links.platform().clock());
         this.context = new ClusterContext(
                 links,
                 services.partitionHeap().new Account(),
                 services.control().state(),
                 stream,
                 index,
+                batches,
                 this::writtenThrough);
         this.blocks = services.feeds().open(FeedId.blocks(stream.id(), index), loop, loop.upkeep(), this);
         this.spills = new SpillFiles(services, loop, blocks);
+        this.arrival = new Arrival(links, loop, groupName, entry);
         PartitionSpec spec = new PartitionSpec(
                 stream.firstSchema(),
                 index,
@@ -99,7 +103,6 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         this.handover = new Handover(services, loop, stream.id(), entry, partition);
         loop.execute(this::shrinkIfIdle);
         Leaders.Office office = links.leaders().open(groupName, partition.group(), loop);
-        BatchQueue batches = new BatchQueue(groupName, loop, links.platform().clock());
         office.serve(PartitionCalls.INGEST, batches::call, send -> {
             DiskWatch.requireRoom(partition.group().status());
             String loss = loss();
@@ -110,6 +113,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         });
         office.serve(PartitionOrders.FENCE, handover::fence);
         office.serve(PartitionCalls.LEND, partition::lend);
+        office.serve(PartitionCalls.SEQUEL, partition::answer);
         office.serve(
                 PartitionOrders.SYNC,
                 version -> Async.then(loop, services.control().reached(version), state -> {
@@ -156,6 +160,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
                         entry.placement().replicas().getFirst());
         blocks.setGrowing(entry.placement().replicas().contains(services.links().self()));
         handover.update(entry);
+        arrival.update(entry);
         Set<Long> unwanted = new TreeSet<>(producers.keySet());
         for (TaskEntry task : state.map().tasksOf(stream.id())) {
             if (task.plan().keyed() != null && !task.definition().awaitsUpgrade() && !unwanted.remove(task.id())) {
@@ -241,6 +246,11 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         context.hold(heapBytes + counter.cachedBytes(), keys);
     }
 
+    @Override
+    public long mostCachedBytes() {
+        return services.partitionHeap().mostCachedBytes();
+    }
+
     private void shrinkIfIdle() {
         if (!deleted) {
             counter.trimCache();
@@ -254,6 +264,11 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         blocks.repair();
         producers.values().forEach(RowProducer::restart);
         slidesClosed();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> mayGrowBy(long heapBytes) {
+        return arrival.mayTake(heapBytes);
     }
 
     @Override

@@ -15,11 +15,9 @@ import io.surety.cluster.feed.Feed;
 import io.surety.cluster.feed.FeedId;
 import io.surety.cluster.feed.Mark;
 import io.surety.cluster.load.PartLoop;
-import io.surety.cluster.load.Urgency;
 import io.surety.cluster.load.Work;
 import io.surety.cluster.net.Async;
 import io.surety.ingest.Partition;
-import io.surety.operators.Globals;
 import io.surety.operators.keyed.KeyedOperators;
 import io.surety.operators.keyed.OutOfRoomException;
 import io.surety.platform.Loop;
@@ -36,15 +34,12 @@ import org.jspecify.annotations.Nullable;
  * Runs one task's keyed operators at one replica of a partition: blocks and decided globals in, row changes out. Its
  * state is all derived, so when it cannot go on it starts afresh from the slide that peers are known to hold.
  */
-final class RowProducer implements Feed.Owner, RowCopier.Producer {
+final class RowProducer implements Feed.Owner, RowCopier.Producer, RowPacer.Producer {
     /** A restart then replays about a twentieth of what a load would read. */
     private static final int CHECKPOINTS_PER_WINDOW = 24;
 
-    private static final long LONGEST_REST_MS = 2_000;
-
     private final NodeServices services;
     private final PartLoop loop;
-    private final Work work;
     private final Loop taskLoop;
     private final Partition partition;
     private final long origin;
@@ -53,6 +48,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
     private final Feed rows;
     private final BasePreview preview;
     private final RowReports reports;
+    private final RowPacer pacer;
     private final Slices slices;
     private final CheckpointFile checkpoints;
     private final long start;
@@ -61,34 +57,9 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
     private final RowCopier copier;
     private volatile boolean lightened;
     private boolean restoring;
-    private Run run;
+    private RowRun run;
     private Guards.Guard guard;
     private boolean deleted;
-    private @Nullable Resting resting;
-
-    /** A slice that is put off as background work. On a full node that can be for a minute, so it must end with the reason. */
-    private record Resting(Runnable slice, Loop.Timer timer) {}
-
-    /** The operators between two restarts. Replies to an earlier run are ignored. */
-    private static final class Run {
-        final long from;
-        long position;
-
-        @Nullable
-        KeyedOperators operators;
-
-        Span globals;
-        boolean pulling;
-        boolean caughtUp;
-        boolean ignoresCheckpoint;
-        long expiresFrom = Long.MAX_VALUE;
-
-        Run(long position) {
-            this.from = position;
-            this.position = position;
-            this.globals = Span.empty(position, position);
-        }
-    }
 
     RowProducer(
             NodeServices services,
@@ -99,7 +70,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
             TaskEntry task) {
         this.services = services;
         this.loop = loop;
-        this.work = new Work.Task(task.id());
+        Work work = new Work.Task(task.id());
         this.taskLoop = loop.forWork(work);
         this.partition = partition;
         this.origin = stream.originOf(entry);
@@ -113,10 +84,11 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         Loop rowsLoop = loop.forWorkWhile(work, () -> !lightened);
         this.rows = services.feeds()
                 .open(FeedId.rows(task.id(), entry.number()), rowsLoop, loop.upkeep(), loop.history(), this);
-        this.run = new Run(resumePoint());
+        this.run = new RowRun(task, start, resumePoint());
         this.preview = new BasePreview(taskLoop);
         this.reports = new RowReports(rows, partition, task, start);
-        this.slices = new Slices(this::queue, this::work);
+        this.pacer = new RowPacer(loop, task.id(), this);
+        this.slices = new Slices(pacer::queue, this::work);
         this.copier = new RowCopier(services, rowsLoop, rows.id(), this);
         this.checkpoints = new CheckpointFile(
                 services.links().platform(),
@@ -151,12 +123,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         if (copier.copying()) {
             startRun(Math.max(run.position, resumePoint()));
         }
-        Resting needed = resting;
-        if (needed != null && !isSpare()) {
-            resting = null;
-            needed.timer().cancel();
-            queue(needed.slice());
-        }
+        pacer.review();
         wake();
     }
 
@@ -261,37 +228,20 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
     }
 
     /** No result waits for a child that is being prepared, a replica in transit, or one that an overload had left idle. */
-    private boolean isSpare() {
+    @Override
+    public boolean isSpare() {
         boolean inTransit = entry.placement().inTransitAt(services.links().self());
         return entry.pending() || ((restoring || inTransit) && !run.caughtUp);
     }
 
-    private void queue(Runnable slice) {
-        boolean spare = isSpare();
-        // Only the window's load is paced. The slides that follow must be taken faster than they come.
-        if (spare && run.position == run.from) {
-            rest(slice);
-            return;
-        }
-        Urgency urgency = spare || !run.caughtUp ? Urgency.LOADING : standsBy() ? Urgency.STANDBY : Urgency.AWAITED;
-        loop.executeSlice(task.id(), spare ? new Work.Spare() : work, urgency, slice);
-    }
-
-    /** A long rest is taken in parts, since it shrinks when the node has room again. */
-    private void rest(Runnable slice) {
-        long restMs = loop.restMs();
-        resting = new Resting(slice, loop.schedule(Math.min(restMs, LONGEST_REST_MS), () -> {
-            resting = null;
-            if (restMs > LONGEST_REST_MS) {
-                queue(slice);
-            } else {
-                loop.executeInBackground(slice);
-            }
-        }));
+    @Override
+    public boolean isLoading() {
+        return run.position == run.from;
     }
 
     /** Readers wait at a partition's first replica, and not for a base. The rest gives way, but not so far as to fall behind. */
-    private boolean standsBy() {
+    @Override
+    public boolean standsBy() {
         boolean first =
                 entry.placement().replicas().getFirst().equals(services.links().self());
         return (!first || preview.slide() > run.position) && partition.closedThrough() <= run.position + 1;
@@ -324,7 +274,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
     }
 
     private void startRun(long position) {
-        run = new Run(position);
+        run = new RowRun(task, start, position);
         heap.hold(0);
     }
 
@@ -348,7 +298,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         if (inputsAreGone(false)) {
             startRun(resumePoint());
         }
-        if (checkpointNeedsRecycledKeys()) {
+        if (run.checkpointNeedsKeysBelow(partition.floor())) {
             restart();
             run.ignoresCheckpoint = true;
         }
@@ -380,22 +330,14 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         if (globals == null || rowsMark == null || run.position >= rowsMark.safe()) {
             return false;
         }
-        return blockIsMissing || globalsNeededAfter(run) < globals.floor() || keysMayBeRecycled();
+        return blockIsMissing || run.globalsNeededAfter() < globals.floor() || keysMayBeRecycled();
     }
 
     private boolean keysMayBeRecycled() {
         return Math.max(origin, blocksNeededAfter()) < partition.floor();
     }
 
-    /** Operators that were restored must first expire the blocks that their checkpoint counted. */
-    private boolean checkpointNeedsRecycledKeys() {
-        if (run.operators == null || !run.operators.needsOlderBlocks()) {
-            run.expiresFrom = Long.MAX_VALUE;
-        }
-        return run.expiresFrom < partition.floor();
-    }
-
-    private boolean advance(Run current) {
+    private boolean advance(RowRun current) {
         KeyedOperators operators = current.operators;
         if (operators == null || current.position == current.globals.through()) {
             pullGlobals(current);
@@ -405,7 +347,6 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         }
         long limit = Math.min(current.globals.through(), partition.closedThrough());
         if (limit == current.position) {
-
             return operators.prepare();
         }
         Span changes = operators.advance(current.globals.slice(current.position, limit));
@@ -423,12 +364,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
         return true;
     }
 
-    /** Operators that start part-way need the globals of the result that they start from. */
-    private long globalsNeededAfter(Run current) {
-        return current.operators != null ? current.position : Math.max(start, task.resultThrough(current.position) - 1);
-    }
-
-    private void pullGlobals(Run current) {
+    private void pullGlobals(RowRun current) {
         if (current.operators == null && task.resultThrough(current.position) <= start) {
             start(current, List.of());
         }
@@ -436,7 +372,7 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
             return;
         }
         current.pulling = true;
-        long after = globalsNeededAfter(current);
+        long after = current.globalsNeededAfter();
         long through = current.operators == null ? after + 1 : Long.MAX_VALUE;
         Async.insist(
                 taskLoop,
@@ -457,17 +393,9 @@ final class RowProducer implements Feed.Owner, RowCopier.Producer {
                 });
     }
 
-    private void start(Run current, List<Span.Item> lastGlobals) {
-        Globals globals = lastGlobals.isEmpty()
-                ? Globals.ofEmptyWindows(task.plan())
-                : Globals.decode(lastGlobals.getFirst().value());
-        current.operators =
-                new KeyedOperators(task.plan(), partition.blocks(), origin, start + 1, current.position, globals);
+    private void start(RowRun current, List<Span.Item> lastGlobals) {
         byte[] checkpoint = current.ignoresCheckpoint ? null : checkpoints.read();
-        if (checkpoint != null) {
-            current.operators.restore(checkpoint);
-            current.expiresFrom = Math.max(origin, KeyedOperators.slideOf(checkpoint) - windowSeconds);
-        }
-        current.operators.growOnlyIf(bytes -> heap.hold(bytes));
+        current.startOperators(partition.blocks(), origin, lastGlobals, checkpoint)
+                .growOnlyIf(bytes -> heap.hold(bytes));
     }
 }

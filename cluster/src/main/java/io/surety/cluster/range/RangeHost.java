@@ -215,6 +215,7 @@ public final class RangeHost implements Hosted, Feed.Owner {
     @Override
     public void delete() {
         collector.stop();
+        open.dropThrough(Long.MAX_VALUE);
         windows.values().forEach(WindowReplica::stop);
         windows.clear();
         ring.delete();

@@ -132,10 +132,6 @@ final class Reader {
         }
     }
 
-    void abandonLine() {
-        Objects.requireNonNull(selection).abandonLine();
-    }
-
     private byte[] lineOf(ResultLines result, Selection rows) {
         if (!buildsOnLastSent()) {
             return result.line(rows, wantsChanges() ? ResultQuery.Rows.ALL : query.rows());

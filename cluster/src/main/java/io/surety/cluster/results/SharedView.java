@@ -40,7 +40,6 @@ final class SharedView {
     private final HeapBudget.Claim claim;
     private final Set<Reader> readers = new LinkedHashSet<>();
     private @Nullable ResultLines published;
-    private @Nullable Reader writingFor;
     private Loop.@Nullable Timer idle;
 
     SharedView(NodeServices services, TaskViews views, TaskEntry task, HashRange share, boolean readsRows) {
@@ -55,7 +54,8 @@ final class SharedView {
                 .platform()
                 .heap()
                 .claim(HeapBudget.Use.SUBSCRIBERS, () -> views.loop().execute(advance));
-        assembler.view().growOnlyIf(this::mayGrowBy);
+        assembler.view().growOnlyIf(bytes -> claim.holdBriefly(heapBytes() + bytes, views.priorityOf(this)));
+        assembler.view().writeOnlyIf(bytes -> claim.mightHoldBriefly(heapBytes() + bytes, views.priorityOf(this)));
     }
 
     /** The newest result that it has made, or Long.MIN_VALUE. */
@@ -68,8 +68,13 @@ final class SharedView {
         return readers.stream().mapToLong(Reader::wanted).min().orElse(WantedSlides.NO_MORE);
     }
 
+    /** A result that a reader wants only to build on is of no use if the view has passed over the next. */
+    boolean canServe(Reader reader) {
+        return canMake(reader.wanted()) && canMake(reader.next());
+    }
+
     /** It cannot go back. */
-    boolean canMake(long windowEnd) {
+    private boolean canMake(long windowEnd) {
         return windowEnd == position() || windowEnd >= assembler.earliest();
     }
 
@@ -144,14 +149,6 @@ final class SharedView {
         }
     }
 
-    private boolean mayGrowBy(long bytes) {
-        long wanted = heapBytes() + bytes;
-        int priority = views.priorityOf(this);
-        // Taking too much would evict the view, which is worth the risk only if nobody needs it for other rows.
-        boolean atRisk = writingFor != null && !readers.stream().allMatch(writingFor::wantsSameRowsAs);
-        return (!atRisk || claim.mightHoldBriefly(wanted, priority)) && claim.holdBriefly(wanted, priority);
-    }
-
     private void giveUp() {
         readers().forEach(reader -> reader.fail(views.shortage()));
     }
@@ -196,7 +193,7 @@ final class SharedView {
             if (reader.view() == this && published != null && reader.wanted() == published.windowEnd()) {
                 handTo(reader, published);
             }
-            if (reader.view() == this && !canMake(reader.wanted())) {
+            if (reader.view() == this && !canServe(reader)) {
                 reader.leave();
             }
         }
@@ -204,17 +201,13 @@ final class SharedView {
 
     /** A line that does not fit ends only those who want it. If it has cost the view its claim, the others load another. */
     private void handTo(Reader reader, ResultLines result) {
-        writingFor = reader;
         try {
             reader.accept(result);
         } catch (ViewTooLargeException _) {
-            reader.abandonLine();
             readers().stream().filter(reader::wantsSameRowsAs).forEach(same -> same.fail(views.shortage()));
             if (claim.isEvicted()) {
                 readers().forEach(Reader::leave);
             }
-        } finally {
-            writingFor = null;
         }
     }
 

@@ -63,7 +63,7 @@ final class TaskViews {
     void place(Reader reader, ControlState.StartedTask task) {
         taskPriority = task.entry().priority();
         SharedView view = views.stream()
-                .filter(known -> suits(known, reader.wanted(), task))
+                .filter(known -> suits(known, reader, task))
                 .max(Comparator.comparingLong(SharedView::position))
                 .orElseGet(() -> open(task.entry(), reader.wanted()));
         reader.moveTo(view, false);
@@ -77,8 +77,7 @@ final class TaskViews {
                     && view.position() != Long.MIN_VALUE
                     && other.position() >= view.position()
                     && view.readers().stream()
-                            .allMatch(reader ->
-                                    other.canMake(reader.wanted()) && (sameResult || !reader.buildsOnLastSent()))) {
+                            .allMatch(reader -> other.canServe(reader) && (sameResult || !reader.buildsOnLastSent()))) {
                 view.readers().forEach(reader -> reader.moveTo(other, sameResult));
                 return;
             }
@@ -107,8 +106,8 @@ final class TaskViews {
         return Math.max(Integer.MIN_VALUE + 1, taskPriority) - 1;
     }
 
-    private static boolean suits(SharedView view, long wanted, ControlState.StartedTask task) {
-        return view.canMake(wanted) && Recency.isNear(view.target(), wanted, task);
+    private static boolean suits(SharedView view, Reader reader, ControlState.StartedTask task) {
+        return view.canServe(reader) && Recency.isNear(view.target(), reader.wanted(), task);
     }
 
     private SharedView open(TaskEntry task, long wanted) {

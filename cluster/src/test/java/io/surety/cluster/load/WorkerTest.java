@@ -2,12 +2,15 @@ package io.surety.cluster.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.surety.platform.Loop;
 import io.surety.platform.Platform;
 import io.surety.platform.sim.Simulation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WorkerTest {
@@ -107,6 +110,28 @@ class WorkerTest {
         assertThat(ran).isEmpty();
         simulation.runFor(2_000);
         assertThat(ran).containsExactly("request");
+    }
+
+    @Test
+    void anOverdueRequestIsNotOvertakenByTheNext() {
+        IntStream.range(0, 100).forEach(each -> worker.submit(LOW, Urgency.PROMPT, step("request " + each)));
+        platform.workerLoop(0).execute(() -> simulation.machine("n1").pause(6_000));
+        simulation.runFor(7_000);
+        assertThat(ran)
+                .isEqualTo(IntStream.range(0, 100)
+                        .mapToObj(each -> "request " + each)
+                        .toList());
+    }
+
+    @Test
+    void aLoopKeepsItsOrderWhenItsStepsChangeKind() {
+        AtomicBoolean live = new AtomicBoolean();
+        Loop loop = new WorkerLoop(worker, platform).forWorkWhile(HIGH, live::get);
+        loop.execute(() -> ran.add("first"));
+        live.set(true);
+        loop.execute(() -> ran.add("second"));
+        simulation.runFor(100);
+        assertThat(ran).containsExactly("first", "second");
     }
 
     private void keepBusy() {

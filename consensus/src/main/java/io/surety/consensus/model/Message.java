@@ -71,8 +71,12 @@ public sealed interface Message {
     /** A starting replica asks what it may have forgotten. */
     record Probe(int term, long nonce) implements Message {}
 
-    /** The members are the latest in the sender's log, and the latest that it knows to be committed. */
-    record ProbeAnswer(int term, long nonce, Position last, Members members, Members committedMembers)
+    /**
+     * The members are the latest in the sender's log, and the latest that it knows to be committed.
+     *
+     * @param blank whether the sender started without its disk, and has yet to catch up
+     */
+    record ProbeAnswer(int term, long nonce, Position last, Members members, Members committedMembers, boolean blank)
             implements Message {}
 
     record SnapshotPart(int term, long index, int totalBytes, int offset, byte[] bytes) implements Message {}

@@ -61,6 +61,7 @@ public final class MessageCodec {
                 m.last().write(out.putByte(9).putLong(m.nonce()));
                 m.members().write(out);
                 m.committedMembers().write(out);
+                out.putBoolean(m.blank());
             }
             case SnapshotPart m -> {
                 out.putByte(10).putVarint(m.index()).putVarint(m.totalBytes());
@@ -94,7 +95,9 @@ public final class MessageCodec {
             case 6 -> new VoteReply(term, in.getBoolean(), in.getBoolean());
             case 7 -> new Invitation(term);
             case 8 -> new Probe(term, in.getLong());
-            case 9 -> new ProbeAnswer(term, in.getLong(), Position.read(in), Members.read(in), Members.read(in));
+            case 9 ->
+                new ProbeAnswer(
+                        term, in.getLong(), Position.read(in), Members.read(in), Members.read(in), in.getBoolean());
             case 10 -> new SnapshotPart(term, in.getVarint(), count(in), count(in), in.getBytes());
             case 11 -> new SnapshotReceipt(term, in.getVarint(), count(in));
             default -> throw new MalformedBytesException("unknown kind of Raft message: " + kind);

@@ -5,11 +5,12 @@ import io.surety.protocol.bytes.ByteWriter;
 
 /** A machine's state, and its group's members, once every entry up to {@code position} is applied. */
 public record Snapshot(Position position, Members members, byte[] state) {
-    public byte[] toBytes() {
-        ByteWriter out = new ByteWriter(state.length + 1024);
+    /** Its bytes are these and then the state, which may be too large to copy. */
+    public byte[] head() {
+        ByteWriter out = new ByteWriter();
         position.write(out);
         members.write(out);
-        return out.putBytes(state).toBytes();
+        return out.putVarint(state.length).toBytes();
     }
 
     public static Snapshot fromBytes(byte[] bytes) {

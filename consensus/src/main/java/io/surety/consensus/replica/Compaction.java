@@ -29,6 +29,7 @@ final class Compaction {
     private final Deque<Long> recentCommitIndexes = new ArrayDeque<>();
     private long savedIndex;
     private long savingIndex;
+    private long savedBytes;
     private long unsavedBytes;
     private long keptBytes;
     private long chargedBytes;
@@ -81,7 +82,12 @@ final class Compaction {
                 || unsavedBytes >= Math.min(dueAtBytes, 2 * seat.host().logBytes())
                 || commitIndex - savedIndex >= dueAtEntries
                 || !seat.core().canContinueFrom(savedIndex);
-        if (due && !taking && commitIndex >= Math.max(1, savingIndex)) {
+        if (taking || closed) {
+            return;
+        }
+        if (!due || commitIndex < Math.max(1, savingIndex)) {
+            endTurn();
+        } else if (seat.host().snapshotTurns().tryBegin(seat.group(), savedBytes + unsavedBytes)) {
             take(commitIndex);
         }
     }
@@ -101,6 +107,11 @@ final class Compaction {
     void close() {
         closed = true;
         charge(0);
+        endTurn();
+    }
+
+    private void endTurn() {
+        seat.host().snapshotTurns().end(seat.group());
     }
 
     private void charge(long bytes) {
@@ -117,6 +128,7 @@ final class Compaction {
         seat.applier()
                 .snapshot(state -> save(new Snapshot(position, members, state), () -> {
                     taking = false;
+                    endTurn();
                     unsavedBytes = Math.max(0, unsavedBytes - coveredBytes);
                 }));
     }
@@ -144,6 +156,7 @@ final class Compaction {
 
     /** Large states are saved less often, and the random factor keeps replicas from all saving at once. */
     private void planNext(long stateBytes) {
+        savedBytes = stateBytes;
         double factor = seat.host().platform().random().nextDouble(0.75, 1.25);
         long bytes = Math.min(seat.host().logBytes(), Math.max(seat.host().snapshotAfterBytes(), 4 * stateBytes));
         dueAtBytes = (long) (factor * bytes);

@@ -67,10 +67,6 @@ final class FollowerLink {
         return pulse != null && pulse.warm();
     }
 
-    boolean hasRoom() {
-        return pulse != null && !pulse.diskLow();
-    }
-
     boolean isDiskLow() {
         return pulse != null && pulse.diskLow();
     }

@@ -12,11 +12,21 @@ import io.surety.consensus.raft.RaftCore;
 import io.surety.protocol.bytes.ByteWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A replica's dealings with its leader. It accepts entries only once they are durable, but answers beats at once. */
 final class Following {
+    private static final Logger LOG = LoggerFactory.getLogger(Following.class);
+
     /** A tail that conflicts with the leader's is short, so the search for a match goes back in small steps. */
     private static final int REWIND_ENTRIES = 64;
+
+    /** A state is on the heap beside its snapshot, which is there twice while it is saved. */
+    private static final int SNAPSHOT_COPIES = 3;
+
+    /** The leader answers each refusal with a new snapshot. */
+    private static final int REFUSAL_GAP_MS = 10_000;
 
     private record HeldAnswer(String leader, Accepted accepted) {}
 
@@ -34,6 +44,7 @@ final class Following {
     private @Nullable HeldAnswer held;
     private @Nullable Download download;
     private boolean installing;
+    private long nextRefusalMs = Long.MIN_VALUE;
     /** What the leader had committed when this replica joined or fell behind; -1 until it hears from one. */
     private long joinIndex = -1;
     /** The applier's mark for the join index; -1 until that is committed here. */
@@ -114,8 +125,12 @@ final class Following {
             confirm.run();
             return;
         }
+        if ((long) SNAPSHOT_COPIES * part.totalBytes() > seat.host().platform().heapBytes()) {
+            refuseTooLarge(part, decline);
+            return;
+        }
         if (download == null || !download.isOf(part)) {
-            download = new Download(part.term(), part.index(), part.totalBytes(), new ByteWriter());
+            download = new Download(part.term(), part.index(), part.totalBytes(), new ByteWriter(part.totalBytes()));
             joinIndex = -1;
             joinMark = -1;
         }
@@ -129,6 +144,21 @@ final class Following {
         }
         download = null;
         install(from, Snapshot.fromBytes(bytes.reserve(0)), confirm, decline);
+    }
+
+    /** The replica stays behind until the group's state has shrunk, which is better than ending the node. */
+    private void refuseTooLarge(SnapshotPart part, Runnable decline) {
+        download = null;
+        joinIndex = -1;
+        joinMark = -1;
+        if (seat.nowMs() >= nextRefusalMs) {
+            nextRefusalMs = seat.nowMs() + REFUSAL_GAP_MS;
+            LOG.warn(
+                    "Group {} has {} MiB of state, which this node has too little heap to take",
+                    seat.group(),
+                    part.totalBytes() >> 20);
+            decline.run();
+        }
     }
 
     private void install(String from, Snapshot snapshot, Runnable confirm, Runnable decline) {

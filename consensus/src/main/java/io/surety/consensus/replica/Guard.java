@@ -10,11 +10,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The old-disk guard. A starting replica cannot tell whether its disk has forgotten votes and entries, so it takes no
  * part until the other voters have said how far they have got, and is then bound by the furthest of them.
+ *
+ * <p>A replica is <i>blank</i> if it has no log and its disk is newer than the group. Two such may have committed anything
+ * without the third, so to one of them the other's word is none: it waits for that one's disk, or for its removal.
  */
 final class Guard {
     private static final int PROBE_INTERVAL_MS = 60;
@@ -28,8 +32,10 @@ final class Guard {
 
     private final Seat seat;
     private final List<String> holders;
-    private final boolean mayFound;
+    private final BooleanSupplier mayFound;
+    private final boolean startedEmpty;
     private final Map<String, ProbeAnswer> answers = new TreeMap<>();
+    private final Set<String> blankPeers = new TreeSet<>();
     /** The members may have changed entirely since this disk last saw them, so whoever writes is asked too. */
     private final Set<String> correspondents = new TreeSet<>();
 
@@ -38,10 +44,11 @@ final class Guard {
     private int highestTerm;
     private long nextProbeMs;
 
-    Guard(Seat seat, List<String> holders, boolean mayFound, boolean forgotNothing) {
+    Guard(Seat seat, List<String> holders, BooleanSupplier mayFound, boolean forgotNothing) {
         this.seat = seat;
         this.holders = holders;
         this.mayFound = mayFound;
+        this.startedEmpty = seat.core().last().index() == 0;
         this.nonce = seat.host().platform().random().nextLong();
         this.stage = forgotNothing ? Stage.LIFTED : Stage.ASKING;
     }
@@ -59,6 +66,7 @@ final class Guard {
         if (isAsking()) {
             nonce++;
             answers.clear();
+            blankPeers.clear();
         }
         return isAsking();
     }
@@ -69,7 +77,8 @@ final class Guard {
 
     ProbeAnswer answer(long askersNonce) {
         var core = seat.core();
-        return new ProbeAnswer(core.term(), askersNonce, core.last(), core.members(), core.committedMembers());
+        return new ProbeAnswer(
+                core.term(), askersNonce, core.last(), core.members(), core.committedMembers(), isBlank());
     }
 
     void heardFrom(String node) {
@@ -80,7 +89,13 @@ final class Guard {
 
     /** A later answer replaces an earlier one, since a peer may have lost an uncommitted tail that nobody else has. */
     void receive(String from, ProbeAnswer answer) {
-        if (!isLifted() && answer.nonce() == nonce) {
+        if (isLifted() || answer.nonce() != nonce) {
+            return;
+        }
+        if (isBlank() && answer.blank()) {
+            blankPeers.add(from);
+        } else {
+            blankPeers.remove(from);
             answers.put(from, answer);
             advance();
         }
@@ -99,18 +114,34 @@ final class Guard {
 
     @Nullable
     String waitingFor() {
-        return switch (stage) {
-            case ASKING ->
-                "word from " + (unheard().isEmpty() ? "a current replica" : String.join(", ", unheard()))
+        if (isLifted()) {
+            return null;
+        }
+        if (bound().index() == 0 && (!isAsking() || allHoldersAreBlank())) {
+            return "its log, which none of " + String.join(", ", holders) + " has on its disk;"
+                    + " stop them all, and start them on the directories that they had";
+        }
+        List<String> empty = witnesses().stream().filter(blankPeers::contains).toList();
+        if (!empty.isEmpty()) {
+            return "the disk of " + seat.self() + " or " + String.join(" or ", empty)
+                    + ", which have started empty and may hold what no other does; start them on the directories that"
+                    + " they had. Only if those are gone for good, stop one of them and `surety remove` it";
+        }
+        return isAsking()
+                ? "word from " + (unheard().isEmpty() ? "a current replica" : String.join(", ", unheard()))
                         + ", in case this node's disk is an old copy;"
-                        + " `surety remove NODE` declares a node lost for good";
-            case BOUND ->
-                bound().index() > 0
-                        ? "log entries that another replica holds"
-                        : "its log, which none of " + String.join(", ", holders) + " has on its disk;"
-                                + " stop them all, and start them on the directories that they had";
-            case LIFTED -> null;
-        };
+                        + " `surety remove NODE` declares a node lost for good"
+                : "log entries that another replica holds";
+    }
+
+    private boolean isBlank() {
+        return startedEmpty && !isLifted() && !mayFound.getAsBoolean();
+    }
+
+    private boolean allHoldersAreBlank() {
+        return !blankPeers.isEmpty()
+                && holders.stream()
+                        .allMatch(node -> node.equals(seat.self()) || blankPeers.contains(node) || seat.isLost(node));
     }
 
     private void probe(String node) {
@@ -129,7 +160,9 @@ final class Guard {
                 seat.core().follow(highestTerm);
             }
         }
-        if (stage == Stage.BOUND && !seat.core().last().isBefore(bound()) && (mayFound || bound().index() > 0)) {
+        if (stage == Stage.BOUND
+                && !seat.core().last().isBefore(bound())
+                && (bound().index() > 0 || mayFound.getAsBoolean())) {
             stage = Stage.LIFTED;
         }
     }

@@ -123,7 +123,7 @@ final class Leadership {
             resign(voters, "its disk or its machine has stalled");
         } else if (seat.host().diskLow().getAsBoolean()
                 && seat.nowMs() - electedMs >= FIRST_CONTACT_MS
-                && othersAre(voters, link -> link.hasRoom() && link.steadyMs() >= FIRST_CONTACT_MS)) {
+                && othersAre(voters, link -> !link.isDiskLow() && link.steadyMs() >= FIRST_CONTACT_MS)) {
             resign(voters, "its disk is nearly full");
         } else if (seat.nowMs() - electedMs >= LEAST_TENURE_MS && othersAre(voters, this::isClearlyFaster)) {
             resign(voters, "its disk or its network is slow");
@@ -183,7 +183,7 @@ final class Leadership {
         voters.stream()
                 .filter(FollowerLink::couldLead)
                 .max(Comparator.comparing(FollowerLink::isResponsive)
-                        .thenComparing(FollowerLink::hasRoom)
+                        .thenComparing(link -> !link.isDiskLow())
                         .thenComparingLong(FollowerLink::savedIndex)
                         .thenComparingLong(link -> -link.silentMs()))
                 .ifPresent(link -> seat.send(link.node(), new Message.Invitation(term)));

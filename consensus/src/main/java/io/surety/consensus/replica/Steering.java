@@ -44,7 +44,7 @@ record Steering(Seat seat, List<String> wanted, List<String> learners, String pr
         // A leader never removes itself. It hands over, to a cold node if it must, and its successor removes it.
         Stream.concat(
                         successors(List.of(preferredLeader), leadership)
-                                .filter(link -> link.isWarm() && link.hasRoom() && !limps(link)),
+                                .filter(link -> link.isWarm() && !link.isDiskLow() && !limps(link)),
                         heirs(leadership).sorted(Comparator.comparing(link -> !link.isWarm())))
                 .filter(link -> link.steadyMs() >= STEADY_TO_LEAD_MS)
                 .findFirst()

@@ -46,7 +46,7 @@ public final class SnapshotFiles {
     public void write(String group, Snapshot snapshot, Runnable whenDurable) {
         inTurn(
                 group,
-                () -> CheckedFile.write(platform.disk(), path(group), FORMAT_VERSION, snapshot.toBytes())
+                () -> CheckedFile.write(platform.disk(), path(group), FORMAT_VERSION, snapshot.head(), snapshot.state())
                         .thenApply(_ -> true),
                 _ -> whenDurable.run());
     }

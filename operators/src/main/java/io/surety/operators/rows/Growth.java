@@ -11,6 +11,8 @@ final class Growth {
     private static final long AHEAD_BYTES = 256 << 10;
 
     private LongPredicate mayGrowBy = _ -> true;
+    private LongPredicate hasChance = _ -> true;
+    private boolean writing;
     private long borrowedBytes;
     private long aheadBytes = AHEAD_BYTES;
 
@@ -18,11 +20,33 @@ final class Growth {
         mayGrowBy = test;
     }
 
+    void writeOnlyIf(LongPredicate test) {
+        hasChance = test;
+    }
+
+    /** Writes rows as text. The view can do without that, so it asks only for what it has a chance to get. */
+    void write(Runnable work) {
+        writing = true;
+        try (var _ = step()) {
+            work.run();
+        } finally {
+            writing = false;
+        }
+    }
+
+    /** Refuses now what would be refused later. */
+    void foresee(long bytes) {
+        if (bytes > AHEAD_BYTES && !hasChance.test(bytes)) {
+            throw new ViewTooLargeException();
+        }
+    }
+
     /** Comes before the making of something that will be measured. */
     void expect(long bytes) {
         aheadBytes -= bytes;
         if (aheadBytes < 0) {
-            if (!mayGrowBy.test(borrowedBytes + bytes + AHEAD_BYTES)) {
+            long wanted = borrowedBytes + bytes + AHEAD_BYTES;
+            if ((writing && !hasChance.test(wanted)) || !mayGrowBy.test(wanted)) {
                 throw new ViewTooLargeException();
             }
             aheadBytes = AHEAD_BYTES;

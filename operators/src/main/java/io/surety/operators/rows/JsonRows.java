@@ -10,6 +10,7 @@ import io.surety.storage.HeapSize;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,11 @@ final class JsonRows {
     private static final int MAX_LINE_BYTES = Integer.MAX_VALUE - 64;
     /** Room for the end of the line, so that the writer need not grow again. */
     private static final int TAIL_BYTES = 8;
+
+    /** The writer's array, and the line that is copied from it. */
+    private static final int LINE_COPIES = 2;
+
+    private static final int SAMPLED_ROWS = 64;
 
     private record Field(String name, List<? extends byte @Nullable []> items) {}
 
@@ -44,6 +50,17 @@ final class JsonRows {
                 field(
                         ",\"withheld\":",
                         changes.removedKeys().stream().filter(withheld).map(this::renderKey)));
+    }
+
+    /** Refuses at once what would keep the view's other readers waiting until most of it had been rendered. */
+    void foreseeLineOf(List<Row> rows) {
+        if (rows.size() > SAMPLED_ROWS * SAMPLED_ROWS) {
+            long shortest = IntStream.range(0, SAMPLED_ROWS)
+                    .map(sample -> render(rows.get(sample * (rows.size() / SAMPLED_ROWS))).length)
+                    .min()
+                    .orElseThrow();
+            growth.foresee((1 + LINE_COPIES) * shortest * rows.size());
+        }
     }
 
     /** Rows that are written again and again. Each is rendered once, and then only copied. */
@@ -116,8 +133,7 @@ final class JsonRows {
         if (json.size() + bytes > MAX_LINE_BYTES) {
             throw new ViewTooLargeException();
         }
-        // The writer's array, and the line that is copied from it.
-        growth.expect(2 * bytes);
+        growth.expect(LINE_COPIES * bytes);
         json.reserve((int) bytes);
         for (Field field : fields) {
             writeList(field, json);

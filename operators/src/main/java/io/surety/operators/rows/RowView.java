@@ -73,6 +73,11 @@ public final class RowView {
         growth.onlyIf(mayGrowBy);
     }
 
+    /** Has it put this question first when the heap is only for writing rows, since a no to the other may cost it all. */
+    public void writeOnlyIf(LongPredicate mightGrowBy) {
+        growth.writeOnlyIf(mightGrowBy);
+    }
+
     /** Throws unless a task's rows can be picked by these leading key columns, and by this share. */
     public static void requireFit(QueryPlan plan, List<String> key, HashRange share) {
         if (!share.equals(HashRange.ALL) && !plan.rowsCanBeShared()) {

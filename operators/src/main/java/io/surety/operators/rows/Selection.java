@@ -6,6 +6,8 @@ import io.surety.protocol.bytes.ByteWriter;
 import io.surety.query.plan.QueryPlan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,13 +36,17 @@ public final class Selection {
     }
 
     public boolean isEmpty() {
-        return prefix.width() == 0 ? source.takenSize() == 0 : rendered().isEmpty();
+        if (prefix.width() == 0) {
+            return source.takenSize() == 0;
+        }
+        withRendered(_ -> {});
+        return Objects.requireNonNull(rendered).isEmpty();
     }
 
     /** Writes {@code "rows":[...]}, with every row. */
     public void writeAll(ByteWriter out) {
         writtenWhole = true;
-        rendered().write(out);
+        withRendered(rows -> rows.write(out));
     }
 
     /**
@@ -50,7 +56,7 @@ public final class Selection {
      * @param withheld the keys of the partitions that the result goes without
      */
     public void writeChanges(@Nullable NetChanges sum, List<HashRange> withheld, ByteWriter out) {
-        try (var _ = growth.step()) {
+        growth.write(() -> {
             RowChanges.Delta changes = latest;
             if (sum != null) {
                 long takenBytes = sum.heapBytes();
@@ -58,12 +64,7 @@ public final class Selection {
                 growth.borrow(takenBytes);
             }
             json.writeChanges(changes, RowKeys.withheld(plan, withheld), out);
-        }
-    }
-
-    /** Lets go of what a refused line had rendered, which may be only some of the rows. */
-    public void abandonLine() {
-        rendered = null;
+        });
     }
 
     /** Adds one more user, and from now on each result's changes to its sum, if it has one. */
@@ -96,7 +97,11 @@ public final class Selection {
         if (prefix.width() == 0 && !writtenWhole) {
             rendered = null;
         } else if (rendered != null) {
-            rendered.update(latest);
+            try {
+                withRendered(rows -> rows.update(latest));
+            } catch (ViewTooLargeException _) {
+                // Those who want these rows are told when their line is written.
+            }
         }
         writtenWhole = false;
     }
@@ -106,13 +111,23 @@ public final class Selection {
                 + sums.stream().mapToLong(NetChanges::heapBytes).sum();
     }
 
-    private JsonRows.Rendered rendered() {
-        if (rendered == null) {
-            rendered = json.new Rendered();
-            try (var _ = growth.step()) {
-                rendered.update(new RowChanges.Delta(source.takenRows(prefix), List.of()));
+    /** A refusal may leave only some of the rows rendered, so it lets go of them all. */
+    private void withRendered(Consumer<JsonRows.Rendered> work) {
+        try {
+            if (rendered == null) {
+                growth.write(this::renderAll);
             }
+            growth.write(() -> work.accept(Objects.requireNonNull(rendered)));
+        } catch (ViewTooLargeException refused) {
+            rendered = null;
+            throw refused;
         }
-        return rendered;
+    }
+
+    private void renderAll() {
+        List<Row> rows = source.takenRows(prefix);
+        json.foreseeLineOf(rows);
+        rendered = json.new Rendered();
+        rendered.update(new RowChanges.Delta(rows, List.of()));
     }
 }

@@ -53,10 +53,10 @@ public final class HostPlatform implements Platform, AutoCloseable {
 
     /** The same, with TLS between peers unless it is null. */
     public HostPlatform(Path dataDirectory, InetSocketAddress peerBindAddress, @Nullable PeerTls tls) {
-        this(dataDirectory, peerBindAddress, tls, HostPlatform::haltProcess);
+        this(dataDirectory, peerBindAddress, tls, haltAfter(() -> {}));
     }
 
-    HostPlatform(
+    public HostPlatform(
             Path dataDirectory, InetSocketAddress peerBindAddress, @Nullable PeerTls tls, Consumer<Throwable> halt) {
         this.halt = halt;
         this.disk = new HostDisk(dataDirectory, blockingCalls);
@@ -87,12 +87,16 @@ public final class HostPlatform implements Platform, AutoCloseable {
         return new DefaultThreadFactory("surety-" + name, true);
     }
 
-    private static void haltProcess(Throwable cause) {
-        try {
-            LOG.error("Halting, because this node's state can no longer be trusted: {}", cause.toString(), cause);
-        } finally {
-            Runtime.getRuntime().halt(HALT_STATUS);
-        }
+    /** Ends the process, once {@code flushLog} has had its chance to write why. */
+    public static Consumer<Throwable> haltAfter(Runnable flushLog) {
+        return cause -> {
+            try {
+                LOG.error("Halting, because this node's state can no longer be trusted: {}", cause.toString(), cause);
+                flushLog.run();
+            } finally {
+                Runtime.getRuntime().halt(HALT_STATUS);
+            }
+        };
     }
 
     @Override

@@ -6,8 +6,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A machine, with a disk and a clock that outlive the processes that run on it, one at a time. */
 public final class SimulatedMachine {
-    private static final int DEFAULT_WORKERS = 2;
-
     private final String address;
     private final EventQueue events;
     private final SplittableRandom seeds;
@@ -19,6 +17,7 @@ public final class SimulatedMachine {
     private long taskCostUs;
     private long lightTaskCostUs;
     private long heapBytes = 4L << 30;
+    private int cores = 2;
     private boolean expectsDefects;
     private @Nullable SimulatedProcess process;
 
@@ -35,7 +34,7 @@ public final class SimulatedMachine {
     }
 
     public Platform boot() {
-        return boot(DEFAULT_WORKERS);
+        return boot(cores);
     }
 
     /** Starts a fresh process. The last one must be dead. */
@@ -50,6 +49,11 @@ public final class SimulatedMachine {
     /** What processes booted from now on are told that they have. Nothing enforces it. */
     public void setHeapBytes(long bytes) {
         heapBytes = bytes;
+    }
+
+    /** How many worker loops processes have that are booted from now on. */
+    public void setCores(int count) {
+        cores = count;
     }
 
     long heapBytes() {

@@ -12,6 +12,9 @@ public final class ByteWriter {
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+    /** Larger arrays grow by a quarter, since the old and the new are both on the heap for a moment. */
+    private static final int MOST_BYTES_TO_DOUBLE = 1 << 20;
+
     private byte[] bytes;
     private int size;
 
@@ -79,7 +82,8 @@ public final class ByteWriter {
     /** Returns the backing array with room for {@code count} more bytes, for codecs that then call {@link #resize}. */
     public byte[] reserve(int count) {
         if (count > bytes.length - size) {
-            bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, count), bytes.length * 2));
+            int step = bytes.length <= MOST_BYTES_TO_DOUBLE ? bytes.length : bytes.length / 4;
+            bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, count), bytes.length + step));
         }
         return bytes;
     }

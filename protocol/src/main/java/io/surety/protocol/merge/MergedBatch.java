@@ -102,9 +102,7 @@ public final class MergedBatch {
                 pieces.get(piece).send().note(rowsInSend[row], run);
             }
         }
-        for (int index = 0; index < pieces.size(); index++) {
-            pieces.get(index).send().answered(end(index) - pieces.get(index).first());
-        }
+        answerSends();
         if (failureOfSome == null) {
             answered.complete(null);
         } else {
@@ -120,13 +118,20 @@ public final class MergedBatch {
         for (int piece = found >= 0 ? found : -found - 2;
                 piece < pieces.size() && pieces.get(piece).first() <= run.last();
                 piece++) {
-            pieces.get(piece).send().future.completeExceptionally(failure);
+            pieces.get(piece).send().fail(failure);
         }
     }
 
     public void fail(SuretyException failure) {
-        pieces.forEach(piece -> piece.send().future.completeExceptionally(failure));
+        pieces.forEach(piece -> piece.send().fail(failure));
+        answerSends();
         answered.completeExceptionally(failure);
+    }
+
+    private void answerSends() {
+        for (int index = 0; index < pieces.size(); index++) {
+            pieces.get(index).send().answered(end(index) - pieces.get(index).first());
+        }
     }
 
     private int end(int piece) {

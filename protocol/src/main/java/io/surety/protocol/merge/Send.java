@@ -1,16 +1,22 @@
 package io.surety.protocol.merge;
 
+import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** One sender's rows, collecting their verdicts. Owned by one thread once queued. */
 public final class Send {
     public final CompletableFuture<Verdicts> future = new CompletableFuture<>();
     private final Verdicts.Builder verdicts = new Verdicts.Builder();
     private final int rows;
+    private final boolean failsAtOnce;
     private int unanswered;
+    private @Nullable SuretyException failure;
 
-    public Send(int rows) {
+    /** @param failsAtOnce false if a failure is to wait until the batches with its other rows have ended too */
+    public Send(int rows, boolean failsAtOnce) {
+        this.failsAtOnce = failsAtOnce;
         this.rows = rows;
         unanswered = rows;
     }
@@ -20,9 +26,19 @@ public final class Send {
         verdicts.add(row, run.verdict(), run.detail());
     }
 
+    /** Records a failure of some rows, which must still be counted as {@link #answered}. */
+    void fail(SuretyException cause) {
+        failure = failure == null ? cause : failure;
+        if (failsAtOnce) {
+            future.completeExceptionally(cause);
+        }
+    }
+
     public void answered(int count) {
         unanswered -= count;
-        if (unanswered == 0) {
+        if (unanswered <= 0 && failure != null) {
+            future.completeExceptionally(failure);
+        } else if (unanswered == 0) {
             future.complete(verdicts.build(rows));
         }
     }

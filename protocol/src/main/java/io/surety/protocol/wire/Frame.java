@@ -3,6 +3,7 @@ package io.surety.protocol.wire;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.Sighting;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdicts;
 import io.surety.protocol.bytes.ByteReader;
@@ -50,13 +51,19 @@ public record Frame(long requestId, Message message) {
             case Message.Ping _ -> out.putByte(PING);
             case Message.Pong _ -> out.putByte(PONG);
             case Message.Hello hello -> out.putByte(HELLO).putString(hello.token());
-            case Message.FindRoute find -> out.putByte(FIND_ROUTE).putString(find.stream());
-            case Message.Route found -> RouteCodec.write(out.putByte(ROUTE), found.route());
-            case Message.Ingest ingest ->
+            case Message.FindRoute find ->
+                out.putByte(FIND_ROUTE).putString(find.stream()).putBoolean(find.latestClock());
+            case Message.Route found -> {
+                RouteCodec.write(out.putByte(ROUTE), found.route());
+                write(out, found.clock());
+            }
+            case Message.Ingest ingest -> {
                 out.putByte(INGEST)
                         .putVarint(ingest.streamId())
                         .putVarint(ingest.partition())
                         .putBytes(ingest.batch());
+                write(out, ingest.since()).putBoolean(ingest.whole());
+            }
             case Message.Judged judged ->
                 out.putByte(JUDGED).putBytes(judged.verdicts().encode());
             case Message.Failure failure ->
@@ -85,14 +92,29 @@ public record Frame(long requestId, Message message) {
             case PING -> new Message.Ping();
             case PONG -> new Message.Pong();
             case HELLO -> new Message.Hello(in.getString());
-            case FIND_ROUTE -> new Message.FindRoute(in.getString());
-            case ROUTE -> new Message.Route(RouteCodec.read(in));
-            case INGEST -> new Message.Ingest(in.getVarint(), in.getCount(Integer.MAX_VALUE), in.getBytes());
+            case FIND_ROUTE -> new Message.FindRoute(in.getString(), readFlag(in));
+            case ROUTE -> new Message.Route(RouteCodec.read(in), readSighting(in));
+            case INGEST ->
+                new Message.Ingest(
+                        in.getVarint(), in.getCount(Integer.MAX_VALUE), in.getBytes(), readSighting(in), readFlag(in));
             case JUDGED -> new Message.Judged(Verdicts.decode(in.getBytes()));
             case FAILURE -> new Message.Failure(ErrorCode.ofWireName(in.getString()), in.getString());
             default -> throw new MalformedBytesException("unknown kind of message " + kind);
         };
         return new Frame(requestId, message);
+    }
+
+    private static ByteWriter write(ByteWriter out, Sighting sighting) {
+        return out.putSigned(sighting.clockMs()).putVarint(sighting.adopted());
+    }
+
+    // Sightings and flags come last, and may be left out.
+    private static Sighting readSighting(ByteReader in) {
+        return in.remaining() == 0 ? Sighting.NONE : new Sighting(in.getSigned(), in.getCount(Integer.MAX_VALUE));
+    }
+
+    private static boolean readFlag(ByteReader in) {
+        return in.remaining() > 0 && in.getBoolean();
     }
 
     /** The stream that a frame brings readings for, if it does. Its first bytes are enough. */

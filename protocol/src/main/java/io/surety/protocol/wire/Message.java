@@ -1,6 +1,7 @@
 package io.surety.protocol.wire;
 
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.Sighting;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
@@ -21,14 +22,22 @@ public sealed interface Message {
         }
     }
 
-    /** Asks for a {@link Route}. */
-    record FindRoute(String stream) implements Message {}
+    /**
+     * Asks for a {@link Route}.
+     *
+     * @param latestClock whether the reply must show every move of a manual clock that has been answered
+     */
+    record FindRoute(String stream, boolean latestClock) implements Message {}
 
-    /** Where a stream's partitions are. */
-    record Route(StreamRoute route) implements Message {}
+    /** Where a stream's partitions are, and what its clock shows. */
+    record Route(StreamRoute route, Sighting clock) implements Message {}
 
-    /** Asks a node to save one partition's encoded batch. The reply is {@link Judged}. */
-    record Ingest(long streamId, int partition, byte[] batch) implements Message {}
+    /**
+     * Asks a node to save one partition's encoded batch. The reply is {@link Judged}.
+     *
+     * @param whole whether the sender had every row before it asked for the sighting, with {@code latestClock}
+     */
+    record Ingest(long streamId, int partition, byte[] batch, Sighting since, boolean whole) implements Message {}
 
     /** The verdicts of an {@link Ingest}. */
     record Judged(Verdicts verdicts) implements Message {}

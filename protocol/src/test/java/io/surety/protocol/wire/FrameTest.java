@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.surety.protocol.Column;
 import io.surety.protocol.ColumnType;
 import io.surety.protocol.ErrorCode;
+import io.surety.protocol.Sighting;
 import io.surety.protocol.StreamRoute;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdict;
@@ -34,9 +35,10 @@ class FrameTest {
     private static final List<Message> MESSAGES = List.of(
             new Message.Ping(),
             new Message.Pong(),
-            new Message.FindRoute("readings"),
-            new Message.Route(StreamRoute.even(7, SCHEMA, List.of("a:1", "a:1"), List.of("a:1", "b:2"))),
-            new Message.Ingest(7, 1, new byte[] {1, 2, 3}),
+            new Message.FindRoute("readings", true),
+            new Message.Route(
+                    StreamRoute.even(7, SCHEMA, List.of("a:1", "a:1"), List.of("a:1", "b:2")), new Sighting(-5, 1)),
+            new Message.Ingest(7, 1, new byte[] {1, 2, 3}, new Sighting(Long.MIN_VALUE, 2), true),
             new Message.Judged(
                     new Verdicts.Builder().add(2, Verdict.LATE, "closed").build(5)),
             new Message.Failure(ErrorCode.OVERLOADED, "full"));
@@ -53,6 +55,14 @@ class FrameTest {
                     .usingRecursiveComparison()
                     .isEqualTo(new Frame(300, message));
         }
+    }
+
+    @Test
+    void aSenderMayLeaveOutTheSighting() {
+        assertThat(Frame.decode(new byte[] {1, 9, 5, 7, 1, 1, 42}).message())
+                .usingRecursiveComparison()
+                .isEqualTo(new Message.Ingest(7, 1, new byte[] {42}, Sighting.NONE, false));
+        assertThat(Frame.decode(new byte[] {1, 9, 3, 1, 's'}).message()).isEqualTo(new Message.FindRoute("s", false));
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.surety.cluster.api.Gateway;
+import io.surety.cluster.api.Waited;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.ScopedId;
 import io.surety.protocol.StreamRoute;
@@ -146,20 +147,30 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
     private CompletableFuture<Message> answer(Message request) {
         return switch (request) {
             case Message.Ping _, Message.Hello _ -> CompletableFuture.completedFuture(new Message.Pong());
-            case Message.FindRoute find -> gateway.route(find.stream()).thenApply(this::scoped);
+            case Message.FindRoute find ->
+                gateway.route(find.stream()).thenCompose(route -> withClock(route, find.latestClock()));
             case Message.Ingest ingest ->
                 gateway.ingest(
                                 ScopedId.resolve(gateway.clusterId(), ingest.streamId()),
                                 ingest.partition(),
-                                ingest.batch())
+                                ingest.batch(),
+                                new Waited.OnTheWay(ingest.since(), ingest.whole()))
                         .thenApply(Message.Judged::new);
             default -> throw new SuretyException(ErrorCode.BAD_REQUEST, "that message is a reply, not a request");
         };
     }
 
+    private CompletableFuture<Message> withClock(StreamRoute route, boolean latest) {
+        return latest && gateway.streams().hasManualClock(route.id())
+                ? gateway.updateStreams().thenApply(_ -> scoped(route))
+                : CompletableFuture.completedFuture(scoped(route));
+    }
+
     private Message scoped(StreamRoute route) {
         long id = ScopedId.of(gateway.clusterId(), route.id());
-        return new Message.Route(new StreamRoute(id, route.schema(), route.partitions(), route.nodes()));
+        return new Message.Route(
+                new StreamRoute(id, route.schema(), route.partitions(), route.nodes()),
+                gateway.streams().sighting(route.id()));
     }
 
     private void reply(ChannelHandlerContext context, long requestId, Message message) {

@@ -75,7 +75,10 @@ final class Upload {
                 sliceRows[i] = chunk.rowOfReading()[sliceRows[i]];
             }
             batches.add(new Batch(
-                    part.partition(), part.readings().encode(), sliceRows, Arrival.latestMs(part.readings())));
+                    part.partition(),
+                    part.readings().encode(),
+                    sliceRows,
+                    part.readings().latestMs()));
             lease.take(batches.getLast().encoded().length
                     + (long) Integer.BYTES * sliceRows.length
                     + REQUEST_OVERHEAD_BYTES);
@@ -127,7 +130,10 @@ final class Upload {
                     .save(gateway);
         }
         return gateway.ingest(
-                streamId, batch.partition(), batch.encoded(), wasAhead ? new Waited(arrival.streams(), true) : null);
+                streamId,
+                batch.partition(),
+                batch.encoded(),
+                wasAhead ? new Waited.InNode(arrival.streams(), true) : null);
     }
 
     private synchronized Verdicts charged(Verdicts judged) {

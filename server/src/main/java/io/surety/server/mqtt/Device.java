@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import io.netty.handler.codec.mqtt.MqttConnectVariableHeader;
@@ -20,6 +21,7 @@ import io.netty.handler.codec.mqtt.MqttReasonCodes;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import io.surety.server.access.Role;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,8 @@ final class Device {
     private static final Pattern NOT_IN_A_TOPIC = Pattern.compile("[+#\\p{Cc}\\p{IsNoncharacter_Code_Point}]");
 
     private static final int MAX_REASON_CHARS = 300;
+    private static final long LINGER_MS = 2_000;
+
     /** More than any packet's headers take. */
     private static final int HEADER_BYTES = 16;
 
@@ -51,6 +55,8 @@ final class Device {
 
     /** Owned by the channel's loop. */
     OwnRejections ownRejections = OwnRejections.NOT_MENTIONED;
+
+    private volatile boolean closing;
 
     private final boolean namedByUs;
     private final boolean wantsReasons;
@@ -126,11 +132,9 @@ final class Device {
     }
 
     private void reply(MqttMessageType type, int packetId, byte code, MqttProperties properties) {
-        if (channel.isActive()) {
-            send(new MqttMessage(
-                    new MqttFixedHeader(type, false, MqttQoS.AT_MOST_ONCE, false, 0),
-                    new MqttPubReplyMessageVariableHeader(packetId, code, properties)));
-        }
+        send(new MqttMessage(
+                new MqttFixedHeader(type, false, MqttQoS.AT_MOST_ONCE, false, 0),
+                new MqttPubReplyMessageVariableHeader(packetId, code, properties)));
     }
 
     /** At QoS 0, so that nothing is kept. It is left out if the client takes no packet so large. Any thread may call it. */
@@ -143,19 +147,47 @@ final class Device {
         }
     }
 
+    /** False once nothing more can be sent to it. */
+    boolean isConnected() {
+        return !closing && channel.isActive();
+    }
+
     /** Ends the connection even if the client has stopped reading. Any thread may call it. */
     void disconnect(MqttReasonCodes.Disconnect code, String why) {
+        sayLast(code, why);
+        close();
+    }
+
+    private void close() {
+        var _ = channel.close();
+    }
+
+    /**
+     * Ends it once the client has had what was sent. Closing with packets unread would reset the connection, which drops
+     * the answers that are still on their way, and their messages would be sent again.
+     */
+    void disconnectGently(MqttReasonCodes.Disconnect code, String why) {
+        sayLast(code, why);
+        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> {
+            var _ = channel instanceof DuplexChannel socket ? socket.shutdownOutput() : channel.close();
+        });
+        var _ = channel.eventLoop().schedule(this::close, LINGER_MS, TimeUnit.MILLISECONDS);
+    }
+
+    private void sayLast(MqttReasonCodes.Disconnect code, String why) {
         if (version5) {
             send(MqttMessageBuilders.disconnect()
                     .reasonCode(code.byteValue())
                     .properties(reason(why))
                     .build());
         }
-        var _ = channel.close();
+        closing = true;
     }
 
     void send(MqttMessage message) {
-        channel.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+        if (isConnected()) {
+            channel.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+        }
     }
 
     /** Details quote the sender's text, and MQTT allows no control characters in a string. */

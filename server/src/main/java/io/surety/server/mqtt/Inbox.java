@@ -16,11 +16,13 @@ import io.surety.server.request.Failures;
 import io.surety.server.request.MemoryBudget;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One client's messages, which are saved side by side and answered in the order in which they came. A refusal that the
@@ -44,6 +46,10 @@ final class Inbox {
     private final BiConsumer<Disconnect, String> end;
     private final Runnable onAnswers;
     private final ArrayDeque<Unanswered> unanswered = new ArrayDeque<>();
+
+    /** Why the connection will end once the earlier messages are answered, if it will. */
+    private @Nullable SuretyException ending;
+
     private boolean resendAsked;
     private boolean acknowledgedAny;
 
@@ -68,7 +74,20 @@ final class Inbox {
         CompletableFuture<Outcome> outcome = save(message, packet.fixedHeader(), packetId, lease)
                 .thenCompose(refusals -> keep(message, qos, refusals));
         unanswered.add(new Unanswered(message.topic(), packetId, qos, outcome, lease));
-        var _ = outcome.whenCompleteAsync((_, _) -> answerInOrder(), client.channel.eventLoop());
+        // At once as well, since one read can hold hundreds of messages.
+        noteFailure(outcome);
+        var _ = outcome.whenCompleteAsync(
+                (_, _) -> {
+                    noteFailure(outcome);
+                    answerInOrder();
+                },
+                client.channel.eventLoop());
+    }
+
+    private void noteFailure(CompletableFuture<Outcome> outcome) {
+        if (outcome.isCompletedExceptionally()) {
+            ending = Failures.explain(outcome.exceptionNow());
+        }
     }
 
     /** Answers a PUBREL. Only a member may free an id of another connection, since only members are asked about resends. */
@@ -88,14 +107,28 @@ final class Inbox {
     }
 
     private void complete(int packetId) {
-        port.resends.forget(sender, packetId);
-        client.complete(packetId);
+        if (mayAnswer(packetId, true)) {
+            client.complete(packetId);
+        }
+    }
+
+    /** Ends the connection if not. */
+    private boolean mayAnswer(int packetId, boolean freesId) {
+        boolean may = port.resends.answer(sender, packetId, freesId);
+        if (!may) {
+            end.accept(Disconnect.SERVER_BUSY, Resends.LEFT);
+        }
+        return may;
     }
 
     private CompletableFuture<List<Refusal>> save(
             Message message, MqttFixedHeader header, int packetId, MemoryBudget.Lease lease) {
         try {
             client.role.require(Set.of(Role.INGEST));
+            // It would get no answer and be sent again, and one with no time of its own might then count twice.
+            if (ending != null && header.qosLevel() != MqttQoS.AT_MOST_ONCE) {
+                throw ending;
+            }
             lease.take((long) MESSAGE_OVERHEAD_BYTES + message.topic().length() + message.payload().length);
         } catch (SuretyException failure) {
             String stream = Topics.streamNamedBy(message.topic());
@@ -109,7 +142,7 @@ final class Inbox {
         if (visit.acknowledged()) {
             new Recognition(port, sender, packetId, message, visit, delivery).start(header.isDup());
         } else {
-            delivery.start(List.of());
+            delivery.start(List.of(), Map.of());
         }
         return delivery.result;
     }
@@ -142,7 +175,9 @@ final class Inbox {
 
     private Keeping.Worth worthOf(Message message, Refusal refusal) {
         return refusal.stray()
-                ? port.publisher.topicsOf(port.publisher.gateway.streams()).worthOfStray(message.payload())
+                ? port.publisher
+                        .topicsOf(port.publisher.gateway.streams())
+                        .worthOfStray(message.topic(), message.payload())
                 : Keeping.Worth.READING;
     }
 
@@ -186,13 +221,10 @@ final class Inbox {
         Refusal first = outcome.refusals().isEmpty() ? null : outcome.refusals().getFirst();
         if (acknowledged && outcome.mayAcknowledge()) {
             boolean releaseFollows = message.qos() == MqttQoS.EXACTLY_ONCE && (first == null || !client.version5);
-            if (client.channel.isActive() && releaseFollows) {
-                port.resends.received(sender, message.packetId());
-            } else if (client.channel.isActive()) {
-                port.resends.forget(sender, message.packetId());
+            if (client.isConnected() && mayAnswer(message.packetId(), !releaseFollows)) {
+                acknowledgedAny = true;
+                client.acknowledge(message.packetId(), message.qos(), first);
             }
-            acknowledgedAny = true;
-            client.acknowledge(message.packetId(), message.qos(), first);
         } else if (first != null && first.forbidden()) {
             end.accept(Disconnect.NOT_AUTHORIZED, first.reason());
         } else if (acknowledged && !resendAsked) {

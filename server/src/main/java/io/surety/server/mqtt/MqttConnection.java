@@ -199,6 +199,8 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
     private void end(ChannelHandlerContext context, Disconnect code, String why) {
         if (session == null) {
             var _ = context.close();
+        } else if (!ended && code == Disconnect.SERVER_BUSY) {
+            session.device.disconnectGently(code, why);
         } else if (!ended) {
             session.device.disconnect(code, why);
         }

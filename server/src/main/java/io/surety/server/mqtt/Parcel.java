@@ -52,6 +52,10 @@ final class Parcel {
     /** The time to give them, if not the present one. */
     private long arrivalMs = StreamsView.UNKNOWN_CLOCK;
 
+    /** The last time that every row which needs one was given, while some may be saved under it and none is another's. */
+    private OptionalLong commonStampMs = OptionalLong.empty();
+
+    private boolean anyStampSettled;
     private boolean streamIsGone;
 
     /** Whether an earlier visit may have saved the rows under their present stamp. */
@@ -85,6 +89,18 @@ final class Parcel {
         return !needTime.isEmpty();
     }
 
+    /** Sets or removes the time with which another node could go on, by the stream's id. */
+    void handOver(Map<Long, Long> timesMs) {
+        timesMs.remove(stream.id());
+        commonStampMs.ifPresent(timeMs -> timesMs.put(stream.id(), timeMs));
+    }
+
+    /** Goes on with the time that another node gave the rows, under which it may have saved them. */
+    void takeOver(long timeMs) {
+        setTime(timeless(), timeMs);
+        visited = true;
+    }
+
     boolean streamIsGone() {
         return streamIsGone;
     }
@@ -101,11 +117,8 @@ final class Parcel {
 
     /** Returns how long it is until the time that it gave, or -1 if none is free. */
     private long stamp() {
-        Chunk chunk = Objects.requireNonNull(open);
-        ReadingBatch readings = chunk.readings();
-        int[] timeless = IntStream.range(0, readings.size())
-                .filter(reading -> needTime.get(messageRows[chunk.rowOfReading()[reading]]))
-                .toArray();
+        ReadingBatch readings = Objects.requireNonNull(open).readings();
+        int[] timeless = timeless();
         long nowMs = publisher.gateway.streams().clockMs(stream.id());
         long timeMs = arrivalMs == StreamsView.UNKNOWN_CLOCK ? nowMs : arrivalMs;
         nowMs = Math.max(nowMs, timeMs);
@@ -123,12 +136,26 @@ final class Parcel {
             timeMs = free.getAsLong();
             leadMs = Math.max(0, timeMs - nowMs);
         }
+        setTime(timeless, timeMs);
+        return leadMs;
+    }
+
+    /** The open readings that need a time. */
+    private int[] timeless() {
+        Chunk chunk = Objects.requireNonNull(open);
+        return IntStream.range(0, chunk.readings().size())
+                .filter(reading -> needTime.get(messageRows[chunk.rowOfReading()[reading]]))
+                .toArray();
+    }
+
+    private void setTime(int[] timeless, long timeMs) {
+        ReadingBatch readings = Objects.requireNonNull(open).readings();
         for (int reading : timeless) {
             readings.longs(readings.schema().timeColumn())[reading] = timeMs;
         }
+        commonStampMs = anyStampSettled ? commonStampMs : OptionalLong.of(timeMs);
         awaitsStamp = false;
         arrivalMs = StreamsView.UNKNOWN_CLOCK;
-        return leadMs;
     }
 
     private long hashOfKey(ReadingBatch readings, int reading) {
@@ -235,6 +262,10 @@ final class Parcel {
                         settled.add(messageRows[row], run.verdict(), run.detail());
                     }
                 }
+            }
+            anyStampSettled |= missed.cardinality() < timeless().length;
+            if (!anyStampSettled || !takenByOthers.isEmpty()) {
+                commonStampMs = OptionalLong.empty();
             }
             if (missed.isEmpty()) {
                 Verdicts all = settled.build(rowsInMessage);

@@ -13,11 +13,12 @@ import java.util.concurrent.CompletableFuture;
 final class Publisher {
     final Gateway gateway;
     final CurrentStreams currentStreams;
-    final Stamps stamps = new Stamps();
+    final Stamps stamps;
     private final Merger merger;
     private volatile Topics topics;
 
-    Publisher(Gateway gateway, Merger merger) {
+    Publisher(Gateway gateway, Merger merger, Stamps stamps) {
+        this.stamps = stamps;
         this.gateway = gateway;
         this.merger = merger;
         this.currentStreams = new CurrentStreams(gateway);

@@ -5,6 +5,7 @@ import io.surety.server.mqtt.Resends.Progress;
 import io.surety.server.mqtt.Resends.Reply;
 import io.surety.server.request.Failures;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -61,9 +62,10 @@ final class Recognition {
 
     private Optional<Progress> progress(@Nullable List<Refusal> answer) {
         List<Parcel> stamped = delivery.stamped();
-        return stamped.isEmpty() && !answeredBefore
+        Map<Long, Long> timesMs = delivery.timesMs();
+        return stamped.isEmpty() && timesMs.isEmpty() && !answeredBefore
                 ? Optional.ofNullable(unconfirmed)
-                : Optional.of(new Progress(stamped, answer, sender.connection(), presentMs));
+                : Optional.of(new Progress(stamped, timesMs, answer, sender.connection(), presentMs));
     }
 
     private void consider(@Nullable Progress earlier) {
@@ -120,11 +122,11 @@ final class Recognition {
         for (int node = 0; node < replies.fromEach().size(); node++) {
             Reply reply = replies.fromEach().get(node);
             long thereMs = replies.askedMs() - reply.presentAgoMs();
-            if (reply.answer() != null
+            if ((reply.answer() != null || !reply.timesMs().isEmpty())
                     && !sender.freed().contains(packetId)
                     && sender.previous().atMs < thereMs
                     && absentSince(thereMs, replies, node)) {
-                answer(reply.answer());
+                resume(new Progress(List.of(), reply.timesMs(), reply.answer(), sender.connection(), presentMs));
                 return;
             }
         }
@@ -148,18 +150,21 @@ final class Recognition {
         }
     }
 
+    /** Not once the client has moved on, since the node that it moved to is waiting for this one. */
     private void askAgain(SuretyException failure) {
-        if (!visit.retry(Visit.RETRY_MS, this::ask)) {
+        if (visit.abandoned() || resends.hasLeft(sender) || !visit.retry(Visit.RETRY_MS, this::ask)) {
             publisher.giveUp(delivery.result, Topics.streamNamedBy(message.topic()), failure);
         }
     }
 
     private void resume(@Nullable Progress earlier) {
         unconfirmed = null;
-        if (earlier != null && earlier.answer() != null) {
+        if (earlier == null) {
+            delivery.start(List.of(), Map.of());
+        } else if (earlier.answer() != null) {
             answer(earlier.answer());
         } else {
-            delivery.start(earlier == null ? List.of() : earlier.stamped());
+            delivery.start(earlier.stamped(), earlier.timesMs());
         }
     }
 

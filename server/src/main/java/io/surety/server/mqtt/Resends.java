@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,8 @@ import tools.jackson.core.JacksonException;
  * it for a new message with the same content. So a message is known again only on the very next one. Thread-safe.
  */
 final class Resends {
+    static final String LEFT = "a client with this id has connected to another node";
+
     private static final long KEEP_MS = Duration.ofMinutes(10).toMillis();
 
     /** How long before a node reads a packet its client may have left. */
@@ -38,10 +41,16 @@ final class Resends {
     /**
      * How far a message got.
      *
+     * @param timesMs see {@link Delivery#timesMs}
      * @param answer null if its outcome is unknown
      * @param presentMs when its client was still on that connection
      */
-    record Progress(List<Parcel> stamped, @Nullable List<Refusal> answer, Connection connection, long presentMs) {}
+    record Progress(
+            List<Parcel> stamped,
+            Map<Long, Long> timesMs,
+            @Nullable List<Refusal> answer,
+            Connection connection,
+            long presentMs) {}
 
     /** What the other nodes are asked about a message with the DUP flag. */
     record Question(long client, int packetId, long digest, boolean cleanStart, long connectedAgoMs) {}
@@ -50,9 +59,11 @@ final class Resends {
      * @param absentMs for how long the client has made no connection to the node
      * @param busy whether the node is still saving the message
      * @param answer its refusals, if the node has saved it and it came on the client's last connection there
+     * @param timesMs that the node gave it, if it came on that connection
      * @param presentAgoMs how long ago the client was still on that connection
      */
-    record Reply(long absentMs, boolean busy, @Nullable List<Refusal> answer, long presentAgoMs) {}
+    record Reply(
+            long absentMs, boolean busy, @Nullable List<Refusal> answer, Map<Long, Long> timesMs, long presentAgoMs) {}
 
     private record Id(long client, int packetId) {}
 
@@ -125,8 +136,7 @@ final class Resends {
         synchronized (this) {
             if (sender.connection.left) {
                 // Another node has been told what came on it, and saves the rest.
-                return CompletableFuture.failedFuture(
-                        SuretyException.unavailable("a client with this id has connected to another node"));
+                return CompletableFuture.failedFuture(SuretyException.unavailable(LEFT));
             }
             earlier = oldestFirst.get(id);
             boolean holdsItsId = earlier != null
@@ -145,19 +155,28 @@ final class Resends {
                 : CompletableFuture.completedFuture(Optional.empty());
     }
 
-    /** The client has been sent a PUBREC. */
-    synchronized void received(Sender sender, int packetId) {
-        Sent sent = oldestFirst.get(new Id(sender.client, packetId));
-        if (sent != null && !sender.connection.left) {
+    /**
+     * Notes an answer that is about to be sent, and says whether it may be. On a connection that has been left it may not:
+     * another node is to be told of the message, and the client may be there after all and use the id again.
+     *
+     * @param freesId false for a PUBREC that a PUBREL is to follow
+     */
+    synchronized boolean answer(Sender sender, int packetId, boolean freesId) {
+        Id id = new Id(sender.client, packetId);
+        Sent sent = oldestFirst.get(id);
+        if (sender.connection.left) {
+            return false;
+        } else if (freesId) {
+            sender.freed.add(packetId);
+            forget(id);
+        } else if (sent != null) {
             sent.received = true;
         }
+        return true;
     }
 
-    synchronized void forget(Sender sender, int packetId) {
-        sender.freed.add(packetId);
-        if (!sender.connection.left) {
-            forget(new Id(sender.client, packetId));
-        }
+    synchronized boolean hasLeft(Sender sender) {
+        return sender.connection.left;
     }
 
     /** A client that starts clean owes no PUBREL. Many still send again what had no answer. */
@@ -184,15 +203,16 @@ final class Resends {
         Sent sent = oldestFirst.get(new Id(question.client, question.packetId));
         long nowMs = others.nowMs();
         last.left |= nowMs - last.atMs > question.connectedAgoMs;
-        Reply nothing = new Reply(nowMs - last.atMs, false, null, 0);
+        Reply nothing = new Reply(nowMs - last.atMs, false, null, Map.of(), 0);
         if (sent == null || !lastsPast(sent, last, question.cleanStart) || sent.message.digest() != question.digest) {
             return nothing;
         } else if (!sent.progress.isDone()) {
-            return new Reply(nothing.absentMs, true, null, 0);
+            return new Reply(nothing.absentMs, true, null, Map.of(), 0);
         }
         return sent.progress
                 .resultNow()
-                .map(reached -> new Reply(nothing.absentMs, false, reached.answer, nowMs - reached.presentMs))
+                .map(reached ->
+                        new Reply(nothing.absentMs, false, reached.answer, reached.timesMs, nowMs - reached.presentMs))
                 .orElse(nothing);
     }
 

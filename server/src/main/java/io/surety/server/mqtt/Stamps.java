@@ -1,28 +1,39 @@
 package io.surety.server.mqtt;
 
+import io.surety.cluster.api.OtherServers.Rank;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
- * Gives out times of the wall clock, so that no two messages at this node get one identity. A verdict cannot be relied on
- * to show that, since after a lost reply the other's reading passes for this one's own copy. Thread-safe.
+ * Gives out times of the wall clock, so that no two messages get one identity. A verdict cannot be relied on to show that,
+ * since after a lost reply the other's reading passes for this one's own copy. Nodes take the milliseconds in turn.
+ * Thread-safe.
  */
 final class Stamps {
     private static final int MAX_KEYS = 1 << 15;
     private static final long MAX_LEAD_MS = 1_000;
 
+    /** More nodes share turns, or a key could take too few messages a second. */
+    private static final int MAX_TURNS = 16;
+
+    private final Supplier<Rank> rank;
     private final TreeMap<Long, Set<Long>> keysByMs = new TreeMap<>();
     private int keysHeld;
 
     /** What was given out before this time is forgotten. */
     private long floorMs = Long.MIN_VALUE;
 
+    Stamps(Supplier<Rank> rank) {
+        this.rank = rank;
+    }
+
     /**
-     * Takes the first millisecond from the wanted one that is free for all these keys. It may be ahead of the clock, and
+     * Takes this node's first millisecond from the wanted one that is free for all these keys. It may be ahead of the clock, and
      * there is none if it would be far ahead.
      *
      * @param keys hashes, of which a collision only costs a millisecond
@@ -37,8 +48,11 @@ final class Stamps {
             floorMs = Long.MIN_VALUE;
         }
         long timeMs = Math.max(wantedMs, floorMs);
+        Rank own = rank.get();
+        int turns = Math.min(own.members(), MAX_TURNS);
+        timeMs += Math.floorMod(own.index() - timeMs, turns);
         while (keysByMs.containsKey(timeMs) && Arrays.stream(keys).anyMatch(keysByMs.get(timeMs)::contains)) {
-            timeMs++;
+            timeMs += turns;
         }
         if (timeMs > nowMs + MAX_LEAD_MS) {
             return OptionalLong.empty();

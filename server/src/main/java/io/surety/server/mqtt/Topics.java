@@ -35,6 +35,14 @@ final class Topics {
             return new MessageReader(stream.definition().schema(), mappings, ownFormat, levels).read(payload, maxRows);
         }
 
+        private boolean rulesOut(byte[] payload) {
+            try {
+                return read(payload, 1) == null;
+            } catch (IOException | RuntimeException _) {
+                return false;
+            }
+        }
+
         private boolean findsAReading(byte[] payload) {
             try {
                 MessageRows rows = read(payload, SAMPLE_ROWS);
@@ -124,10 +132,17 @@ final class Topics {
                 .anyMatch(MappedMessages::arrivalTime);
     }
 
-    /** Judges a message that no stream takes by whether one would have, had its topic been spelt otherwise. */
-    Keeping.Worth worthOfStray(byte[] payload) {
+    /**
+     * Judges a message that no stream takes by whether one would have, had its topic been spelt otherwise, and by whether
+     * the mappings of its topic rule it out.
+     */
+    Keeping.Worth worthOfStray(String topic, byte[] payload) {
         if (streams.values().stream().anyMatch(stream -> stream.readsAsItsOwn(payload))) {
             return Keeping.Worth.READING;
+        }
+        List<Destination> mapped = destinationsOf(topic);
+        if (!mapped.isEmpty() && mapped.stream().allMatch(destination -> destination.rulesOut(payload))) {
+            return Keeping.Worth.LITTLE;
         }
         return streams.values().stream().anyMatch(stream -> stream.readsByAMapping(payload))
                 ? Keeping.Worth.MAYBE_A_READING

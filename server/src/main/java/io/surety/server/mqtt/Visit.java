@@ -20,7 +20,7 @@ record Visit(Device device, Arrival arrival, boolean acknowledged) {
 
     /** Whether the device may be sending the message to another node. */
     boolean abandoned() {
-        return acknowledged && !device.channel.isActive();
+        return acknowledged && !device.isConnected();
     }
 
     boolean halfOver() {

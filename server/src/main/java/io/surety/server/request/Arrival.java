@@ -5,7 +5,6 @@ import io.surety.cluster.api.StreamsView;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.SuretyException;
 import java.time.Duration;
-import java.util.Arrays;
 
 /**
  * The streams' clocks as a request came in. While a request waits inside a node, its sender may send it elsewhere and be
@@ -37,12 +36,6 @@ public record Arrival(StreamsView streams, long atNs) {
     }
 
     public boolean anyRowWasAhead(long streamId, ReadingBatch readings) {
-        return latestMs(readings) > horizonMs(streamId, readings.schema().aheadMs());
-    }
-
-    public static long latestMs(ReadingBatch readings) {
-        return Arrays.stream(readings.longs(readings.schema().timeColumn()), 0, readings.size())
-                .max()
-                .orElse(Long.MIN_VALUE);
+        return readings.latestMs() > horizonMs(streamId, readings.schema().aheadMs());
     }
 }

@@ -96,7 +96,7 @@ public final class Merger {
      * @param prompt whether to send as soon as the partition's last batch is answered
      */
     public CompletableFuture<Verdicts> save(Target target, Chunk chunk, boolean prompt, Arrival arrival) {
-        Send send = new Send(chunk.readings().size());
+        Send send = new Send(chunk.readings().size(), true);
         if (chunk.readings().size() == 0) {
             send.answered(0);
         }
@@ -153,7 +153,7 @@ public final class Merger {
             }
             batch = lane.unsent.remove();
             Arrival aheadAt = aheadSince.remove(batch);
-            waited = aheadAt == null ? null : new Waited(aheadAt.streams(), false);
+            waited = aheadAt == null ? null : new Waited.InNode(aheadAt.streams(), false);
             lane.lastSentRows = batch.size();
             nextNs = System.nanoTime() + (lane.prompt || !lane.unsent.isEmpty() ? 0 : INTERVAL_NS);
             lane.prompt = false;

@@ -87,7 +87,7 @@ final class LabelsKeepTheContract {
                 || (underManualClock && result.windowEnd() * 1000 <= history.liveConfirmedMs);
     }
 
-    /** A withheld partition's last known row count is one that it had at some result since the last complete one. If it was split off since, its parent's may stand for it. */
+    /** A withheld partition's last known row count is one that it had at some result since the last complete one. If it was split off since and no result has had its rows, they were last counted among its parent's. */
     private static void checkCoverage(Evidence evidence, Task task, Result result, Map<List<Long>, List<Long>> rows) {
         NavigableMap<Long, Result> earlier = evidence.resultsOf(task).headMap(result.windowEnd(), false);
         long since = earlier.reversed().values().stream()
@@ -138,6 +138,12 @@ final class LabelsKeepTheContract {
             long[] mostOwn) {
         Map<Integer, HashRange> unseen = evidence.history.layout.ownersOf(windowEnd);
         unseen.keySet().removeAll(evidence.partitionsOf(rows, windowEnd));
+        for (Result earlier : evidence.resultsOf(task).subMap(oldest, windowEnd).values()) {
+            Map<List<Long>, List<Long>> shown = earlier.rows();
+            if (shown != null) {
+                unseen.keySet().removeAll(evidence.partitionsOf(shown, earlier.windowEnd()));
+            }
+        }
         Map<Integer, Long> most = new HashMap<>();
         for (long slide = windowEnd; slide >= oldest; slide -= task.slideSeconds()) {
             for (Map.Entry<Integer, HashRange> child : unseen.entrySet()) {

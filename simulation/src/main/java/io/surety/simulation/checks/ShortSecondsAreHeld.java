@@ -43,7 +43,6 @@ final class ShortSecondsAreHeld {
             long count = bySlide.getOrDefault(place.slide(), 0L);
             boolean silence = isSteady(before)
                     && history.layout.afterSlideOf(place.partition()) == null
-                    && Place.of(history, attempt.reading(), place.slide() + 5).partition() == place.partition()
                     && LongStream.range(place.slide(), place.slide() + 5).noneMatch(bySlide::containsKey);
             CHECK.require(
                     !silence && (before.length < 10 || count >= leastByChance(before, outage)),

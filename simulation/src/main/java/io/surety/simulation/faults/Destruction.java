@@ -123,6 +123,27 @@ final class Destruction {
         return firstAwayMs + secondAwayMs;
     }
 
+    /** Two nodes go on without the third. Then they boot without their disks beside it, and later with them again. */
+    void bootTwoWithoutDisks(Dice own) {
+        List<Integer> order = own.shuffled(machines.nodes());
+        List<Integer> two = order.subList(1, 3);
+        damaged = two.getFirst();
+        blows++;
+        underWay = true;
+        int aheadMs = own.between(800, 2_500);
+        int emptyMs = own.between(1_000, 5_000);
+        Map<Integer, SimulatedDisk.Copy> real = new HashMap<>();
+        machines.kill(order.getFirst(), aheadMs);
+        calls.after(aheadMs, () -> {
+            for (int node : two) {
+                machines.losePower(node, 0);
+                real.put(node, machines.get(node).disk().copy());
+                machines.get(node).disk().wipe();
+            }
+        });
+        calls.after(aheadMs + emptyMs, () -> two.forEach(node -> replaceDisk(node, real.get(node), 0)));
+    }
+
     /** A machine freezes, and its node is started on a spare. It thaws on the other side of a cut, and is stopped later. */
     void replaceFrozen(List<Integer> order, Dice own) {
         int node = order.getFirst();

@@ -29,9 +29,10 @@ public enum Fault {
     CORRUPTION,
     LOST_FOR_GOOD,
     EMPTY_DISK_BEHIND_LAGGARDS,
-    SECOND_PROCESS;
+    SECOND_PROCESS,
+    TWO_DISKS_NOT_MOUNTED;
 
-    /** The kinds that strike at random. The first and the last two take so long that they have schedules of their own. */
+    /** The kinds that strike at random. The first and the last three take so long that they have schedules of their own. */
     static List<Fault> brief() {
         return List.of(values()).subList(KILL.ordinal(), EMPTY_DISK_BEHIND_LAGGARDS.ordinal());
     }

@@ -26,6 +26,7 @@ public final class Faults {
     private final Dice laggardDice;
     private final Noise noise;
     private final Dice spareDice;
+    private final Dice mountDice;
     private final List<Fault> kinds;
     private final int meanGapMs;
     private final int nodeWithBadClock;
@@ -45,6 +46,7 @@ public final class Faults {
         this.laggardDice = new Dice(random.split());
         this.noise = new Noise(calls, machines, new Dice(random.split()));
         this.spareDice = new Dice(random.split());
+        this.mountDice = new Dice(random.split());
         // A few kinds in each scenario meet each other more often than all kinds would.
         this.kinds = dice.shuffled(Fault.brief()).subList(0, dice.between(2, 10));
         this.meanGapMs = dice.roughlyBetween(700, 5_000);
@@ -65,6 +67,9 @@ public final class Faults {
         }
         if (spareDice.chance(0.25)) {
             calls.after(spareDice.between(0, forMs / 2), this::startSecondProcess);
+        }
+        if (mountDice.chance(0.25)) {
+            calls.after(mountDice.between(0, forMs / 2), this::bootTwoWithoutDisks);
         }
         if (noise.start()) {
             calls.tell(Fault.NOISY_CPU.toString());
@@ -100,6 +105,16 @@ public final class Faults {
             calls.tell(fault.toString());
             struck.merge(fault, 1L, Long::sum);
             overAtMs = Math.max(overAtMs, calls.nowMs() + destruction.emptyBehindLaggards(laggardDice));
+        }
+    }
+
+    /** Only of three nodes. Of more, they would save other partitions' readings on directories that are then dropped. */
+    private void bootTwoWithoutDisks() {
+        Fault fault = Fault.TWO_DISKS_NOT_MOUNTED;
+        if (destruction.intact() && calls.cluster().size() == 3) {
+            calls.tell(fault.toString());
+            struck.merge(fault, 1L, Long::sum);
+            destruction.bootTwoWithoutDisks(mountDice);
         }
     }
 
@@ -201,7 +216,8 @@ public final class Faults {
                     CORRUPTION,
                     LOST_FOR_GOOD,
                     EMPTY_DISK_BEHIND_LAGGARDS,
-                    SECOND_PROCESS -> destruction.inflict(fault, order, ms);
+                    SECOND_PROCESS,
+                    TWO_DISKS_NOT_MOUNTED -> destruction.inflict(fault, order, ms);
         }
         if (fault == Fault.SLOW_DISK || fault == Fault.FULL_DISK) {
             calls.after(ms, disk::heal);

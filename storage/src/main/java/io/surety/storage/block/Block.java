@@ -21,6 +21,11 @@ public interface Block {
         valuesAndCount.accept(column(column), size());
     }
 
+    /** The same values for a reader that takes rows in rising order. Nothing that it decodes stays with the block. */
+    default IntToLongFunction inOrder(int column) {
+        return byRow(column);
+    }
+
     /**
      * The same values by row. For the column that the block is sorted by, this decodes only around the rows asked for, and
      * nothing for rows that are multiples of a large power of two.

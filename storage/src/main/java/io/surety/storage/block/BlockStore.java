@@ -48,6 +48,7 @@ public final class BlockStore implements BlockSource {
     /** How often each of the slides that were searched last has had keys picked out of it. */
     private final Long2IntLinkedOpenHashMap picks = new Long2IntLinkedOpenHashMap();
 
+    private Runnable onCached = () -> {};
     private HashKeyTable keys;
     private long closedThrough;
     private long floor;
@@ -203,9 +204,35 @@ public final class BlockStore implements BlockSource {
                 + spareIds.heapBytes();
     }
 
+    /** Names who hears that a read has made the caches larger, and may call {@link #shrinkCachesTo}. */
+    public void whenCached(Runnable listener) {
+        onCached = listener;
+    }
+
+    /** Gives up what passes so many bytes, but for the block that was used last. Returns what the caches then take. */
+    public long shrinkCachesTo(long mostBytes) {
+        long bytes = cachedBytes();
+        if (bytes <= mostBytes) {
+            return bytes;
+        }
+        while (blocks.size() > 1 && cachedBytes() > mostBytes) {
+            blocks.removeFirst().leaveCache();
+            // Its reader may still be using them.
+            spareIds.clear();
+        }
+        if (cachedBytes() > mostBytes) {
+            dropAllButBlocks();
+        }
+        return cachedBytes();
+    }
+
     public void dropCaches() {
         blocks.values().forEach(PagedBlock::leaveCache);
         blocks.clear();
+        dropAllButBlocks();
+    }
+
+    private void dropAllButBlocks() {
         searches.clear();
         spares.clear();
         spareIds.clear();
@@ -264,7 +291,11 @@ public final class BlockStore implements BlockSource {
             return block;
         }
         block = load(slide);
-        return block.size() == 0 ? block : cache(slide, block);
+        if (block.size() > 0) {
+            cache(slide, block);
+            onCached.run();
+        }
+        return block;
     }
 
     private PagedBlock load(long slide) {
@@ -306,7 +337,9 @@ public final class BlockStore implements BlockSource {
         int picked = picks.remove(slide);
         if (picked == PICKS_BEFORE_CACHING) {
             SlideReadings whole = SlideReadings.of(layout, slide, block, _ -> true);
-            return keep(searches, slide, whole, CACHED_SEARCHES, SlideReadings::size, _ -> {});
+            keep(searches, slide, whole, CACHED_SEARCHES, SlideReadings::size, _ -> {});
+            onCached.run();
+            return whole;
         }
         picks.put(slide, picked + 1);
         if (picks.size() > CACHED_SEARCHES) {
@@ -342,12 +375,12 @@ public final class BlockStore implements BlockSource {
         }
     }
 
-    private PagedBlock cache(long slide, PagedBlock block) {
+    private void cache(long slide, PagedBlock block) {
         block.enterCache(spareIds);
-        return keep(blocks, slide, block, CACHED_BLOCKS, Block::size, PagedBlock::leaveCache);
+        keep(blocks, slide, block, CACHED_BLOCKS, Block::size, PagedBlock::leaveCache);
     }
 
-    private static <T> T keep(
+    private static <T> void keep(
             Long2ObjectLinkedOpenHashMap<T> cache,
             long slide,
             T value,
@@ -359,6 +392,5 @@ public final class BlockStore implements BlockSource {
                 || (cache.size() > 1 && cache.values().stream().mapToInt(rows).sum() > CACHED_ROWS)) {
             dropped.accept(cache.removeFirst());
         }
-        return value;
     }
 }

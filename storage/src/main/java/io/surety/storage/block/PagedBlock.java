@@ -116,6 +116,25 @@ final class PagedBlock implements Block {
     }
 
     @Override
+    public IntToLongFunction inOrder(int column) {
+        long base = column == layout.timeColumn() ? BlockColumns.startMs(slide) : 0;
+        int chunk = 1 + layout.positionOf(column);
+        return new IntToLongFunction() {
+            private final long[] values = new long[Math.min(size, BlockFormat.PAGE_ROWS)];
+            private int page = -1;
+
+            @Override
+            public long applyAsLong(int row) {
+                if (page != row / BlockFormat.PAGE_ROWS) {
+                    page = row / BlockFormat.PAGE_ROWS;
+                    readChunk(row, chunk, values, 0);
+                }
+                return base + values[row % BlockFormat.PAGE_ROWS];
+            }
+        };
+    }
+
+    @Override
     public IntToLongFunction byRow(int column) {
         if (layout.positionOf(column) > 0 || column == layout.timeColumn() || columns[0] != null) {
             return Block.super.byRow(column);

@@ -363,7 +363,7 @@ public final class SlideReadings {
     private void grow() {
         int capacity = stamps.length;
         int expectedRows = spares.expectedRows();
-        if (capacity >= expectedRows || packed.rows() > 0) {
+        if (capacity >= expectedRows || packed.rows() > 0 || !spares.mayTake()) {
             resize(capacity + capacity / 2 + 4);
         } else if (capacity < expectedRows / 16) {
             resize(capacity * 4 + 16);

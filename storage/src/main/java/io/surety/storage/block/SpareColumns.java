@@ -18,12 +18,16 @@ final class SpareColumns {
     /** Arrays that have lain unused for so many closes are given up, one at each close. */
     private static final int MAX_IDLE_CLOSES = 32;
 
+    /** A slide that stays far smaller than the last takes many times what its readings are priced at. */
+    private static final int MAX_MADE_A_CLOSE = 2;
+
     private static final int MAX_PAGES = 8;
 
     record Columns(int[] stamps, long[][] values) {}
 
     private final Deque<Columns> kept = new ArrayDeque<>();
     private int expectedRows;
+    private int madeSinceClose;
     private int closesSinceEmpty;
     private final Map<PackedRows.Page, SlideReadings> pages = new LinkedHashMap<>();
 
@@ -34,6 +38,7 @@ final class SpareColumns {
 
     void give(Columns columns, int usedRows) {
         expectedRows = usedRows + usedRows / 32;
+        madeSinceClose = 0;
         closesSinceEmpty = kept.isEmpty() ? 0 : Math.min(closesSinceEmpty + 1, MAX_IDLE_CLOSES);
         kept.add(columns);
         kept.removeIf(spare -> spare.stamps.length < expectedRows || spare.stamps.length / 2 > expectedRows);
@@ -42,10 +47,18 @@ final class SpareColumns {
         }
     }
 
+    boolean mayTake() {
+        return !kept.isEmpty() || madeSinceClose < MAX_MADE_A_CLOSE;
+    }
+
     /** Arrays for {@link #expectedRows} or more, with any content. */
     Columns take(int valueColumns) {
         int rows = expectedRows + expectedRows / 16;
-        return kept.isEmpty() ? new Columns(new int[rows], new long[valueColumns][rows]) : kept.removeLast();
+        if (!kept.isEmpty()) {
+            return kept.removeLast();
+        }
+        madeSinceClose++;
+        return new Columns(new int[rows], new long[valueColumns][rows]);
     }
 
     /** A packed page's readings. The last few are kept, since a batch that is sent again searches each many times. */

@@ -1,0 +1,160 @@
+package io.surety.cli.ingest;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.surety.protocol.Verdict;
+import io.surety.protocol.Verdicts;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes what one replay has saved, for {@link EarlierLoads} to read. A stream recognizes a reading only for its {@code
+ * remember}, which a replay passes in moments. Losing the file loses no data.
+ *
+ * <p>It holds a {@link Head}, then each batch's first and last time, a count, and so many {@link #digest}s, in order of time.
+ */
+final class LoadNotes implements Closeable {
+    static final String SUFFIX = ".v2";
+    static final int HEAD_BYTES = 4 * Long.BYTES;
+    static final int BATCH_HEAD_BYTES = 2 * Long.BYTES + Integer.BYTES;
+
+    /** The lowest bit of a digest, which is set if the row was a conflict. */
+    static final long CONFLICT = 1;
+
+    /** From one time to another, both included. */
+    record Period(long firstMs, long lastMs) {
+        static final Period NONE = new Period(Long.MAX_VALUE, Long.MIN_VALUE);
+
+        boolean contains(long timeMs) {
+            return firstMs <= timeMs && timeMs <= lastMs;
+        }
+
+        Period spanning(Period other) {
+            return new Period(Math.min(firstMs, other.firstMs), Math.max(lastMs, other.lastMs));
+        }
+    }
+
+    /**
+     * @param driven the times of the clock through which the load moved it, from Long.MIN_VALUE if it started it
+     * @param unanswered the times of rows that it may have saved without noting them
+     */
+    record Head(Period driven, Period unanswered) {
+        static Head read(ByteBuffer in) {
+            return new Head(new Period(in.getLong(), in.getLong()), new Period(in.getLong(), in.getLong()));
+        }
+
+        ByteBuffer encode() {
+            return ByteBuffer.allocate(HEAD_BYTES)
+                    .putLong(driven.firstMs)
+                    .putLong(driven.lastMs)
+                    .putLong(unanswered.firstMs)
+                    .putLong(unanswered.lastMs);
+        }
+    }
+
+    private final Path directory;
+    private final Consumer<String> warnings;
+    private Head head;
+    private @Nullable FileChannel file;
+    private long endBytes = HEAD_BYTES;
+    private boolean broken;
+
+    /** @param clockMs the stream's, or Long.MIN_VALUE if it has not started */
+    LoadNotes(Path directory, long clockMs, Consumer<String> warnings) {
+        this.directory = directory;
+        this.warnings = warnings;
+        head = new Head(new Period(clockMs, clockMs), Period.NONE);
+    }
+
+    /** Of a row's values alone, so that it is found whatever file or batch it comes in. */
+    static long digest(Batch batch, int row) {
+        long hash = 0;
+        for (int column = 0; column < batch.readings.schema().columns().size(); column++) {
+            String[] texts = batch.readings.strings(column);
+            if (texts.length == 0) {
+                hash = mix(hash, batch.readings.longs(column)[row]);
+                continue;
+            }
+            hash = mix(hash, texts[row].length());
+            for (int index = 0; index < texts[row].length(); index++) {
+                hash = mix(hash, texts[row].charAt(index));
+            }
+        }
+        return hash & ~CONFLICT;
+    }
+
+    private static long mix(long hash, long value) {
+        return HashCommon.murmurHash3((hash ^ value) + 0x9E37_79B9_7F4A_7C15L);
+    }
+
+    /** Call it before the batch is sent. */
+    void sending(Batch batch) {
+        long firstMs = Math.min(head.unanswered.firstMs, batch.timeMs(0));
+        setHead(head.driven, new Period(firstMs, batch.timeMs(batch.size() - 1)));
+    }
+
+    void add(Batch batch, Verdicts verdicts) {
+        ByteBuffer out = ByteBuffer.allocate(BATCH_HEAD_BYTES + Long.BYTES * batch.size())
+                .putLong(batch.timeMs(0))
+                .putLong(batch.timeMs(batch.size() - 1))
+                .putInt(0);
+        for (int row = 0; row < batch.size(); row++) {
+            Verdict verdict = verdicts.of(row);
+            if (verdict == Verdict.CONFLICT || !verdict.refused()) {
+                out.putLong(digest(batch, row) | (verdict.refused() ? CONFLICT : 0));
+            }
+        }
+        int rows = (out.position() - BATCH_HEAD_BYTES) / Long.BYTES;
+        if (rows > 0) {
+            write(head.encode(), 0);
+            write(out.putInt(2 * Long.BYTES, rows), endBytes);
+            endBytes += out.limit();
+        }
+    }
+
+    /** Notes that every batch has been added, and that the load takes the clock to a time, unless it is past that. */
+    void answeredAndMovingTo(long clockMs) {
+        setHead(new Period(head.driven.firstMs, Math.max(head.driven.lastMs, clockMs)), Period.NONE);
+    }
+
+    private void setHead(Period driven, Period unanswered) {
+        Head next = new Head(driven, unanswered);
+        if (!next.equals(head)) {
+            head = next;
+            write(head.encode(), 0);
+        }
+    }
+
+    private void write(ByteBuffer bytes, long position) {
+        bytes.flip();
+        try {
+            while (!broken && bytes.hasRemaining()) {
+                if (file == null) {
+                    Files.createDirectories(directory);
+                    file = FileChannel.open(directory.resolve(UUID.randomUUID() + SUFFIX), CREATE_NEW, WRITE);
+                }
+                file.write(bytes, position + bytes.position());
+            }
+        } catch (IOException e) {
+            broken = true;
+            warnings.accept("Cannot note the load's progress in " + directory + " (" + e
+                    + "). To resume it would take --skip-old. XDG_STATE_HOME names another place.");
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (file != null) {
+            file.close();
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package io.surety.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.protocol.Column;
+import io.surety.protocol.ColumnType;
+import io.surety.protocol.ReadingBatch;
+import io.surety.protocol.StreamRoute;
+import io.surety.protocol.StreamSchema;
+import io.surety.protocol.SuretyException;
+import io.surety.protocol.Verdicts;
+import io.surety.protocol.merge.MergedBatch;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class OutboxTest {
+    private static final StreamSchema SCHEMA = new StreamSchema(
+            List.of(new Column("ts", ColumnType.TIMESTAMP), new Column("plug", ColumnType.BIGINT)),
+            0,
+            List.of(1),
+            -1,
+            1000,
+            null,
+            5000,
+            10_000,
+            600_000);
+
+    private final Outbox outbox = new Outbox(
+            StreamRoute.even(7, SCHEMA, List.of("a:1"), List.of("a:1")), ClientOptions.DEFAULTS, Runnable::run);
+
+    @Test
+    void aBacklogOfSmallSendsLeavesInBatchesThatAreCheapToSendAgain() {
+        for (int sends = 0; sends < 50; sends++) {
+            send(1_000);
+        }
+
+        assertThat(batchSizes()).containsExactly(17_000, 17_000, 16_000);
+    }
+
+    @Test
+    void aLargeSendStaysWhole() {
+        send(100_000);
+        send(1);
+
+        assertThat(batchSizes()).containsExactly(100_000, 1);
+    }
+
+    /** Its caller would send it again, and might be told `future` of a row that the other batch then saves. */
+    @Test
+    void aSendFailsOnlyOnceNoneOfItsBatchesCanBeSentAgain() {
+        ReadingBatch batch = new ReadingBatch(SCHEMA, ReadingBatch.MAX_ROWS + 1);
+        batch.resize(ReadingBatch.MAX_ROWS + 1);
+        CompletableFuture<Verdicts> verdicts = outbox.add(batch, () -> {});
+
+        outbox.fail(Objects.requireNonNull(outbox.take(0, true, true)), SuretyException.unavailable("gave up"));
+        assertThat(verdicts).isNotDone();
+
+        outbox.complete(Objects.requireNonNull(outbox.take(0, true, true)), Verdicts.allSaved(1), List.of());
+        assertThat(verdicts.exceptionNow()).hasMessageContaining("gave up");
+    }
+
+    private void send(int rows) {
+        ReadingBatch batch = new ReadingBatch(SCHEMA, rows);
+        batch.resize(rows);
+        var _ = outbox.add(batch, () -> {});
+    }
+
+    private List<Integer> batchSizes() {
+        return Stream.generate(() -> outbox.take(0, true, true))
+                .takeWhile(Objects::nonNull)
+                .map(MergedBatch::size)
+                .toList();
+    }
+}

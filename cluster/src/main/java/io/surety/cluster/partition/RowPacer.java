@@ -1,0 +1,75 @@
+package io.surety.cluster.partition;
+
+import io.surety.cluster.load.PartLoop;
+import io.surety.cluster.load.Urgency;
+import io.surety.cluster.load.Work;
+import io.surety.platform.Loop;
+import org.jspecify.annotations.Nullable;
+
+/** Gives a {@link RowProducer}'s slices of work their place on its loop, by who waits for them. */
+final class RowPacer {
+    private static final long LONGEST_REST_MS = 2_000;
+
+    interface Producer {
+        /** Whether no result waits for it. */
+        boolean isSpare();
+
+        /** Whether it has yet to make a slide's rows. */
+        boolean isLoading();
+
+        boolean caughtUp();
+
+        /** Whether readers wait at another replica. */
+        boolean standsBy();
+    }
+
+    /** A slice that is put off as background work. On a full node that can be for a minute, so it must end with the reason. */
+    private record Resting(Runnable slice, Loop.Timer timer) {}
+
+    private final PartLoop loop;
+    private final long taskId;
+    private final Producer producer;
+    private @Nullable Resting resting;
+
+    RowPacer(PartLoop loop, long taskId, Producer producer) {
+        this.loop = loop;
+        this.taskId = taskId;
+        this.producer = producer;
+    }
+
+    void queue(Runnable slice) {
+        boolean spare = producer.isSpare();
+        // Only the window's load is paced. The slides that follow must be taken faster than they come.
+        if (spare && producer.isLoading()) {
+            rest(slice);
+            return;
+        }
+        Urgency urgency = spare || !producer.caughtUp()
+                ? Urgency.LOADING
+                : producer.standsBy() ? Urgency.STANDBY : Urgency.AWAITED;
+        loop.executeSlice(taskId, spare ? new Work.Spare() : new Work.Task(taskId), urgency, slice);
+    }
+
+    /** Ends a rest if results have come to wait for the producer. */
+    void review() {
+        Resting needed = resting;
+        if (needed != null && !producer.isSpare()) {
+            resting = null;
+            needed.timer().cancel();
+            queue(needed.slice());
+        }
+    }
+
+    /** A long rest is taken in parts, since it shrinks when the node has room again. */
+    private void rest(Runnable slice) {
+        long restMs = loop.restMs();
+        resting = new Resting(slice, loop.schedule(Math.min(restMs, LONGEST_REST_MS), () -> {
+            resting = null;
+            if (restMs > LONGEST_REST_MS) {
+                queue(slice);
+            } else {
+                loop.executeInBackground(slice);
+            }
+        }));
+    }
+}
