@@ -152,6 +152,26 @@ class OverloadTest {
         requireOrderUntilBackgroundCatchesUp();
     }
 
+    /** A slow commit can explain why a result is late, but not why its median was held. */
+    @Test
+    void aHeldMedianIsPutDownToTheOverloadThoughCommitsWereSlowToo() {
+        setCost(TOO_SLOW_US * 4 / 3);
+        live.runUntil("the fallback", 60, () -> !live.actions("moved tolerant").isEmpty());
+        long from = live.simulation.nowMs() / 1000;
+        live.run(3);
+        IntStream.range(0, live.cluster.size())
+                .forEach(node -> live.cluster.machine(node).disk().hangForces(15_000));
+        live.run(25);
+        setCost(0);
+        requireRecovery();
+
+        assertThat(live.results("tolerant", from, from + 20).stream()
+                        .filter(result -> result.at("/quality/rank_error").asDouble() > 0)
+                        .map(result -> result.at("/quality/cause").asString()))
+                .allMatch(cause -> cause.startsWith("overload"))
+                .anyMatch(cause -> cause.contains("slow to commit"));
+    }
+
     /** The nodes stay too busy for tolerant's measured cost to seem to fit, and background is late now and then. */
     @Test
     void aTaskLeavesItsFallbackOnceALowerPriorityIsOnTime() {

@@ -24,6 +24,7 @@ final class Causes {
         }
     }
 
+    private final long taskId;
     private final Links links;
     private final ClusterClock clock;
     private final ControlReplica control;
@@ -41,10 +42,14 @@ final class Causes {
 
     private long overloadThrough = Long.MIN_VALUE;
 
+    /** The slide up to which the overload may have kept this task on its fallback. */
+    private long fallbackThrough = Long.MIN_VALUE;
+
     /** The slide up to which results have waited for held seconds, or for earlier results that did. */
     private long outageThrough = Long.MIN_VALUE;
 
-    Causes(Links links, ControlReplica control, Interruptions interruptions) {
+    Causes(long taskId, Links links, ControlReplica control, Interruptions interruptions) {
+        this.taskId = taskId;
         this.interruptions = interruptions;
         this.links = links;
         this.clock = links.clock();
@@ -56,6 +61,9 @@ final class Causes {
         if (overload.declared()) {
             overloadCause = overload.cause();
             overloadThrough = Math.max(overloadThrough, windowEnd);
+            if (overload.degrades(taskId)) {
+                fallbackThrough = overloadThrough;
+            }
         }
     }
 
@@ -113,11 +121,13 @@ final class Causes {
         }
         long tookOverAtMs = clock.nowMs() - control.ledForMs();
         String interruption = interruptions.explaining(clock.nowMs() - possibleAtMs);
+        String overload = "overload: " + overloadCause;
         if (interruption != null && clock.nowMs() > windowEnd * 1000 + ceilingMs) {
-            return interruption;
+            // It explains the delay, but not a held quantile.
+            return windowEnd <= fallbackThrough ? overload + "; besides, " + interruption : interruption;
         }
         if (windowEnd <= overloadThrough) {
-            return "overload: " + overloadCause;
+            return overload;
         }
         long sinceEndMs = tookOverAtMs - windowEnd * 1000;
         if (windowEnd <= latest.through && sinceEndMs <= ceilingMs) {

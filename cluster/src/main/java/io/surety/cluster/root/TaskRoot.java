@@ -78,7 +78,7 @@ final class TaskRoot {
                 windows,
                 rows,
                 new Alarm(clock, loop, this::advance),
-                new Causes(services.links(), control, interruptions),
+                new Causes(taskId, services.links(), control, interruptions),
                 control.held());
     }
 
