@@ -17,7 +17,7 @@ from audit.rig.sandbox import why_unavailable
 from audit.scripts import upgrade
 from audit.suite import run_all
 
-CORES_A_RUN = 3
+CORES_A_RUN = 5
 
 
 def faults(options: argparse.Namespace) -> list[Report]:
