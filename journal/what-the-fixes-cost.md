@@ -25,13 +25,14 @@ The same comparison was repeated on `663d67cd`, with the new order of work, eras
 | cores, restarts included | 1.93, 1.80, 1.83 | 1.91, 2.00, 1.88 |
 | wrong or refused; exact results delayed | none | none |
 
-Those fixes added nothing that three runs can show.
+Those fixes added nothing that three runs can show. Nor did those up to `f8ce26f5`, for the delay: it went from 35-38 ms on `657357e` to 47-48 ms, and the cores from 1.77-1.87 to 1.98-2.05.
 
 ## An audit needs idle cores
 
 The first whole run of `.ci/run` on these fixes shared its 32 cores with other work, at a load average near 190. Two of ten `faults` seeds failed, with both `wide` seeds and `scaling`.
 Those that were looked into had batches with no verdict for minutes, and the checks then took saved readings for unknown ones. Most also failed `recovers_after_healing`, with leaders resigning over and over, which is the known collapse on saturated machines.
 We could not tell that from a regression by reading, so `wide` and `contracts` were run again, unchanged, on `5c1bb617` with first call on the CPU. All five runs passed.
+It [happened again](an-audit-short-of-cores.md), and the audit now has more cores for each cluster.
 
 ## Fixes that needed fixing
 
