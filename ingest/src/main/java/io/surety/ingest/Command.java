@@ -23,7 +23,7 @@ sealed interface Command {
             case Import.TAG -> new Import(Extract.read(in));
             case Recall.TAG -> new Recall(Formats.readList(in, Spills.Returned::read));
             case Answer.TAG -> new Answer(Sequel.Question.read(in));
-            case Foresee.TAG -> new Foresee(Sequel.read(in));
+            case Foresee.TAG -> new Foresee(in.getLong(), Sequel.read(in));
             case Recount.TAG -> new Recount(in.getSigned(), Formats.readCounts(in));
             default -> throw new MalformedBytesException("a partition's log has the unknown command " + tag);
         };
@@ -123,12 +123,12 @@ sealed interface Command {
     }
 
     /** Takes in what has followed the fence. */
-    record Foresee(Sequel sequel) implements Command {
+    record Foresee(long askedAtMs, Sequel sequel) implements Command {
         static final int TAG = 10;
 
         @Override
         public void write(ByteWriter out) {
-            sequel.write(out.putByte(TAG));
+            sequel.write(out.putByte(TAG).putLong(askedAtMs));
         }
     }
 

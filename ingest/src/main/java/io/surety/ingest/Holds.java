@@ -15,7 +15,7 @@ final class Holds {
     private static final int SLIDES_WITH_RESERVE = 16;
 
     /**
-     * A slide that is due and has readings, or that has turned some away.
+     * A slide that has readings and is due or in a silence, or that has turned some away.
      *
      * @param wasShort when it came due, or for want of room. Only then must it stop gaining, or stragglers would keep a hold going for ever.
      * @param quietAtMs when it will have gained nothing for the lateness
@@ -90,7 +90,10 @@ final class Holds {
             noteGain(next, store.rowsIn(next), clockMs);
         }
         silences.examine(next, due, clockMs);
-        noteGains(next, Math.min(silences.awaitedThrough(next), dueThrough), clockMs);
+        // Also those that are not due or are past the fence, which a backlog may reach first.
+        for (long slide = silences.awaitedThrough(next); slide > next; slide--) {
+            noteGain(slide, silences.rowsIn(slide), clockMs);
+        }
         if (clockMs < releaseAtMs()) {
             return next - 1;
         }
@@ -130,6 +133,10 @@ final class Holds {
         }
     }
 
+    boolean silenceMayCrossFence() {
+        return silences.mayCrossFence();
+    }
+
     Sequel.Question questionForHeirs() {
         return silences.questionForHeirs();
     }
@@ -139,8 +146,8 @@ final class Holds {
     }
 
     /** A backlog that is sent newest first reaches the children first, and shows that the rest is coming. */
-    void foresee(Sequel sequel, long clockMs) {
-        silences.foresee(sequel, clockMs);
+    void foresee(Sequel sequel, long askedAtMs, long clockMs) {
+        silences.foresee(sequel, askedAtMs, clockMs);
         for (int index = 0; index < sequel.counts().size(); index++) {
             long slide = tenure.through() + 1 + index;
             if (silences.covers(slide)) {
@@ -150,7 +157,7 @@ final class Holds {
     }
 
     void noteGains(long clockMs) {
-        noteGains(Long.MIN_VALUE, dueThrough, clockMs);
+        store.forEachOpen(Long.MIN_VALUE, dueThrough, (readings, slide) -> noteGain(slide, readings.size(), clockMs));
     }
 
     /** Call it just before the store closes these slides. */
@@ -193,10 +200,6 @@ final class Holds {
         for (int left = in.getCount(in.remaining()); left > 0; left--) {
             waiting.put(in.getSigned(), new Waiting(in.getBoolean(), in.getCount(Integer.MAX_VALUE), in.getSigned()));
         }
-    }
-
-    private void noteGains(long after, long through, long clockMs) {
-        store.forEachOpen(after, through, (readings, slide) -> noteGain(slide, readings.size(), clockMs));
     }
 
     private void noteGain(long slide, int readings, long clockMs) {

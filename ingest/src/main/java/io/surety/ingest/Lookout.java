@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** A leader's side of seeing past its fence: while slides wait, it asks its heirs for the {@link Sequel}, and logs it. */
+/** A leader's side of seeing past its fence: while slides wait or may have to, it asks its heirs for the {@link Sequel}, and logs it. */
 final class Lookout {
     private static final int REST_MS = 200;
 
@@ -26,30 +26,31 @@ final class Lookout {
 
     /** Call it often, while the replica leads. */
     void look() {
+        long nowMs = context.clockMs();
         if (busy
-                || machine.hold() == null
-                || StreamSchema.slideOf(context.clockMs()) <= machine.tenure().through()) {
+                || !machine.needsSequel()
+                || StreamSchema.slideOf(nowMs) <= machine.tenure().through()) {
             return;
         }
         List<CompletableFuture<Sequel>> asked = context.askHeirs(machine.questionForHeirs());
         List<Sequel> answers = new ArrayList<>();
         busy = !asked.isEmpty();
         for (CompletableFuture<Sequel> answer : asked) {
-            loop.when(answer, sequel -> gather(answers, sequel, asked.size()), failure -> {
+            loop.when(answer, sequel -> gather(answers, sequel, asked.size(), nowMs), failure -> {
                 if (!(failure instanceof SuretyException)) {
                     throw new IllegalStateException("a question to a child met a defect", failure);
                 }
                 // The others' readings can still show that there is no silence.
-                gather(answers, Sequel.UNKNOWN, asked.size());
+                gather(answers, Sequel.UNKNOWN, asked.size(), nowMs);
             });
         }
     }
 
-    private void gather(List<Sequel> answers, Sequel answer, int expected) {
+    private void gather(List<Sequel> answers, Sequel answer, int expected, long askedAtMs) {
         answers.add(answer);
         if (answers.size() == expected) {
             Sequel sum = answers.stream().reduce(Sequel::plus).orElseThrow();
-            proposer.hurry(new Command.Foresee(sum), _ -> rest(), _ -> rest());
+            proposer.hurry(new Command.Foresee(askedAtMs, sum), _ -> rest(), _ -> rest());
         }
     }
 

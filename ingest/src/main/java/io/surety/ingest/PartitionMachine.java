@@ -141,6 +141,10 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         return releaseAtMs() == Long.MAX_VALUE || judge.waitsOnlyForLoan(clockMs) ? null : holds.current();
     }
 
+    boolean needsSequel() {
+        return hold() != null || holds.silenceMayCrossFence();
+    }
+
     Sequel.Question questionForHeirs() {
         return holds.questionForHeirs();
     }
@@ -365,7 +369,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
                 // Batches later in this entry may have come before its end, so the clock stays.
                 return holds.answer(question, clockMs);
             }
-            case Command.Foresee(Sequel sequel) -> holds.foresee(sequel, endMs);
+            case Command.Foresee(long askedAtMs, Sequel sequel) -> holds.foresee(sequel, askedAtMs, endMs);
             case Command.Recount recount -> holds.closedCounts().takeIn(recount);
             case Command.Import(Extract extract) -> takeIn(extract);
             case Command.Recall(List<Spills.Returned> pages) -> {

@@ -34,6 +34,11 @@ public record Sequel(long dueThrough, List<Integer> counts) {
         }
     }
 
+    /** Whether every partition that was asked has answered. */
+    boolean isWhole() {
+        return dueThrough != UNKNOWN.dueThrough;
+    }
+
     /** The first slide past the fence has the index 0. */
     int count(long index) {
         return index < counts.size() ? counts.get((int) index) : 0;

@@ -27,7 +27,13 @@ final class Silences {
     /** A slide that waits to see whether the run that it begins, and that reaches the present, grows into a silence. */
     private long suspect = Long.MIN_VALUE;
 
+    /** When the suspect's run was last seen to reach the present. */
+    private long unbrokenAtMs = Long.MIN_VALUE;
+
     private Sequel sequel = Sequel.UNKNOWN;
+
+    /** The sequel has all that the heirs had taken in by this time. */
+    private long sequelAtMs = Long.MIN_VALUE;
 
     Silences(BlockStore store, Cutoffs cutoffs, Tenure tenure, ClosedCounts closed) {
         this.store = store;
@@ -70,6 +76,7 @@ final class Silences {
     /** Call it before deciding on the oldest open slide. A silence mostly begins within a second, so the next one may show it. */
     void examine(long slide, long due, long clockMs) {
         Outage outage = cutoffs.timing().outage();
+        boolean waited = slide == suspect;
         suspect = Long.MIN_VALUE;
         if (outage == null || cutoffs.oldRules() || slide <= Math.max(silentThrough, tenure.after())) {
             return;
@@ -83,6 +90,13 @@ final class Silences {
             long ended = Math.min(end, StreamSchema.slideOf(clockMs)) - first;
             if (end > last && usual.maySignalSilence(ended)) {
                 suspect = slide;
+                unbrokenAtMs = clockMs;
+            } else if (waited && end <= last) {
+                noteSilenceBehindNewest(first, last, outage);
+                // A backlog that has reached this partition's own slides may have been to its heirs first.
+                if (slide > silentThrough && end <= tenure.through() && awaitsHeirs(last)) {
+                    suspect = slide;
+                }
             }
         }
     }
@@ -101,6 +115,17 @@ final class Silences {
         }
     }
 
+    /** Whether a run may go on past the fence. The heirs must then be asked before it is due, to tell their backlog from what came on time. */
+    boolean mayCrossFence() {
+        Outage outage = cutoffs.timing().outage();
+        long fence = tenure.through();
+        return outage != null
+                && fence != Tenure.UNDECIDED
+                && fence > store.closedThrough()
+                && closed.usual().isPartial(rowsIn(fence), outage.below())
+                && closed.usual().isLow(rowsIn(fence + 1), outage.below());
+    }
+
     Sequel.Question questionForHeirs() {
         return new Sequel.Question(tenure.through(), silentThrough);
     }
@@ -114,29 +139,51 @@ final class Silences {
         return new Sequel(Math.min(cutoffs.dueThrough(clockMs), last), counts);
     }
 
-    void foresee(Sequel reported, long clockMs) {
+    void foresee(Sequel reported, long askedAtMs, long clockMs) {
         sequel = sequel.merge(reported);
+        if (reported.isWhole()) {
+            sequelAtMs = Math.max(sequelAtMs, askedAtMs);
+        }
         if (sequel.dueThrough() >= tenure.through()) {
             cameDue(tenure.through(), sequel.dueThrough(), clockMs);
         }
     }
 
     void write(ByteWriter out) {
-        sequel.write(out.putLong(silentThrough).putLong(suspect));
+        sequel.write(out.putLong(silentThrough)
+                .putLong(suspect)
+                .putLong(unbrokenAtMs)
+                .putLong(sequelAtMs));
     }
 
     void restore(ByteReader in, int version) {
         silentThrough = version < Formats.SILENCES ? Long.MIN_VALUE : in.getLong();
         suspect = version < Formats.SILENCES ? Long.MIN_VALUE : in.getLong();
+        unbrokenAtMs = version < Formats.SILENCES ? Long.MIN_VALUE : in.getLong();
+        sequelAtMs = version < Formats.SILENCES ? Long.MIN_VALUE : in.getLong();
         sequel = version < Formats.SILENCES ? Sequel.UNKNOWN : Sequel.read(in);
     }
 
-    private int rowsIn(long slide) {
+    /** Of an open slide, or as last reported of one past the fence. */
+    int rowsIn(long slide) {
         return slide > tenure.through() ? sequel.count(slide - tenure.through() - 1) : store.rowsIn(slide);
     }
 
     private long lastInSight(long due, long clockMs) {
         return Math.min(StreamSchema.slideOf(clockMs), due + MOST_SLIDES_AHEAD);
+    }
+
+    private boolean awaitsHeirs(long last) {
+        return last > tenure.through() && sequelAtMs <= unbrokenAtMs;
+    }
+
+    /** For a run that has just been broken. One batch or answer may fill many slides, in an unknown order, so the newest counts as the first. */
+    private void noteSilenceBehindNewest(long first, long last, Outage outage) {
+        UsualCount usual = closed.usual();
+        LongStream.rangeClosed(first + usual.silenceSeconds(), last)
+                .filter(slide -> !usual.isLow(rowsIn(slide), outage.below()))
+                .max()
+                .ifPresent(newest -> silentThrough = newest);
     }
 
     /** Returns the first slide that is not low, or else the one after the last. Notes the run if it is a silence. */

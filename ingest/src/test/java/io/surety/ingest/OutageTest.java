@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The lateness is 5 s, and a second is held for 2 minutes at most. */
 class OutageTest {
@@ -217,6 +218,53 @@ class OutageTest {
             assertClosesOnTime();
         }
         Replay.check(stream, 0);
+    }
+
+    /** The first batch leaves four empty seconds, and has the readings that show them to be part of a silence. */
+    @Test
+    void aShortSilenceSavesABacklogWhoseNewestSecondsComeInOneBatch() {
+        run(70, _ -> 8);
+        long first = slide();
+        run(9, _ -> 0);
+
+        assertSaves(first + 4, slide(), 8);
+        assertSaves(first, first + 3, 8);
+        Replay.check(stream, 0);
+    }
+
+    /** What shows that the backlog is still coming is a second that is not yet due. */
+    @ParameterizedTest
+    @ValueSource(ints = {6, 7, 8, 9})
+    void aNoisyFleetSavesTheBacklogOfAShortSilenceNewestFirst(int seconds) {
+        Random random = new Random(seconds);
+        IntUnaryOperator count = _ -> random.nextInt(30, 51);
+        run(70, count);
+        long first = slide();
+        run(seconds, _ -> 0);
+
+        for (long slide = slide(); slide >= first; slide--) {
+            assertSaves(slide, slide, 40);
+        }
+        run(1, _ -> 0);
+        run(7, count);
+        assertClosesOnTime();
+        Replay.check(stream, 0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a run is judged only once its first second is due, and by then three are left of it",
+            withExceptions = AssertionError.class)
+    void aSilenceSavesTheRestOfABacklogThatBeganToComeBeforeItWasDue() {
+        run(70, _ -> 8);
+        long first = slide();
+        run(5, _ -> 0);
+        for (long slide = slide(); slide >= first + 3; slide--) {
+            assertSaves(slide, slide, 8);
+        }
+        stream.host.simulation().runFor(1_000);
+
+        assertSaves(first, first + 2, 8);
     }
 
     /** Each gateway sends its plugs' readings twice a minute. The first few seconds all have some, by luck or as a burst. */
@@ -546,6 +594,15 @@ class OutageTest {
             assertThat(stream.send(batch)).isEqualTo(Verdicts.allSaved(batch.size()));
             stream.host.simulation().runFor(1_300 - stream.clockMs() % 1000);
         }
+    }
+
+    private void assertSaves(long first, long last, int plugs) {
+        ReadingBatch batch = TestStream.plugs(LongStream.rangeClosed(first, last)
+                .boxed()
+                .flatMap(slide ->
+                        IntStream.range(0, plugs).mapToObj(plug -> new long[] {slide * 1000 - 1, plug, plug, 1}))
+                .toArray(long[][]::new));
+        assertThat(stream.send(batch)).isEqualTo(Verdicts.allSaved(batch.size()));
     }
 
     private void assertClosesOnTime() {

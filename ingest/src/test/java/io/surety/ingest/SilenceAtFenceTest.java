@@ -19,11 +19,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A small partition is split in two. The lateness is 5 s, and a second is held for 5 minutes at most. */
 class SilenceAtFenceTest {
     private static final int HOMES = 8;
+    private static final LongToIntFunction NOISY = slide -> new Random(slide * 7_919).nextInt(30, 51);
 
     private final TestStream stream = new TestStream(1, PLUGS, 1);
     private final Partition parent = stream.partitions.getFirst();
@@ -38,6 +38,15 @@ class SilenceAtFenceTest {
                         Arguments.of(begins, 5, true),
                         Arguments.of(begins, 30, false),
                         Arguments.of(begins, 30, true)));
+    }
+
+    static Stream<Arguments> shortSilences() {
+        return IntStream.rangeClosed(-6, 1)
+                .boxed()
+                .flatMap(begins -> IntStream.rangeClosed(6, 10)
+                        .boxed()
+                        .flatMap(seconds ->
+                                Stream.of(Arguments.of(begins, seconds, false), Arguments.of(begins, seconds, true))));
     }
 
     /** The backlog comes more slowly than the lateness. */
@@ -61,7 +70,7 @@ class SilenceAtFenceTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aNoisyFleetSavesItsBacklogAndCatchesUp(boolean newestFirst) {
-        fleet = slide -> new Random(slide * 7_919).nextInt(30, 51);
+        fleet = NOISY;
         split();
         long first = fence - 1;
         runUntil(first, fleet);
@@ -79,9 +88,6 @@ class SilenceAtFenceTest {
 
     /** Only four of its seconds are due, so it is the live reading that makes the run a silence. */
     @Test
-    @ExpectedToFail(
-            value = "the backlog breaks the run before the parent has next asked its children",
-            withExceptions = AssertionError.class)
     void aShortSilenceSavesABacklogThatComesAtOnceNewestFirst() {
         split();
         long first = fence - 3;
@@ -91,6 +97,81 @@ class SilenceAtFenceTest {
         for (long slide = slide(); slide >= first; slide--) {
             send(slide, 0, HOMES);
         }
+    }
+
+    @ParameterizedTest
+    @MethodSource("shortSilences")
+    void aBacklogThatComesAtOnceNewestFirstIsSavedWhereverTheFenceCutsIt(int begins, int seconds, boolean noisy) {
+        fleet = noisy ? NOISY : fleet;
+        split();
+        long first = fence + begins;
+        runUntil(first, fleet);
+        runUntil(first + seconds, _ -> 0);
+
+        sendNewestFirst(first, slide());
+        awaitNextSlide();
+        run(12);
+        assertClosesOnTime();
+    }
+
+    /** It stops within the parent's seconds, or just short of them. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aSteadyFleetIsHeldForTheRestOfABacklogThatStops(int stopsAt) {
+        split();
+        long first = fence - 3;
+        runUntil(first, fleet);
+        runUntil(first + 9, _ -> 0);
+        sendNewestFirst(fence + stopsAt, slide());
+        awaitNextSlide();
+        run(20);
+
+        sendNewestFirst(first, fence + stopsAt - 1);
+        run(7);
+        assertClosesOnTime();
+    }
+
+    @Test
+    void aBacklogIsSavedThoughTheChildrenCannotSayThatItCameNewestFirst() {
+        split();
+        long first = fence - 3;
+        runUntil(first, fleet);
+        runUntil(first + 9, _ -> 0);
+        sendNewestFirst(fence + 1, slide());
+        stream.groups.stream().skip(1).forEach(group -> group.setLeads(false));
+        send(fence, 0, HOMES);
+        stream.host.simulation().runFor(10_000);
+
+        sendNewestFirst(first, fence - 1);
+    }
+
+    @Test
+    void aBacklogIsSavedThoughTheParentHadNoLeaderWhileItsChildrenTookTheirPart() {
+        split();
+        long first = fence - 3;
+        runUntil(first, fleet);
+        stream.groups.getFirst().setLeads(false);
+        stream.host.simulation().runFor(9_000);
+        sendNewestFirst(fence + 1, slide());
+        stream.groups.getFirst().setLeads(true);
+        stream.host.simulation().runFor(1_000);
+
+        sendNewestFirst(first, fence);
+    }
+
+    /** The next second comes 300 ms after the missed one is due. */
+    @ParameterizedTest
+    @ValueSource(ints = {-3, -2, -1, 0})
+    void aMissedSecondOfASlowSenderWaitsOnlyForTheNextAndAnAnswer(int missed) {
+        split();
+        runUntil(fence + missed, fleet);
+        runUntil(fence + missed + 6, _ -> 0);
+        assertThat(parent.closedThrough()).isEqualTo(fence + missed - 1);
+
+        send(fence + missed + 1, 0, HOMES);
+        stream.host.simulation().runFor(600);
+        assertThat(parent.closedThrough()).isEqualTo(fence + missed);
+        Replay.check(stream, 0);
     }
 
     @Test
@@ -131,9 +212,19 @@ class SilenceAtFenceTest {
     }
 
     @Test
-    void aMissedSecondWaitsOnlyUntilTheChildrenAnswer() {
+    void aMissedSecondDoesNotWaitForChildrenThatAnsweredBeforeItWasDue() {
         split();
         runUntil(fence + 5, slide -> slide == fence ? 0 : HOMES);
+        stream.groups.stream().skip(1).forEach(group -> group.setLeads(false));
+        stream.host.simulation().runFor(1_000);
+        assertThat(parent.closedThrough()).isEqualTo(fence);
+    }
+
+    @Test
+    void aMissedSecondWaitsOnlyUntilTheChildrenAnswer() {
+        split();
+        runUntil(fence + 1, slide -> slide == fence ? 0 : HOMES);
+        send(fence + 1, 0, HOMES);
         stream.groups.stream().skip(1).forEach(group -> group.setLeads(false));
         stream.host.simulation().runFor(20_000);
         assertThat(parent.closedThrough()).isEqualTo(fence - 1);
@@ -179,7 +270,7 @@ class SilenceAtFenceTest {
     private void runUntil(long end, LongToIntFunction homes) {
         while (slide() < end) {
             send(slide(), 0, homes.applyAsInt(slide()));
-            stream.host.simulation().runFor(1_300 - stream.clockMs() % 1000);
+            awaitNextSlide();
             for (PartitionSpec spec : stream.specs.subList(1, 3)) {
                 Partition child = stream.partitions.get(spec.partition());
                 if (child.closedThrough() < parent.closedThrough()) {
@@ -192,6 +283,16 @@ class SilenceAtFenceTest {
                             Extract.MAX_BYTES)));
                 }
             }
+        }
+    }
+
+    private void awaitNextSlide() {
+        stream.host.simulation().runFor(1_300 - stream.clockMs() % 1000);
+    }
+
+    private void sendNewestFirst(long first, long last) {
+        for (long slide = last; slide >= first; slide--) {
+            send(slide, 0, fleet.applyAsInt(slide));
         }
     }
 
