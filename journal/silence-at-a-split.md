@@ -21,13 +21,42 @@ The children imported those as usual gaps, which raised the length that a silenc
 **Not built.** Leaving the empty seconds that end an import out of a child's usual count, which would still lose the parent's last four.
 Holding any run that reaches the fence was the first version of these rules, and stopped results for 15 minutes over one missed second.
 
-**Still open.** An independent test of this fix lost up to four seconds in 6 of 8 split streams, and none in their twins. The silence was 9 s, under a lateness of 5 s, and its backlog came at once, newest first.
-A run that is not all due becomes a silence only when a later reading is seen. The parent asks every 200 ms or more, and the backlog breaks the run in between.
-No fix has been tried. One idea is that a second which has waited to see closes only on an answer from after its run was broken, and that children say when each second filled.
-`SilenceAtFenceTest.aShortSilenceSavesABacklogThatComesAtOnceNewestFirst` is expected to fail.
-
 **Cost.** A parent whose last second is low waits for a round of its children's answers, and for as long as they are down. While it holds, it and each child log up to four more entries a second.
 Its snapshot has up to 200 more counts.
 
 **Tests.** `SilenceAtFenceTest` has a real parent and children, and silences that begin from five seconds before the fence to one after. 27 of its 39 cases failed without the fix.
 So did `SplitInHoldTest.aSmallPartitionSavesTheBacklogOfASilenceThatBeginsInItsLastSecond`, in a whole cluster. `ShortSecondsAreHeld` no longer excuses a silence that crosses a fence.
+
+## A short silence whose backlog came at once, newest first
+
+**Found by** an independent test of that fix. It lost up to four seconds in 6 of 8 split streams, and none in their twins. The silence was 9 s, under a lateness of 5 s.
+
+**Cause.** A run that is not all due becomes a silence only when a later reading is seen while the run is whole. The parent asks every 200 ms or more, and the backlog broke the run in between.
+
+**Fix.** Where the order cannot be seen, `Silences` assumes the one that loses nothing.
+
+- When a run that waited to see is broken, its newest filled second counts as the first to have come.
+- A parent whose own second broke the run decides only on a whole answer to a question that it asked afterwards.
+- A parent whose last second is partial asks from the fence on, and not only once it holds. Otherwise its first answer would have many seconds at once, and every missed last second would be a silence.
+
+**The same mistake elsewhere.** We took it for a fault of splits, but new twins lost up to four seconds too.
+
+| | fix |
+| --- | --- |
+| One request had the live second and the newest of the backlog, so the run was never seen whole. | The first rule above, which knows nothing of fences. |
+| A fleet of 30 to 50 a second had its silence found, but closed as soon as under five seconds were left. The gains that should have kept it open were in seconds that were not yet due, and were not noted. | `Holds` notes them, due or not. |
+
+**Not built.** Having children say when each second filled. A second is low by the sum of all children, so each would need its whole history of gains, and their clocks would have to agree to the millisecond.
+A wait of one lateness after any broken run would lose the rest of a steady fleet's backlog that stops for longer, which a twin saves.
+
+**Cost.** Two more things pass for a silence: a missed second whose sender then stalls for five and catches up in one batch, and a missed last second whose children give no answer for five.
+Either delays results by about the lateness, or by `outage.lateness` in a steady fleet of under ten readings a second. A parent whose last second is partial asks for up to one lateness longer.
+A snapshot is 16 bytes longer, and a logged answer 8.
+
+**Tests.** 53 new or marked cases of `SilenceAtFenceTest` and `OutageTest` failed without the fix. Without the second rule 35 fail, and without the third 6.
+`aMissedSecondWaitsOnlyUntilTheChildrenAnswer` took the children down when they would now have answered. It now does so before they can, and its old course must close on time.
+On three real nodes, 7 of 9 split streams and 4 of their 9 twins lost readings before the fix, and none after it.
+
+**Still open,** with or without a split. A run is judged only once its first second is due. If a backlog has begun to come by then, newest first, and has left under five seconds, those are taken for chance and close on time.
+No fix has been tried. It would have to look for runs among seconds that are not due, where a sender may use any order, and `OnlyShortSecondsAreHeld` forbids such a hold.
+`OutageTest.aSilenceSavesTheRestOfABacklogThatBeganToComeBeforeItWasDue` is expected to fail.
