@@ -23,7 +23,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A small partition is split in two. The lateness is 5 s, and a second is held for 5 minutes at most. */
 class SilenceAtFenceTest {
     private static final int HOMES = 8;
-    private static final LongToIntFunction NOISY = slide -> new Random(slide * 7_919).nextInt(30, 51);
 
     private final TestStream stream = new TestStream(1, PLUGS, 1);
     private final Partition parent = stream.partitions.getFirst();
@@ -70,7 +69,7 @@ class SilenceAtFenceTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aNoisyFleetSavesItsBacklogAndCatchesUp(boolean newestFirst) {
-        fleet = NOISY;
+        fleet = SilenceAtFenceTest::noisyHomes;
         split();
         long first = fence - 1;
         runUntil(first, fleet);
@@ -102,7 +101,7 @@ class SilenceAtFenceTest {
     @ParameterizedTest
     @MethodSource("shortSilences")
     void aBacklogThatComesAtOnceNewestFirstIsSavedWhereverTheFenceCutsIt(int begins, int seconds, boolean noisy) {
-        fleet = noisy ? NOISY : fleet;
+        fleet = noisy ? SilenceAtFenceTest::noisyHomes : fleet;
         split();
         long first = fence + begins;
         runUntil(first, fleet);
@@ -247,6 +246,10 @@ class SilenceAtFenceTest {
         run(20);
 
         send(fence + 210, 0, HOMES);
+    }
+
+    private static int noisyHomes(long slide) {
+        return new Random(slide * 7_919).nextInt(30, 51);
     }
 
     private void split() {
