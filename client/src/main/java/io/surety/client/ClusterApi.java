@@ -13,12 +13,14 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -94,8 +96,23 @@ public final class ClusterApi {
         delete("/v1/streams/" + URLEncoder.encode(name, UTF_8));
     }
 
+    /** A removal has no ticket, so a refusal that follows an attempt of unknown outcome fails as {@code UNAVAILABLE}. */
     public void removeNode(String id) throws InterruptedException {
-        delete("/v1/nodes/" + URLEncoder.encode(id, UTF_8));
+        List<SuretyException> repeated = new ArrayList<>();
+        try {
+            call(
+                    "/v1/nodes/" + URLEncoder.encode(id, UTF_8),
+                    HttpRequest.newBuilder().DELETE(),
+                    repeated::add);
+        } catch (SuretyException last) {
+            throw repeated.stream()
+                    .filter(failure -> !(failure instanceof HttpFailures.NotConnected))
+                    .findFirst()
+                    .map(unknown -> SuretyException.unavailable("node " + id
+                            + " may or may not have been removed, so ask again. One attempt got: " + unknown.detail()
+                            + ". The last got: " + last.detail()))
+                    .orElse(last);
+        }
     }
 
     /** Starts to move everything off a node, or with false, cancels that. */
@@ -176,6 +193,11 @@ public final class ClusterApi {
     }
 
     private String call(String path, HttpRequest.Builder request) throws InterruptedException {
+        return call(path, request, _ -> {});
+    }
+
+    private String call(String path, HttpRequest.Builder request, Consumer<SuretyException> onRepeat)
+            throws InterruptedException {
         long deadlineNs = System.nanoTime() + patience.toNanos();
         int first = turn.getAndIncrement();
         for (int attempt = 0; ; attempt++) {
@@ -186,6 +208,7 @@ public final class ClusterApi {
                 if (!e.code().retryable() || (attempt + 1 >= nodes.size() && System.nanoTime() - deadlineNs >= 0)) {
                     throw e;
                 }
+                onRepeat.accept(e);
             }
             Thread.sleep(RETRY_PAUSE);
         }

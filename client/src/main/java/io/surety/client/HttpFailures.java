@@ -3,7 +3,9 @@ package io.surety.client;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.URI;
+import java.net.http.HttpConnectTimeoutException;
 import java.security.cert.CertificateException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,6 +16,13 @@ final class HttpFailures {
     private static final Pattern ERROR =
             Pattern.compile("\\{\"error\":\"(\\w+)\",\"detail\":\"((?:[^\"\\\\]++|\\\\.)*+)\"");
     private static final Pattern ESCAPE = Pattern.compile("\\\\[\"\\\\nrt]");
+
+    /** A call that no node can have acted on. */
+    static final class NotConnected extends SuretyException {
+        private NotConnected(String detail) {
+            super(ErrorCode.UNAVAILABLE, detail);
+        }
+    }
 
     private HttpFailures() {}
 
@@ -38,6 +47,9 @@ final class HttpFailures {
                                 + cause.getMessage() + ")");
             }
         }
-        return SuretyException.unavailable("cannot reach a node at " + node + " (" + failure + ")");
+        String detail = "cannot reach a node at " + node + " (" + failure + ")";
+        return failure instanceof ConnectException || failure instanceof HttpConnectTimeoutException
+                ? new NotConnected(detail)
+                : SuretyException.unavailable(detail);
     }
 }

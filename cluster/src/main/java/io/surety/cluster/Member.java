@@ -222,6 +222,7 @@ final class Member {
                     services.meter().ordered(services.links().platform().controlLoop()),
                     formation.identity(),
                     services.feeds(),
+                    services.control()::takeOrderedRemovals,
                     replica -> new Roots(services, replica, replanner));
         } else if (!wanted && controlReplica != null && services.control().joined()) {
             controlReplica.delete();

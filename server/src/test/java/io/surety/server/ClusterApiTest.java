@@ -3,6 +3,7 @@ package io.surety.server;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.client.ClusterApi;
 import io.surety.client.Credentials;
@@ -19,6 +20,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -115,6 +118,34 @@ class ClusterApiTest {
 
             assertThat(view).contains("\"serving\":true");
         }
+    }
+
+    @Test
+    void aRemovalIsNotDeniedAfterAnAttemptOfUnknownOutcome() {
+        refuseRemovals(ErrorCode.UNAVAILABLE, ErrorCode.CONFLICT);
+
+        assertThatThrownBy(() -> api.removeNode("n3"))
+                .hasMessageStartingWith("node n3 may or may not have been removed")
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void aNodeThatIsDownLeavesARemovalsRefusalFinal() throws IOException {
+        refuseRemovals(ErrorCode.CONFLICT);
+        int port;
+        try (ServerSocket closed = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            port = closed.getLocalPort();
+        }
+        ClusterApi downFirst =
+                api.at(List.of("http://127.0.0.1:" + port, cluster.urls().getFirst()));
+
+        assertThatThrownBy(() -> downFirst.removeNode("n3")).hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT);
+    }
+
+    private void refuseRemovals(ErrorCode... codes) {
+        Queue<ErrorCode> left = new ConcurrentLinkedQueue<>(List.of(codes));
+        cluster.gateways.forEach(
+                gateway -> gateway.beforeRemoval = () -> failedFuture(new SuretyException(left.remove(), "not now")));
     }
 
     private void refuseEveryOtherChange(ErrorCode code) {

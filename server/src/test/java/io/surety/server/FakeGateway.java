@@ -80,6 +80,8 @@ final class FakeGateway implements Gateway {
     volatile Supplier<CompletableFuture<Void>> beforeIngest = () -> completedFuture(null);
     volatile Supplier<CompletableFuture<Void>> beforeRoute = () -> completedFuture(null);
     volatile Function<Ticket, CompletableFuture<Void>> beforeChange = _ -> completedFuture(null);
+
+    volatile Supplier<CompletableFuture<Void>> beforeRemoval = () -> completedFuture(null);
     volatile Supplier<CompletableFuture<Void>> beforeUpdate = () -> completedFuture(null);
     final AtomicInteger streamsVersion = new AtomicInteger(1);
     volatile long closedBeforeMs;
@@ -305,7 +307,7 @@ final class FakeGateway implements Gateway {
 
     @Override
     public CompletableFuture<Void> removeNode(String id) {
-        return note("remove " + id);
+        return beforeRemoval.get().thenCompose(_ -> note("remove " + id));
     }
 
     @Override

@@ -56,7 +56,7 @@ public final class NodeEdits {
             return;
         }
         requireCopiesWithout(map, id);
-        if (map.removed().size() != removedBefore) {
+        if (map.removed().size() > removedBefore) {
             throw new SuretyException(
                     ErrorCode.CONFLICT, "node " + id + " was not removed, since another just has been; ask again");
         }
@@ -83,7 +83,8 @@ public final class NodeEdits {
     public static SuretyException wouldStrand(String id, String part) {
         return new SuretyException(
                 ErrorCode.CONFLICT,
-                "node " + id + " was not removed, since " + part + " could never be rebuilt without it; start " + id
+                "node " + id + " was not removed by this request, since " + part
+                        + " could never be rebuilt without it; start " + id
                         + " again, on any machine, with an empty directory and --seeds if its own is lost."
                         + " It can be removed once `surety status --wait` returns");
     }

@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ public final class ControlReplica {
     private final ControlMachine machine;
     private final Group<Boolean> group;
     private final Function<ControlReplica, TaskRoots> rootsFactory;
+    private final Supplier<List<ControlCalls.Remove>> orderedRemovals;
     private @Nullable Controller controller;
     private long ledTerm;
     private long ledSinceMs;
@@ -59,10 +61,12 @@ public final class ControlReplica {
             WorkerLoop loop,
             Identity identity,
             FeedStore store,
+            Supplier<List<ControlCalls.Remove>> orderedRemovals,
             Function<ControlReplica, TaskRoots> rootsFactory) {
         this.links = links;
         this.loop = loop;
         this.rootsFactory = rootsFactory;
+        this.orderedRemovals = orderedRemovals;
         this.watchers = new Waiters(loop);
         this.held = new HeldSlides(links.platform().clock());
         this.machine = new ControlMachine(ControlState.founding(identity), loop, store, this::stateChanged);
@@ -159,10 +163,7 @@ public final class ControlReplica {
         office.serve(
                 ControlCalls.CHECK_REMOVAL,
                 node -> controller().editMembers(draft -> NodeEdits.requireCopiesWithout(draft.map(), node)));
-        office.serve(
-                ControlCalls.REMOVE_NODE,
-                order -> controller()
-                        .editMembers(draft -> NodeEdits.remove(draft, order.node(), order.removedBefore())));
+        office.serve(ControlCalls.REMOVE_NODE, order -> controller().remove(order));
         office.serve(
                 ControlCalls.DRAIN,
                 order -> controller()
@@ -237,7 +238,7 @@ public final class ControlReplica {
             ledTerm = term;
             ledSinceMs = links.platform().clock().monotonicMs();
             controller = new Controller(links, this, rootsFactory.apply(this));
-            controller.start();
+            controller.start(orderedRemovals.get());
         }
     }
 

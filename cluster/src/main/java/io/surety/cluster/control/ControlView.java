@@ -38,6 +38,10 @@ public final class ControlView implements FeedDirectory {
     private static final long PEEK_GAP_PER_NODE_MS = 50;
     private static final long JOIN_GAP_PER_NODE_MS = 3;
     private static final long JOIN_POLL_MS = 20;
+
+    /** For the answer to a removal to leave the nodes that it stops. */
+    private static final long LAST_REPLY_MS = 300;
+
     private static final String WAITING_TO_JOIN = "waiting for the controller";
 
     private final Links links;
@@ -62,6 +66,7 @@ public final class ControlView implements FeedDirectory {
     private long heardAtMs;
     private boolean catchingUp;
     private boolean followed;
+    private boolean halting;
     private volatile ControlState state;
 
     private volatile long joinVersion = Long.MAX_VALUE;
@@ -239,8 +244,13 @@ public final class ControlView implements FeedDirectory {
     }
 
     /** Called on the main loop. */
-    public CompletableFuture<ControlState> removeNode(String id) {
+    public CompletableFuture<Boolean> removeNode(String id) {
         return removals.remove(id);
+    }
+
+    /** The removals for whose sake this node may have been elected. Each is given once. */
+    public List<ControlCalls.Remove> takeOrderedRemovals() {
+        return removals.takeOrders();
     }
 
     public CompletableFuture<ControlState> reached(long version) {
@@ -328,7 +338,10 @@ public final class ControlView implements FeedDirectory {
 
     private void watch() {
         Async.insist(
-                loop, () -> true, () -> tree.next(toAsk(), formation.identity().nodes()), update -> {
+                loop,
+                () -> !halting,
+                () -> tree.next(toAsk(), formation.identity().nodes()),
+                update -> {
                     heardAtMs = links.platform().clock().monotonicMs();
                     adopt(update);
                     watch();
@@ -384,7 +397,7 @@ public final class ControlView implements FeedDirectory {
     }
 
     private void adopt(ControlState.Update update) {
-        if (update.version() > state.version()) {
+        if (!halting && update.version() > state.version()) {
             if (joined() && update.map() != null && Provenance.hasLeft(state, update.map())) {
                 haltKnowing(update.map().removed());
                 return;
@@ -397,11 +410,16 @@ public final class ControlView implements FeedDirectory {
 
     /** At its next start the control group would otherwise wait for the very node whose removal took it back. */
     private void haltKnowing(List<String> removed) {
-        loop.when(formation.update(formation.identity().including(List.of(), removed)), _ -> {
-            throw new IllegalStateException(
-                    "the control nodes have gone back to before what this node has seen, while it"
-                            + " ran. It stops before it deletes anything, and checks its directory at the next start");
-        });
+        halting = true;
+        removals.confirm(removed);
+        long delayMs = map().removed().containsAll(removed) ? 0 : LAST_REPLY_MS;
+        loop.when(
+                formation.update(formation.identity().including(List.of(), removed)),
+                _ -> loop.schedule(delayMs, () -> {
+                    throw new IllegalStateException(
+                            "the control nodes have gone back to before what this node has seen, while it"
+                                    + " ran. It stops before it deletes anything, and checks its directory at the next start");
+                }));
     }
 
     private void changed() {

@@ -81,7 +81,9 @@ final class Controller {
         this.splitter = new Splitter(links, loop);
     }
 
-    void start() {
+    /** Its election may have rested on these removals, so they are its first commits. */
+    void start(List<ControlCalls.Remove> ordered) {
+        ordered.forEach(order -> Async.when(loop, remove(order), _ -> {}, _ -> {}));
         marksVersion = replica.state().version();
         stateChanged();
         recorder.start();
@@ -127,6 +129,10 @@ final class Controller {
                                     : links.platform().clock().wallMs());
                 },
                 Edits.Change.of(change));
+    }
+
+    CompletableFuture<Long> remove(ControlCalls.Remove order) {
+        return editMembers(draft -> NodeEdits.remove(draft, order.node(), order.removedBefore()));
     }
 
     CompletableFuture<ControlCalls.Outcome> apply(ControlCalls.Apply order) {

@@ -1,0 +1,159 @@
+package io.surety.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.surety.cluster.api.ClusterStatus;
+import io.surety.query.manifest.Manifest;
+import io.surety.sql.ManifestCompiler;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Of the control nodes, n1 has missed the making of a stream, n2 has lost its disk, and n3 is down with its own whole.
+ * An election without n3 gives up the stream, so it must come with n3's removal, and the answer must say so.
+ */
+class RemovalBesideAStaleNodeTest extends Restoring {
+    private static final String REMOVED = "removed";
+
+    @ParameterizedTest
+    @CsvSource({"false, 0", "false, 1", "false, 3", "true, 0", "true, 1", "true, 3"})
+    void theRemovalIsMadeAndAnsweredThoughItStopsNodes(boolean wasOnlyCutOff, int asked) {
+        form(5);
+        leaveTheStreamOnTheThirdAlone(wasOnlyCutOff);
+
+        assertThat(remove(asked, 2)).isEqualTo(REMOVED);
+
+        assertGoesOnWithoutTheThird();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRefusalForWantOfOtherNodesLosesNothing(boolean allWereStopped) {
+        form(9);
+        leaveTheStreamOnTheThirdAlone(false);
+        int[] away = allWereStopped ? new int[] {3, 4, 5} : sharersOfAPartition();
+        if (allWereStopped) {
+            stop(0, 1, 3, 4, 5, 6, 7, 8);
+            restartStopped(0, 1, 6, 7, 8);
+        }
+        stop(away);
+        cluster.simulation().runFor(10_000);
+
+        assertThat(remove(0, 2)).contains("was not removed", "also without");
+
+        assertNothingIsLost();
+    }
+
+    @Test
+    void norDoesOneBecauseANodeStillHearsTheThird() {
+        form(5);
+        leaveTheStreamOnTheThirdAlone(false);
+        for (int node : new int[] {0, 1, 3}) {
+            cluster.simulation()
+                    .network()
+                    .cut(cluster.machine(node).address(), cluster.machine(2).address());
+        }
+        cluster.restart(2);
+        cluster.simulation().runFor(3_000);
+
+        assertThat(remove(0, 2)).contains("n3 is running");
+
+        cluster.simulation().network().healAll();
+        assertNothingIsLost();
+    }
+
+    /** The nodes that have not joined cannot say whether the one removed earlier still votes in their groups. */
+    @Test
+    void afterAnEarlierRemovalTheNodesThatStopHaveHadTheirSay() {
+        form(6);
+        stop(5);
+        cluster.simulation().runFor(3_000);
+        assertThat(remove(0, 5)).isEqualTo(REMOVED);
+        leaveTheStreamOnTheThirdAlone(false);
+
+        assertThat(remove(0, 2)).isEqualTo(REMOVED);
+
+        assertGoesOnWithoutTheThird();
+    }
+
+    private void form(int nodes) {
+        cluster = new SimulatedCluster(1, nodes);
+        declare(withoutTasks(withPartitions(2 * nodes)).replace("readings:", "other:"));
+        cluster.simulation().runFor(10_000);
+    }
+
+    private void leaveTheStreamOnTheThirdAlone(boolean firstIsOnlyCutOff) {
+        cluster.simulation().runFor(30_000);
+        var empty = emptyDisks();
+        if (firstIsOnlyCutOff) {
+            cluster.simulation().network().isolate(cluster.machine(0).address());
+        } else {
+            stop(0);
+        }
+        cluster.simulation().runFor(3_000);
+        cluster.simulation().await(cluster.gateway(1).apply(compile(withPartitions(3)), false));
+        closeThrough(0);
+        cluster.simulation().runFor(3_000);
+        send(0, 3, 1);
+        stop(2);
+        restartOn(empty, 1);
+        cluster.simulation().network().healAll();
+        restartStopped(0);
+        cluster.simulation().runFor(10_000);
+    }
+
+    /** The other two nodes of a partition that n3 shares with no control node. */
+    private int[] sharersOfAPartition() {
+        return cluster.status(8).streams().stream()
+                .flatMap(stream -> stream.partitions().stream())
+                .map(partition ->
+                        partition.replicas().stream().map(cluster::indexOf).toList())
+                .filter(nodes -> nodes.contains(2) && !nodes.contains(0) && !nodes.contains(1))
+                .findFirst()
+                .orElseThrow()
+                .stream()
+                .filter(node -> node != 2)
+                .mapToInt(Integer::intValue)
+                .toArray();
+    }
+
+    private String remove(int asked, int node) {
+        CompletableFuture<String> reply = cluster.gateway(asked)
+                .removeNode(cluster.id(node))
+                .handle((_, failure) -> failure == null ? REMOVED : failure.getMessage());
+        cluster.simulation().runFor(15_000);
+        return reply.getNow("no reply");
+    }
+
+    private void assertNothingIsLost() {
+        IntStream.range(0, cluster.size()).forEach(this::restartStopped);
+        cluster.awaitServing();
+        send(3, 5, 1);
+        assertEveryNodeCountsLoadsOfOne(5);
+    }
+
+    private void assertGoesOnWithoutTheThird() {
+        for (int second = 0; second < 30; second++) {
+            restartStopped(0, 1, 3, 4);
+            cluster.simulation().runFor(1_000);
+        }
+        assertThat(allReasons()).isEmpty();
+        assertThat(cluster.status(4).nodes())
+                .filteredOn(node -> node.id().equals("n3"))
+                .map(ClusterStatus.NodeStatus::state)
+                .containsExactly(REMOVED);
+    }
+
+    private void restartStopped(int... nodes) {
+        IntStream.of(nodes).filter(node -> !cluster.machine(node).isUp()).forEach(cluster::restart);
+    }
+
+    private static Manifest compile(String text) {
+        return ManifestCompiler.compile(text, new Manifest(List.of(), List.of()));
+    }
+}
