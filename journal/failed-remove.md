@@ -12,6 +12,6 @@ If the commit's own reply is lost, the error says that the outcome is unknown, a
 
 A stored ban with a check before it was not enough: after a full stop no node has a map to check against.
 
-**What is left.** A control group that went on without the node's word does not take that back if the removal is then refused. This matters only if another control node's disk is an old copy at the same time.
+A control group that went on without the node's word does not take that back if the removal is then refused. That was thought to need an old copy of a disk, and [lost a stream](refused-remove.md) with an empty one. The checks now come first.
 
 **Tests.** `RemovalTest`. `RecoveryTest` had relied on the ban of a failed removal, to show that a node learns of bans from its peers. It now takes the node back to a disk from before a removal that succeeded.

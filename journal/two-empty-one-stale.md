@@ -32,4 +32,4 @@ The fault first failed one seed of 320, by a mistake of its own: a periodic back
 **Cost.** Two machines that are lost together can no longer both be refilled under their own ids, even if the third is current. One must be removed, and a node with a new id added. Four tests that did the former now do the latter.
 
 **What is left.** Two *old* copies beside a stale node look like a restore, and are taken for one. After the removal, the other emptied node's real disk is an old disk like any other, and gives up what the third lacked. The removed node's disk still has that.
-From reading: a `remove` that is refused late has already let the third be elected. And if a blank newcomer is a fourth voter when another disk is emptied, no removal is allowed.
+A `remove` that was refused late [had already let the third be elected](refused-remove.md). From reading: if a blank newcomer is a fourth voter when another disk is emptied, no removal is allowed.

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Of the control nodes, n1 has missed the making of a stream, n2 has lost its disk, and n3 is down with its own whole.
@@ -79,6 +80,26 @@ class RemovalBesideAStaleNodeTest extends Restoring {
         assertThat(remove(0, 2)).isEqualTo(REMOVED);
 
         assertGoesOnWithoutTheThird();
+    }
+
+    /** No node has a map, and no log names its founders, so only a controller can find that a removed node still votes. */
+    @Test
+    @ExpectedToFail("the control group has gone on without the node by the time that it can refuse")
+    void aRefusalAfterAStopOfAllNodesAndAnUnfinishedRemovalLosesNothing() {
+        form(6);
+        stop(3, 4);
+        cluster.simulation().runFor(3_000);
+        assertThat(remove(0, 4)).isEqualTo(REMOVED);
+        leaveTheStreamOnTheThirdAlone(false);
+        stop(0, 1, 5);
+        restartStopped(0, 1, 3, 5);
+        cluster.simulation().runFor(10_000);
+
+        assertThat(remove(0, 2)).contains("could never be rebuilt");
+
+        cluster.restart(2);
+        cluster.awaitServing();
+        assertThat(cluster.status(0).streams()).anyMatch(stream -> stream.name().equals("readings"));
     }
 
     private void form(int nodes) {

@@ -1,0 +1,35 @@
+# A refused removal lost a stream, and one that was made was denied
+
+**Found by** an independent test of backup, restore and removal.
+
+**How it showed.** Of five nodes, control node n1 had missed the making of a stream, n2 had lost its disk, and n3 was down with its own whole. `surety remove n3` was refused, for want of n4 and n5.
+n3 was started again, nobody had been removed, and the stream was gone. Where n1 had only been paused, the command said "node n3 was not removed" after it had removed n3 for good.
+
+**Cause.** [The fix of a failed removal](failed-remove.md) had the control group elect a leader without the node, and checked the removal afterwards. That election is the step that cannot be taken back: the stale n1 wins, and its log later replaces n3's.
+Its era also stopped n4 and n5, which had seen more, so the check missed them and refused. With a paused n1 the removal's own era stopped the node that was to answer. The client asked another, which had no controller, and refused as if for the first time.
+
+**Fix.**
+
+- With no controller, `Removals` runs every check first, against the last map that the asked node has heard of. With no map at all, it refuses while two other nodes are down, since they might share a part.
+- The checked removal goes to the control nodes with the word not to wait, and is the new controller's first commit. So it no longer depends on the asked node, which that commit may stop.
+- A node that a removal stops answers the request first, and exits 300 ms later. It takes no further state meanwhile.
+- These refusals say "by this request", and one without a controller says that it cannot speak for earlier ones. After an attempt that may have reached a node, the client reports any failure as "may or may not".
+
+The other calls that the client repeats carry a ticket, so a repeat gets the first attempt's answer.
+
+**What is left.** A group can be stranded only if a node that was removed earlier still votes in it, and only a node that has joined can say so. If there has been such a removal, and no joined node speaks for one of the node's parts, the last check
+and the commit still follow the election. What the nodes said before it then counts, so their stopping is no ground for a refusal. But after a stop of all nodes, a removal that would strand a group is refused too late. The reply says that the control group
+may have given up what only that node held, and `aRefusalAfterAStopOfAllNodesAndAnUnfinishedRemovalLosesNothing` shows the loss. Likewise, a 503 may be followed by no removal though the election took place.
+
+| other designs, none built | why not |
+| --- | --- |
+| Read the voters from unopened logs | A log does not name its founders. One copy beside an empty node looks the same as one beside a removed node. |
+| Refuse whenever the voters are unknown | A cluster that had ever removed a node could not get past two lost disks and a full stop. |
+| Never refuse after the election | It would strand a partition for good. |
+| Replay a control node's log for its map | That node is the stale one, and may not know of the earlier removal. |
+
+**Cost.** One more question to every node when there is no controller. In a cluster of seven or more that was wholly stopped, a control node cannot be removed until at most one other is down; an empty directory will do for those.
+Two messages between nodes changed, within a wire version that has not been released.
+
+**Tests.** `RemovalBesideAStaleNodeTest`, whose ten other cases all failed before, and `ClusterApiTest`. On real nodes both removals now succeed and say so. The first script takes a success for a failure of its harness, so it was rerun
+with that step changed, and also on seven nodes with two more down: that removal is refused, and the stream is whole afterwards.
