@@ -62,15 +62,16 @@ public final class BoundaryMoves {
             return;
         }
         int added = Math.max(0, Placer.rangeCount(map) - counts.ranges().size());
-        List<Placement> placements = Stream.concat(
-                        counts.ranges().stream().map(CountsEntry.Range::placement),
-                        Placer.spread(draft, added).stream())
+        List<CountsEntry.Range> ranges = Stream.concat(
+                        counts.ranges().stream(),
+                        Placer.spread(draft, added).stream()
+                                .map(placement -> new CountsEntry.Range(ValueRange.ALL, placement, draft.version())))
                 .toList();
-        List<ValueRange> values = load.split(placements.size());
+        List<ValueRange> values = load.split(ranges.size());
         CountsEntry moved = counts.moved(
                 after,
                 IntStream.range(0, values.size())
-                        .mapToObj(range -> new CountsEntry.Range(values.get(range), placements.get(range)))
+                        .mapToObj(range -> ranges.get(range).withValues(values.get(range)))
                         .toList(),
                 draft.markOf(FeedId.counts(countsId, 0)).safe());
         draft.put(stream.withLayout(

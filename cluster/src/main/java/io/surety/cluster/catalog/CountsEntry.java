@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The value-range counts of one measure of a stream, shared by every task that aggregates it. Boundaries move from one
@@ -26,8 +27,19 @@ public record CountsEntry(
         long movedAfter,
         List<Layout> earlier,
         List<Long> addedAfter) {
-    /** A range of values and its owners. */
-    public record Range(ValueRange values, Placement placement) {}
+    /**
+     * A range of values and its owners.
+     *
+     * @param version of the control state that made it; null if an earlier release did
+     */
+    public record Range(
+            ValueRange values,
+            Placement placement,
+            @Nullable Long version) {
+        Range withValues(ValueRange newValues) {
+            return new Range(newValues, placement, version);
+        }
+    }
 
     /** The boundaries of the slides (after, through]. No two layouts start at the same slide. */
     public record Layout(long after, long through, List<ValueRange> values) {}

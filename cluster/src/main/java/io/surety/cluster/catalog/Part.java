@@ -83,7 +83,7 @@ public record Part(Kind kind, String name, String title, Placement placement, bo
                         "value range " + ranges.size() + " of " + stream.name(),
                         range.placement(),
                         true);
-                ranges.add(new CountsEntry.Range(range.values(), place.apply(part)));
+                ranges.add(new CountsEntry.Range(range.values(), place.apply(part), range.version()));
             }
             allCounts.add(counts.withRanges(ranges));
         }

@@ -46,7 +46,7 @@ public final class Placer {
                 ValueRange.split(measure, Math.min(MAX_RANGES, nodesFor(draft).size()));
         List<Placement> placements = spread(draft, ranges.size());
         return IntStream.range(0, ranges.size())
-                .mapToObj(index -> new CountsEntry.Range(ranges.get(index), placements.get(index)))
+                .mapToObj(index -> new CountsEntry.Range(ranges.get(index), placements.get(index), draft.version()))
                 .toList();
     }
 

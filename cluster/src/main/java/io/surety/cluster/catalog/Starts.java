@@ -75,7 +75,8 @@ final class Starts {
     }
 
     private static long floorOf(Draft draft, CountsEntry counts) {
-        return draft.markOf(FeedId.counts(counts.id(), 0)).floor();
+        return Math.max(
+                counts.start(), draft.markOf(FeedId.counts(counts.id(), 0)).floor());
     }
 
     /** The id of counts that hold the whole window at {@code first}. A floor never falls, so they may have to be new. */
@@ -91,7 +92,8 @@ final class Starts {
         draft.put(stream.withLayout(
                 stream.partitions(),
                 Stream.concat(stream.counts().stream(), Stream.of(counts)).toList()));
-        draft.advanceMark(FeedId.counts(counts.id(), 0), start, start);
+        // A ring begins with an empty slide, so that there is always one at the mark for an empty disk to lack.
+        draft.advanceMark(FeedId.counts(counts.id(), 0), start - 1, start);
         draft.record(
                 "placed " + counts.ranges().size() + " value ranges of " + stream.name(), "a task needs new counts");
         return counts.id();

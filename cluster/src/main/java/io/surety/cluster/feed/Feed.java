@@ -219,6 +219,11 @@ public final class Feed {
         });
     }
 
+    /** Whether this copy has the last safe slide, or that is not needed. */
+    public boolean reaches(Mark mark) {
+        return mark.safe() <= mark.floor() || log().heldThrough(mark.safe() - 1) >= mark.safe();
+    }
+
     /** Why this copy is not whole, or null. */
     public @Nullable String waitingFor() {
         Mark mark = store.mark(id);
@@ -259,9 +264,7 @@ public final class Feed {
             return Async.unavailable(id + " is not here");
         }
         // Counts go on from the mark even on an empty or old disk. Were it to follow them, the real disks could not.
-        boolean adrift = id.kind() == FeedId.Kind.COUNTS
-                && mark.safe() > mark.floor()
-                && log().heldThrough(mark.safe() - 1) < mark.safe();
+        boolean adrift = id.kind() == FeedId.Kind.COUNTS && !reaches(mark);
         return onceForced(new Holding(id, adrift ? mark.safe() : log().heldThrough(mark.safe()), waitingFor() == null));
     }
 

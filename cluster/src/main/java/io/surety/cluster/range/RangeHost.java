@@ -38,6 +38,10 @@ public final class RangeHost implements Hosted, Feed.Owner {
     private final long streamId;
     private final long countsId;
     private final long start;
+
+    /** Whether this directory is older than the range. Any other copies the ring's start, as there may be one elsewhere. */
+    private final boolean mayBegin;
+
     private final Feed ring;
     private final CountsCollector collector;
     private final OpenCounts open;
@@ -55,6 +59,8 @@ public final class RangeHost implements Hosted, Feed.Owner {
         this.streamId = stream.id();
         this.countsId = counts.id();
         this.start = counts.start();
+        Long made = counts.ranges().get(range).version();
+        this.mayBegin = made == null || services.control().predates(made);
         this.ring =
                 services.feeds().open(FeedId.counts(counts.id(), range), countsLoop, cpu.over(shared.upkeep()), this);
         this.collector = new CountsCollector(services, countsLoop, stream, counts, ring, this::ringGrew);
@@ -77,10 +83,10 @@ public final class RangeHost implements Hosted, Feed.Owner {
         if (mark == null) {
             return;
         }
-        floor = mark.floor();
+        floor = Math.max(start, mark.floor());
         CountsEntry counts = state.map().counts(countsId).orElseThrow();
         long addedAfter = counts.addedAfter().get(ring.id().part());
-        if (ring.log().heldThrough(mark.floor()) < addedAfter) {
+        if (ring.log().heldThrough(mark.floor()) < addedAfter && (mayBegin || ring.reaches(mark))) {
             ring.append(Span.empty(mark.floor(), addedAfter));
         }
         collector.follow(counts, state.settledThrough(streamId));
