@@ -15,21 +15,25 @@ class UnnoticedRestoresTest extends Restoring {
 
     @Test
     @ExpectedToFail(
-            value = "before an era has begun, restored disks look like old ones, so the added node refills them",
+            value = "they are a majority of the later control group, to which the restored node is one old disk",
             withExceptions = AssertionError.class)
-    void aNodeThatJoinedAfterTheBackupDoesNotUndoTheRestore() {
-        // The outcome is a race.
-        for (long seed = 1; seed <= 4; seed++) {
-            start(seed, 3);
-            goBackToBeforeANodeWasReplaced();
-            cluster.restart(3);
-            cluster.simulation().runFor(30_000);
+    void twoControlNodesThatJoinedAfterTheBackupDoNotUndoTheRestore() {
+        start(1, 3);
+        send(0, 5, 1);
+        List<SimulatedDisk.Copy> kept = backUp();
+        send(5, 15, 1_000);
+        replace(2);
+        replace(1);
+        stop(3, 4);
+        restartOn(kept, 0, 1, 2);
+        cluster.restart(3);
+        cluster.restart(4);
+        cluster.simulation().runFor(30_000);
 
-            assertThat(allReasons()).isEmpty();
-            assertThat(cluster.status(0).tasks())
-                    .map(ClusterStatus.TaskStatus::newest)
-                    .containsExactly(START + 5, START + 5);
-        }
+        assertThat(allReasons()).isEmpty();
+        assertThat(cluster.status(0).tasks())
+                .map(ClusterStatus.TaskStatus::newest)
+                .containsExactly(START + 5, START + 5);
     }
 
     @Test
@@ -79,5 +83,14 @@ class UnnoticedRestoresTest extends Restoring {
         restartAll(node -> cluster.machine(node).disk().restore((node < 3 ? late : early).get(node)));
 
         assertWaitsOrCountsTheFirst(6);
+    }
+
+    private void replace(int node) {
+        cluster.addNode();
+        cluster.awaitServing();
+        stop(node);
+        cluster.simulation().runFor(5_000);
+        cluster.simulation().await(cluster.gateway(0).removeNode(cluster.id(node)));
+        cluster.simulation().runFor(60_000);
     }
 }

@@ -166,6 +166,10 @@ final class Controller {
         NodeAddress node = request.node();
         ClusterMap map = replica.state().map();
         Provenance directory = request.directory();
+        if (directory != null && map.node(node.id()).isEmpty() && isEraDue()) {
+            // Only the era shows whether this node was added in a history that has been given up.
+            return Async.unavailable("the controller has only just started");
+        }
         if (directory != null && Provenance.isSuperseded(directory, node.id(), replica.state())) {
             boolean spare = survey != null && survey.runsWithout(node.id(), map);
             if (spare || directory.isOlderThan(map.eras())) {
@@ -251,19 +255,20 @@ final class Controller {
         return draft;
     }
 
-    /** If this process has yet to join, the whole control group may have been stopped, and restored from a backup. */
     private Draft draftAt(long nowMs) {
         Draft draft = new Draft(replica.state(), nowMs);
-        long generation = links.peers().generation().value();
-        if (replica.state()
-                        .map()
-                        .node(links.self())
-                        .map(NodeAddress::generation)
-                        .orElse(0L)
-                != generation) {
-            draft.beginEra(generation);
+        if (isEraDue()) {
+            draft.beginEra(links.peers().generation().value());
         }
         return draft;
+    }
+
+    /** If this process has yet to join, the whole control group may have been stopped, and restored from a backup. */
+    private boolean isEraDue() {
+        ClusterMap map = replica.state().map();
+        long generation = links.peers().generation().value();
+        return map.node(links.self()).map(NodeAddress::generation).orElse(0L) != generation
+                && map.eras().stream().noneMatch(era -> era.id() == generation);
     }
 
     private void steer() {

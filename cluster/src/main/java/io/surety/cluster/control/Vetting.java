@@ -12,8 +12,10 @@ import io.surety.platform.Network;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,8 +45,9 @@ final class Vetting {
     /**
      * @param outdated whether the directory is older than every era that the answering node knows
      * @param current whether that node has joined, so that its word is enough
+     * @param unaware whether that node's own directory is from before the asking node was a member
      */
-    record Verdict(boolean superseded, boolean outdated, boolean current) {}
+    record Verdict(boolean superseded, boolean outdated, boolean current, boolean unaware) {}
 
     private static final Method<Question, Verdict> VET =
             new Method<>("control.vet", Network.Lane.URGENT, Codec.json(Question.class), Codec.json(Verdict.class));
@@ -58,6 +61,10 @@ final class Vetting {
     private final Set<String> asking = new HashSet<>();
     private final Set<String> content = new HashSet<>();
     private final Set<String> objecting = new HashSet<>();
+
+    /** Those of the content nodes that have not heard of this one. They are asked again, until they have joined. */
+    private final Set<String> unaware = new TreeSet<>();
+
     private Runnable onPassed = () -> {};
     private boolean vouchedFor;
     private boolean passed;
@@ -94,6 +101,12 @@ final class Vetting {
     String waitingFor() {
         if (passed || !isController()) {
             return null;
+        }
+        if (objecting.isEmpty() && isNewerThanTheOthers()) {
+            return "not known to " + NodeAddress.named(unaware.stream())
+                    + ", whose directories are from before it was added."
+                    + " If a backup was restored on purpose, start the rest of its nodes."
+                    + " If not, keep this directory, stop every node, and start each on its latest one";
         }
         return !objecting.isEmpty()
                 ? SUPERSEDED
@@ -139,14 +152,16 @@ final class Vetting {
             return new Verdict(
                     Provenance.isSupersededInControl(question.directory, question.node, control.state()),
                     question.directory.isOlderThan(control.map().eras()),
-                    true);
+                    true,
+                    false);
         }
         // Only a controller can tell whether the cluster does without a directory of an earlier release.
         Provenance own = question.directory.isDated() ? file.found() : null;
         return new Verdict(
                 own != null && own.supersedes(question.directory, question.node, own.beganAfter(question.directory)),
                 own != null && question.directory.isOlderThan(own.eras()),
-                false);
+                false,
+                file.found() != null && formation.isNewerThanDirectory(question.node));
     }
 
     private void ask() {
@@ -157,16 +172,20 @@ final class Vetting {
         // Until the directory has noted this process, its own join would look like a run on another.
         if (isController() && file.store(links.peers().generation().value())) {
             objecting.retainAll(unheard());
-            if (objecting.isEmpty()
+            unaware.removeIf(givenUp);
+            if (!isDoubted()
                     && (vouchedFor
                             || content.size() >= ENOUGH_WORDS
                             || unheard().isEmpty())) {
                 pass();
                 return;
             }
-            unheard().stream().filter(asking::add).forEach(node -> ask(node, found));
+            Stream.concat(unheard().stream(), unaware.stream())
+                    .filter(asking::add)
+                    .toList()
+                    .forEach(node -> ask(node, found));
         }
-        loop.schedule(objecting.isEmpty() ? ASK_PERIOD_MS : RETRY_MS, this::ask);
+        loop.schedule(isDoubted() ? RETRY_MS : ASK_PERIOD_MS, this::ask);
     }
 
     private void ask(String node, Provenance found) {
@@ -175,6 +194,8 @@ final class Vetting {
                 Async.within(loop, PATIENCE_MS, node, links.rpc().call(node, VET, new Question(links.self(), found))),
                 verdict -> {
                     asking.remove(node);
+                    content.remove(node);
+                    unaware.remove(node);
                     if (verdict.superseded && verdict.outdated) {
                         setAsideIfJudged(found);
                     } else if (verdict.superseded) {
@@ -183,10 +204,25 @@ final class Vetting {
                         objecting.remove(node);
                         content.add(node);
                         vouchedFor |= verdict.current;
+                        if (verdict.unaware) {
+                            unaware.add(node);
+                        }
                     }
                     formation.setWithheld(!objecting.isEmpty());
                 },
                 _ -> asking.remove(node));
+    }
+
+    private boolean isDoubted() {
+        return !objecting.isEmpty() || isNewerThanTheOthers();
+    }
+
+    /**
+     * A node is given a replica only while two others run, and so hear of it. If neither remembers that, both have gone
+     * back, as in a restore. No era shows that yet, and this replica would refill them.
+     */
+    private boolean isNewerThanTheOthers() {
+        return unaware.size() >= ENOUGH_WORDS && unaware.containsAll(content);
     }
 
     /** No survey can be waited for: the others may need this node's word before they have a controller. */
@@ -200,6 +236,7 @@ final class Vetting {
 
     private void pass() {
         passed = true;
+        formation.setVetted();
         onPassed.run();
     }
 

@@ -53,6 +53,8 @@ public final class Formation {
     private byte[] encoded = {};
     private boolean invited;
     private boolean withheld;
+    private boolean vetted;
+    private @Nullable Identity found;
     private boolean ofEarlierRelease;
     private volatile @Nullable Identity identity;
     private CompletableFuture<Boolean> lastWrite = CompletableFuture.completedFuture(true);
@@ -86,6 +88,7 @@ public final class Formation {
             Identity read = CODEC.decode(in.getRaw(in.remaining()));
             ofEarlierRelease = stored.version() == OLDEST_FORMAT_VERSION;
             Identity last = ofEarlierRelease ? read.undated() : read;
+            found = last;
             platform.mainLoop().when(update(last.lists(messenger.self()) ? last : last.doubtingAll()), _ -> {});
         }
         // Nodes that were given one list of seeds start at different places in it.
@@ -123,6 +126,17 @@ public final class Formation {
     /** Keeps from others an identity that is from a history that was given up. It matters until the node joins. */
     public void setWithheld(boolean withhold) {
         withheld = withhold;
+    }
+
+    /** Says that the other control nodes have found no fault with this directory. */
+    public void setVetted() {
+        vetted = true;
+    }
+
+    /** Whether this process started on a directory that had not heard of a node. */
+    public boolean isNewerThanDirectory(String node) {
+        return found != null
+                && found.nodes().stream().noneMatch(member -> member.id().equals(node));
     }
 
     public void copyTo(String folder) {
@@ -217,7 +231,9 @@ public final class Formation {
                     Network.Lane.URGENT,
                     Messenger.Kind.IDENTITY,
                     out -> ADDRESSES.write(
-                            out.putRaw(encoded, 0, encoded.length).putBoolean(messenger.reliesOnMemory()),
+                            out.putRaw(encoded, 0, encoded.length)
+                                    .putBoolean(messenger.reliesOnMemory())
+                                    .putBoolean(vetted || messenger.generation().joined()),
                             messenger.addressesHeard()));
         }
     }
@@ -225,13 +241,16 @@ public final class Formation {
     private void onAnswer(String from, ByteReader answer) {
         Identity theirs = CODEC.read(answer);
         boolean fromMemory = answer.getBoolean();
+        boolean checked = answer.getBoolean();
         SortedMap<String, String> addresses = ADDRESSES.read(answer);
         if (identity == null) {
             LOG.info("learnt of this node's cluster from {}", from);
         } else if (theirs.clusterId() != identity.clusterId()) {
             return;
         }
-        Identity known = identity == null ? theirs : identity.including(theirs);
+        // A node that was added after a backup would pass on the removals and moves that a restore is to give up.
+        Identity told = checked || !isNewerThanDirectory(from) ? theirs : theirs.membersOnly();
+        Identity known = identity == null ? theirs : identity.including(told);
         Map<String, String> trusted = new HashMap<>();
         if (!fromMemory) {
             theirs.confirmedNodes().forEach(node -> trusted.put(node.id(), node.peer()));

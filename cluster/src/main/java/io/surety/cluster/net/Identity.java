@@ -101,6 +101,11 @@ public record Identity(
         return new Identity(clusterId, singleMachine, founders, nodes, controllers, version, List.of(), unconfirmed);
     }
 
+    /** What adds nothing but members to an identity that {@link #including(Identity) includes} it. */
+    Identity membersOnly() {
+        return new Identity(clusterId, singleMachine, founders, nodes, controllers, 0, List.of(), unconfirmed);
+    }
+
     /** Lists a member at another address. */
     Identity moving(String id, String peer) {
         List<NodeAddress> moved = nodes.stream()
