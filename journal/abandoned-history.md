@@ -58,15 +58,31 @@ It was the counts and rows, which it believed up to the present safe mark. Every
 
 **Cost.** Each node forces one small file every second or two, and once before it joins. A restarted control node opens its replica one round trip later. What is set aside takes disk until the operator deletes it.
 
+## A node that was added after the backup
+
+Started on its own disk *together* with the restored nodes, it undid the restore, or partitions said that they had lost readings. All 23 runs of six start orders failed. No era had begun, and three checks took that for leave:
+
+| cause | fix |
+| --- | --- |
+| The other control nodes passed it, and its replica refilled them. | It waits while two of them started on directories that do not list it, and none knows it. A replica is placed only while two others answer, so one old disk cannot cause that. It goes by `identity`, which is written at once: `provenance` trails. |
+| The controller judged its join by the state from before the era, and let it in with its logs as strays. | A node that is no member is told to wait until the era has begun. |
+| The restored nodes asked the stranger who the members are, and took its removals and controllers. | They take only members from a node that their directory had not heard of, until it is vetted or has joined. |
+
+I first had it withhold its identity once two nodes had said that they did not know it. That was too late, as they ask at its first ping. Two old copies then took its word that the third node was removed, and elected each other.
+
+**Tests.** `AddedNodeTest`. The 23 runs now pass, and a throwaway test of one old copy, alone or beside an empty disk, passes as before.
+
+**Cost.** Two old copies beside the added node wait until one is on its latest directory, or is removed. Before, that was a race that three runs of four lost. Emptying one of the two is no cure: in one run the partitions then hung.
+Added nodes are now always set aside when the control nodes boot by mistake on copies from before them, where the quickest used to be let in. With or without this fix, partitions then waited once the control nodes were back on their own directories.
+
 ## What is left
 
 The first three have a test in `UnnoticedRestoresTest` that is expected to fail.
 
 - **A snapshot from the second or two after the restored backup.** Raft cannot replace what is in it, and in the test the node then waits for ever. Setting aside every directory that ends near the end of an era would catch it, but that is every backup that is made as the docs say.
   A fix needs each log to name its own history, as with terms that are never used twice, which changes the format of every log.
-- **A node that replaced another after the backup**, started on its own disk *together* with the restored ones. It is a race, group by group, whether the restored three elect a leader before they hear of it. So the restore is undone, or partitions say that they have lost readings.
-  The same disks result if two nodes are put back on old copies and a removed one is started by mistake, and then the later history is the one to keep. Only the operator knows, so the docs say to empty such a node. If it starts later, it is set aside.
-  Having two control nodes that do not know it keep it out would pick the restore, but their `provenance` trails, so a power cut just after a move of the control group would then stop the cluster.
+- **Two control nodes that were added after the backup**, started together with the restored ones. They know each other, so the fix above does not hold them. No rule can in every start order: if they and the one restored node that they know start first,
+  the disks and messages are those of one node on an old copy, which must be refilled. The docs say to empty added nodes. From reading, one added node also passes if a restored one is restarted while it waits, having noted it as a member.
 - **Copies of different ages that lack only the last seconds.** A partition learns of a loss from the safe marks, which trail. Decided results do not, but they do not show that a slide was closed: a result can be early, degraded, or exact by a tie. A partition that waited on a wrong guess would wait for ever.
   It would take a commit in the control group that names each partition's closed slide before each result, for a restore that the docs call a last resort.
 - A later backup whose node's clock was later then than at any start since, as "joined since" compares generations.
