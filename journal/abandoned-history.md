@@ -80,10 +80,12 @@ Added nodes are now always set aside when the control nodes boot by mistake on c
 The first three have a test in `UnnoticedRestoresTest` that is expected to fail.
 
 - **A snapshot from the second or two after the restored backup.** Raft cannot replace what is in it, and in the test the node then waits for ever. Setting aside every directory that ends near the end of an era would catch it, but that is every backup that is made as the docs say.
+  I tried that, for a directory whose node has run on another in a later era. The marked test passed, and `anOldCopyOfTheSameHistoryIsNotSetAside` failed: an ordinary old copy was set aside too. It would not help while the others wait for that node either, so I undid it.
   A fix needs each log to name its own history, as with terms that are never used twice, which changes the format of every log.
 - **Two control nodes that were added after the backup**, started together with the restored ones. They know each other, so the fix above does not hold them. No rule can in every start order: if they and the one restored node that they know start first,
   the disks and messages are those of one node on an old copy, which must be refilled. The docs say to empty added nodes. From reading, one added node also passes if a restored one is restarted while it waits, having noted it as a member.
 - **Copies of different ages that lack only the last seconds.** A partition learns of a loss from the safe marks, which trail. Decided results do not, but they do not show that a slide was closed: a result can be early, degraded, or exact by a tie. A partition that waited on a wrong guess would wait for ever.
+  I tried it anyway: each era moved the results' marks up to what was decided, and partitions took those for closed. The marked test passed. But from reading, the first early result would then take the clock from a healthy partition, so I undid it. A run of the test of early results was stopped before it ended.
   It would take a commit in the control group that names each partition's closed slide before each result, for a restore that the docs call a last resort.
 - A later backup whose node's clock was later then than at any start since, as "joined since" compares generations.
 

@@ -22,3 +22,5 @@ I first set it aside at once on a control node. An independent test pointed out 
 
 **What is left.** A later backup of an earlier release still passes if the others are waiting for that node.
 `UnnoticedRestoresTest.aBackupOfAnEarlierReleaseIsRefilledWhileTheOthersWaitForIt` is expected to fail.
+I tried having the controller keep such a directory out, where it now lets it in after 10 s. The test still failed: a node that is kept out gives no word, so no copy becomes current and nothing shows that it can be set aside.
+Setting it aside without that proof would pass, and is the [first fix's loss](abandoned-history.md#the-first-fix-which-was-undone). Earlier releases stored nothing that tells such a backup from a real disk whose node has once booted without it.
