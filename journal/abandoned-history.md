@@ -69,6 +69,5 @@ The first three have a test in `UnnoticedRestoresTest` that is expected to fail.
   Having two control nodes that do not know it keep it out would pick the restore, but their `provenance` trails, so a power cut just after a move of the control group would then stop the cluster.
 - **Copies of different ages that lack only the last seconds.** A partition learns of a loss from the safe marks, which trail. Decided results do not, but they do not show that a slide was closed: a result can be early, degraded, or exact by a tie. A partition that waited on a wrong guess would wait for ever.
   It would take a commit in the control group that names each partition's closed slide before each result, for a restore that the docs call a last resort.
-- A later backup whose node's clock was later then than at any start since, as "joined since" compares generations.
 
-[Very old directories, and those of earlier releases](older-than-every-era.md), and [control nodes that boot on old copies](old-controllers-sweep.md), have their own pages.
+[Very old directories, and those of earlier releases](older-than-every-era.md), [wrong clocks](later-backup-after-a-wrong-clock.md) and [control nodes that boot on old copies](old-controllers-sweep.md), have their own pages.

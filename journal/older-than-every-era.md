@@ -6,7 +6,7 @@
 
 **Cause.** The map keeps 16 eras, and a directory that shared none was taken for one that had left the history. Such a one is set aside only once the others run without it, and they were waiting for its word.
 
-**Fix** (029b62c7). A directory is older than all the listed eras if its own began before the first of them, and its version is no later than that one's start. If its node has run on another since, it is set aside at once, and the node is refilled.
+**Fix** (029b62c7). A directory is older than all the listed eras if it has been in none of them, and its version is no later than the first one's start. (At first it [also compared their ids](eras-ordered-by-one-clock.md).) If its node has run on another since, it is set aside at once, and the node is refilled.
 A control node does that on one peer's word, since there can be no controller until it has.
 
 Letting it in as an old disk would have been simpler, but a backup of an abandoned history can be that old too. Keeping more eras would only have moved the limit.

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version the control state's version when the map last changed
  * @param lastId ids are never reused, so a recreated stream or task shares nothing with the old one
+ * @param joins of the nodes, but for those that have yet to join under this release
  * @param draining nodes that are to hold nothing, so that they can be removed
  * @param stopped by task id
  * @param eras the latest, oldest first
@@ -35,6 +36,7 @@ public record ClusterMap(
         long lastId,
         boolean singleMachine,
         List<NodeAddress> nodes,
+        List<JoinEntry> joins,
         List<String> removed,
         List<String> draining,
         Overload overload,
@@ -54,6 +56,7 @@ public record ClusterMap(
     public ClusterMap {
         history = Objects.requireNonNullElseGet(history, () -> CatalogHistory.empty(nodes.size()));
         stopped = Objects.requireNonNullElseGet(stopped, TreeMap::new);
+        joins = Objects.requireNonNullElse(joins, List.of());
         eras = Objects.requireNonNullElse(eras, List.of());
         pushedBack = Objects.requireNonNullElseGet(pushedBack, TreeMap::new);
     }

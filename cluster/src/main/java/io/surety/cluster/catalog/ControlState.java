@@ -60,6 +60,7 @@ public record ControlState(
                 identity.founders(),
                 List.of(),
                 List.of(),
+                List.of(),
                 Overload.NONE,
                 Placement.on(identity.foundingControllers()),
                 null,

@@ -29,6 +29,7 @@ public final class Draft {
     private final ControlState base;
     private final long clusterTimeMs;
     private final Map<String, NodeAddress> nodes = new LinkedHashMap<>();
+    private final List<JoinEntry> joins;
     private final List<String> removed;
     private final Map<Long, StreamEntry> streams = new TreeMap<>();
     private final Map<Long, TaskEntry> tasks = new TreeMap<>();
@@ -57,6 +58,7 @@ public final class Draft {
         map.tasks().forEach(task -> tasks.put(task.id(), task));
         stopped = new TreeMap<>(map.stopped());
         pushedBack = new TreeMap<>(map.pushedBack());
+        joins = new ArrayList<>(map.joins());
         removed = new ArrayList<>(map.removed());
         decisions = new ArrayList<>(map.decisions());
         clocks = new TreeMap<>(base.clocks());
@@ -137,6 +139,8 @@ public final class Draft {
 
     public void put(NodeAddress node) {
         nodes.put(node.id(), node);
+        joins.removeIf(join -> join.node().equals(node.id()));
+        joins.add(new JoinEntry(node.id(), version()));
     }
 
     public void put(StreamEntry stream) {
@@ -166,6 +170,7 @@ public final class Draft {
             history = history.withMembersKnownToAll(history.membersKnownToAll() - 1);
         }
         nodes.remove(id);
+        joins.removeIf(join -> join.node().equals(id));
         removed.add(id);
         draining.remove(id);
     }
@@ -277,6 +282,7 @@ public final class Draft {
                 lastId,
                 base.map().singleMachine(),
                 List.copyOf(nodes.values()),
+                List.copyOf(joins),
                 List.copyOf(removed),
                 List.copyOf(draining),
                 overload,

@@ -3,6 +3,7 @@ package io.surety.cluster.control;
 import io.surety.cluster.api.ClusterStatus;
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.catalog.ClusterMap;
+import io.surety.cluster.catalog.JoinEntry;
 import io.surety.cluster.catalog.PartitionEntry;
 import io.surety.cluster.catalog.StreamEntry;
 import io.surety.cluster.catalog.TaskEntry;
@@ -21,6 +22,7 @@ import java.util.function.Function;
 record MapPatch(
         ClusterMap rest,
         ListPatch<NodeAddress> nodes,
+        ListPatch<JoinEntry> joins,
         SortedMap<Long, ListPatch<PartitionEntry>> partitions,
         ListPatch<TaskEntry> tasks,
         ListPatch<ClusterStatus.Decision> decisions) {
@@ -30,8 +32,9 @@ record MapPatch(
             partitions.put(stream.id(), ListPatch.between(partitionsOf(before, stream.id()), stream.partitions()));
         }
         return new MapPatch(
-                with(after, List.of(), _ -> List.of(), List.of(), List.of()),
+                with(after, List.of(), List.of(), _ -> List.of(), List.of(), List.of()),
                 ListPatch.between(before.nodes(), after.nodes()),
+                ListPatch.between(before.joins(), after.joins()),
                 partitions,
                 ListPatch.between(before.tasks(), after.tasks()),
                 ListPatch.between(before.decisions(), after.decisions()));
@@ -41,6 +44,7 @@ record MapPatch(
         return with(
                 rest,
                 nodes.applyTo(before.nodes()),
+                joins.applyTo(before.joins()),
                 id -> Objects.requireNonNull(partitions.get(id)).applyTo(partitionsOf(before, id)),
                 tasks.applyTo(before.tasks()),
                 decisions.applyTo(before.decisions()));
@@ -53,6 +57,7 @@ record MapPatch(
     private static ClusterMap with(
             ClusterMap map,
             List<NodeAddress> nodes,
+            List<JoinEntry> joins,
             Function<Long, List<PartitionEntry>> partitionsByStream,
             List<TaskEntry> tasks,
             List<ClusterStatus.Decision> decisions) {
@@ -61,6 +66,7 @@ record MapPatch(
                 map.lastId(),
                 map.singleMachine(),
                 nodes,
+                joins,
                 map.removed(),
                 map.draining(),
                 map.overload(),

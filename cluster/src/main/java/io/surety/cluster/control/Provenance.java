@@ -4,7 +4,9 @@ import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.catalog.ClusterMap;
 import io.surety.cluster.catalog.ControlState;
 import io.surety.cluster.catalog.Era;
+import io.surety.cluster.catalog.JoinEntry;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -16,6 +18,7 @@ import java.util.stream.Stream;
  * @param firstVersion the control state's version when the directory first joined. It may lack anything older.
  * @param version the latest that it has seen
  * @param generations of its node and the control nodes, at that version
+ * @param joins the versions at which those were admitted
  * @param asked the generations that have since asked to join from this directory. One may be listed, and never have heard.
  * @param strays the groups whose logs it has from another history, and which this one has not put there
  */
@@ -24,13 +27,18 @@ record Provenance(
         long version,
         List<Era> eras,
         SortedMap<String, Long> generations,
+        List<JoinEntry> joins,
         List<Long> asked,
         List<String> strays) {
     private static final int MAX_ASKED = 64;
 
     /** Of a directory that an earlier release wrote. It may be of any history. */
     static final Provenance UNDATED =
-            new Provenance(Long.MAX_VALUE, 0, List.of(), new TreeMap<>(), List.of(), List.of());
+            new Provenance(Long.MAX_VALUE, 0, List.of(), new TreeMap<>(), List.of(), List.of(), List.of());
+
+    Provenance {
+        joins = Objects.requireNonNullElse(joins, List.of());
+    }
 
     static Provenance of(ControlState state, long firstVersion, List<String> strays, String node) {
         ClusterMap map = state.map();
@@ -64,33 +72,47 @@ record Provenance(
         Long listed = generations.get(node);
         boolean replaced = listed == null
                 ? ifUnlisted && directory.isDated()
-                : listed > directory.generations.getOrDefault(node, 0L) && !directory.asked.contains(listed);
+                : isUnknownTo(directory, node, listed) && !directory.asked.contains(listed);
         return replaced && (!directory.isDated() || directory.hasLeft(eras));
+    }
+
+    /**
+     * Whether a node's listed process was admitted outside a directory's history. Generations rise within one history, so a
+     * higher one shows that. A lower one shows nothing: going back rewinds them, and the clock need not make up for it.
+     */
+    private boolean isUnknownTo(Provenance directory, String node, long listed) {
+        return listed > directory.generations.getOrDefault(node, 0L)
+                || joins.stream()
+                        .anyMatch(join -> join.node().equals(node) && directory.lacksEraOf(join.version(), eras));
+    }
+
+    /** Whether another history made a version in an era that this directory has not been in, rather than forgotten. */
+    private boolean lacksEraOf(long made, List<Era> later) {
+        return isDated()
+                && made > eras.getFirst().afterVersion()
+                && firstUnshared(later, eras).anyMatch(era -> made > era.afterVersion());
     }
 
     Provenance askingAs(long generation) {
         List<Long> latest = Stream.concat(Stream.of(generation), asked.stream())
                 .limit(MAX_ASKED)
                 .toList();
-        return new Provenance(firstVersion, version, eras, generations, latest, strays);
+        return new Provenance(firstVersion, version, eras, generations, joins, latest, strays);
     }
 
     boolean isDated() {
         return !eras.isEmpty();
     }
 
-    /** By the clocks of the controllers that began them. */
+    /** Of two histories. An era's versions start from cluster time, while its id is from one node's clock. */
     boolean beganAfter(Provenance other) {
-        return !eras.isEmpty()
-                && !other.eras.isEmpty()
-                && eras.getLast().id() > other.eras.getLast().id();
+        return isDated() && other.isDated() && version > other.version;
     }
 
     /** Whether it ended before all the eras that are still listed. It may be of their history or not, and is of no use. */
     boolean isOlderThan(List<Era> later) {
         return isDated()
                 && !later.isEmpty()
-                && eras.getLast().id() < later.getFirst().id()
                 && lastShared(later, eras) < 0
                 && version <= later.getFirst().afterVersion();
     }
@@ -139,6 +161,9 @@ record Provenance(
                 generations.put(node.id(), node.generation());
             }
         }
-        return new Provenance(firstVersion, state.version(), state.map().eras(), generations, List.of(), strays);
+        List<JoinEntry> joins = state.map().joins().stream()
+                .filter(join -> wanted.test(join.node()))
+                .toList();
+        return new Provenance(firstVersion, state.version(), state.map().eras(), generations, joins, List.of(), strays);
     }
 }
