@@ -17,7 +17,7 @@ If it is deposed in between, the next one runs the task on, and the retried call
 would have looked like a restart and counted it again. So the record ignores a survey that was overtaken.
 
 **A crash loop lost them all**, as a later reading of `NodeChanges` found. Runs were taken only after the one that the record last saw, so none was once that had left the file: after nine unseen restarts, or with an emptied disk.
-Those that started later by the node's clock are now taken then (`b2bc75d8`). `RecordTest.refusalsOutliveALongCrashLoop` counted none of 80 without that. It was not run on real nodes.
+Those that started later by the node's clock are now taken then (`b2bc75d8`). `RecordTest.refusalsOutliveALongCrashLoop` counted none of 80 without that. It was not run on real nodes. A wrong clock then [counted some twice](refusals-counted-twice.md), so generations now give the order.
 
 **Limits.** Counts on a disk that never returns are lost. A deletion waits half a second at most, so it can still lose counts while a node is paused or a backfill is far ahead of the cursor.
 

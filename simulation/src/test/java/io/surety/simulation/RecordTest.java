@@ -9,6 +9,7 @@ import io.surety.cluster.api.NodeSettings;
 import io.surety.cluster.api.RecordReport;
 import io.surety.cluster.api.Refusals;
 import io.surety.cluster.api.ResultQuery;
+import io.surety.platform.sim.SimulatedDisk;
 import io.surety.platform.sim.Simulation;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamRoute;
@@ -24,6 +25,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
@@ -176,6 +178,32 @@ class RecordTest {
         run(8_000);
 
         assertThat(cluster.status(0).streams().getFirst().refused().readings()).isEqualTo(Map.of("late", 40L));
+    }
+
+    /** Of two runs, the first has its clock ahead or the second has it behind. The disk is copied between them. */
+    @ParameterizedTest
+    @CsvSource({"3600000, 0", "0, -3600000"})
+    void anOldDiskAddsNoRefusalsAfterAWrongClock(long firstSkewMs, long secondSkewMs) {
+        start(1, "wall");
+        long id = simulation.await(cluster.gateway(0).route("s")).id();
+        int node = (controller() + 1) % 3;
+        runAndRefuseTen(node, id, firstSkewMs);
+        SimulatedDisk.Copy old = cluster.machine(node).disk().copy();
+        runAndRefuseTen(node, id, secondSkewMs);
+        cluster.machine(node).kill();
+        cluster.machine(node).disk().restore(old);
+        runAndRefuseTen(node, id, 0);
+
+        assertThat(cluster.status(0).streams().getFirst().refused().readings()).isEqualTo(Map.of("late", 30L));
+    }
+
+    private void runAndRefuseTen(int node, long id, long skewMs) {
+        cluster.machine(node).kill();
+        cluster.machine(node).skewClock(skewMs);
+        cluster.restart(node);
+        cluster.awaitServing();
+        refuseTen(node, id);
+        run(8_000);
     }
 
     /** The run that the record saw last has left the node's file, which has room for the eight that refused. */

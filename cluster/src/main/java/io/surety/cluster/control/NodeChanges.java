@@ -40,12 +40,12 @@ final class NodeChanges {
 
     void noteRun(String node, NodeRun run) {
         NodeState before = recorded.get(node);
-        if (before == null || before.startedAtMs() != run.startedAtMs()) {
+        if (before == null || before.generation() != run.generation()) {
             noteEarlierRuns(before, run.earlier());
             // The node's own clock may be wrong.
             events.add(
                     new NodeEvent(Math.min(run.startedAtMs(), nowMs), node, before == null ? "started" : "restarted"));
-            before = new NodeState(run.startedAtMs(), before == null || before.answering(), 0, new TreeMap<>());
+            before = new NodeState(run.generation(), before == null || before.answering(), 0, new TreeMap<>());
         }
         SortedMap<Refusals.Kind, Long> totals = noteRefusals(before.refused(), run.refusals());
         long lastEventAtMs = before.lastEventAtMs();
@@ -55,7 +55,7 @@ final class NodeChanges {
                 lastEventAtMs = event.atMs();
             }
         }
-        NodeState now = new NodeState(run.startedAtMs(), before.answering(), lastEventAtMs, totals);
+        NodeState now = new NodeState(run.generation(), before.answering(), lastEventAtMs, totals);
         if (!now.equals(recorded.get(node))) {
             changed.put(node, now);
         }
@@ -64,10 +64,10 @@ final class NodeChanges {
     /** Takes the rest of the run that the record last saw, and all of those since. An old disk has neither. */
     private void noteEarlierRuns(@Nullable NodeState last, List<NodeRun.Ended> earlier) {
         boolean reached = last == null;
-        boolean hasLast = last != null && earlier.stream().anyMatch(run -> run.startedAtMs() == last.startedAtMs());
+        boolean hasLast = last != null && earlier.stream().anyMatch(run -> run.generation() == last.generation());
         for (NodeRun.Ended run : earlier) {
-            // The order is surer than the node's clock, but a crash loop or an empty disk leaves only the clock.
-            reached |= last != null && !hasLast && run.startedAtMs() > last.startedAtMs();
+            // After a crash loop, or on an empty or old disk, only their generations show which runs are new.
+            reached |= last != null && !hasLast && run.generation() > last.generation();
             // What was taken for a deleted stream has been forgotten.
             List<Refusals.Count> counts = run.refusals().stream()
                     .filter(count -> count.kind().streamId() == Refusals.NO_STREAM
@@ -75,7 +75,7 @@ final class NodeChanges {
                     .toList();
             if (reached) {
                 noteRefusals(Map.of(), counts);
-            } else if (last != null && run.startedAtMs() == last.startedAtMs()) {
+            } else if (last != null && run.generation() == last.generation()) {
                 noteRefusals(last.refused(), counts);
                 reached = true;
             }
@@ -101,7 +101,7 @@ final class NodeChanges {
     void noteAnswering(String node, boolean answering, long sinceMs) {
         NodeState before = changed.getOrDefault(node, recorded.get(node));
         if (before != null && before.answering() != answering) {
-            changed.put(node, new NodeState(before.startedAtMs(), answering, before.lastEventAtMs(), before.refused()));
+            changed.put(node, new NodeState(before.generation(), answering, before.lastEventAtMs(), before.refused()));
             events.add(new NodeEvent(sinceMs, node, answering ? "answers again" : "stopped answering"));
         }
     }

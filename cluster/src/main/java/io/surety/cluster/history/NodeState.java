@@ -7,10 +7,10 @@ import java.util.SortedMap;
 /**
  * What the record last took from a node. Nodes report running totals, so a report that comes twice counts once.
  *
- * @param startedAtMs by the node's own clock; it tells one run from the next
+ * @param generation of the run. An earlier release stored its start in epoch ms, which is lower than any generation.
  */
 public record NodeState(
-        long startedAtMs, boolean answering, long lastEventAtMs, SortedMap<Refusals.Kind, Long> refused) {
+        long generation, boolean answering, long lastEventAtMs, SortedMap<Refusals.Kind, Long> refused) {
     static final Codec<Refusals.Kind> KIND = new Codec<>(
             (out, kind) -> out.putSigned(kind.streamId())
                     .putBoolean(kind.unit() == Refusals.Unit.READINGS)
@@ -22,7 +22,7 @@ public record NodeState(
 
     static final Codec<NodeState> CODEC = new Codec<>(
             (out, node) -> REFUSED.write(
-                    out.putSigned(node.startedAtMs).putBoolean(node.answering).putSigned(node.lastEventAtMs),
+                    out.putSigned(node.generation).putBoolean(node.answering).putSigned(node.lastEventAtMs),
                     node.refused),
             in -> new NodeState(in.getSigned(), in.getBoolean(), in.getSigned(), REFUSED.read(in)));
 }

@@ -7,6 +7,7 @@ import io.surety.storage.CheckedFile;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,17 +31,17 @@ final class RefusalFile {
     private final Platform platform;
     private final Loop loop;
     private final Refusals refusals;
-    private final long startedAtMs;
+    private final LongSupplier generation;
     private final List<NodeRun.Ended> earlier;
-    private @Nullable List<Refusals.Count> written;
+    private NodeRun.@Nullable Ended written;
     private @Nullable CompletableFuture<Boolean> next;
     private boolean writing;
 
-    RefusalFile(Platform platform, Refusals refusals, long startedAtMs) {
+    RefusalFile(Platform platform, Refusals refusals, LongSupplier generation) {
         this.platform = platform;
         this.loop = platform.mainLoop();
         this.refusals = refusals;
-        this.startedAtMs = startedAtMs;
+        this.generation = generation;
         List<NodeRun.Ended> stored = read();
         this.earlier = stored.subList(Math.max(0, stored.size() - MAX_EARLIER_RUNS), stored.size());
     }
@@ -68,19 +69,18 @@ final class RefusalFile {
             return;
         }
         next = null;
-        List<Refusals.Count> counts = refusals.counts();
-        if (counts.equals(written)) {
+        NodeRun.Ended run = new NodeRun.Ended(generation.getAsLong(), refusals.counts());
+        if (run.equals(written)) {
             waiting.complete(true);
             return;
         }
         writing = true;
-        byte[] content =
-                NodeRun.ENDED.encode(Stream.concat(earlier.stream(), Stream.of(new NodeRun.Ended(startedAtMs, counts)))
-                        .toList());
+        byte[] content = NodeRun.ENDED.encode(
+                Stream.concat(earlier.stream(), Stream.of(run)).toList());
         loop.when(
                 CheckedFile.write(platform.disk(), PATH, FORMAT_VERSION, content),
                 _ -> {
-                    written = counts;
+                    written = run;
                     finish(waiting, true);
                 },
                 _ -> finish(waiting, false));

@@ -21,6 +21,7 @@ public final class Witness {
     private final long startedAtMs;
     private final RefusalFile file;
     private final List<NodeEvent> events = new ArrayList<>();
+    private long reportedAs;
     private boolean hadMajority;
     private long lostAtMs;
     private int looksWithout;
@@ -31,13 +32,19 @@ public final class Witness {
         this.refusals = refusals;
         this.members = members;
         this.startedAtMs = links.platform().clock().wallMs();
-        this.file = new RefusalFile(links.platform(), refusals, startedAtMs);
+        this.file = new RefusalFile(links.platform(), refusals, this::generation);
         refusals.saveWith(() -> Async.call(links.platform().mainLoop(), file::save));
         links.platform().mainLoop().schedule(LOOK_PERIOD_MS, this::look);
     }
 
     public NodeRun report() {
-        return new NodeRun(startedAtMs, refusals.counts(), List.copyOf(events), file.earlier());
+        reportedAs = generation();
+        return new NodeRun(reportedAs, startedAtMs, refusals.counts(), List.copyOf(events), file.earlier());
+    }
+
+    /** It can be raised until the node joins, but a run that the record may have seen must keep its name. */
+    private long generation() {
+        return reportedAs != 0 ? reportedAs : links.peers().generation().value();
     }
 
     private void look() {
