@@ -309,7 +309,7 @@ class LoadTest {
     }
 
     private static String hour(int number) {
-        return file(IntStream.range(0, 60).mapToObj(minute -> 3600L * number + 60 * minute));
+        return file(IntStream.range(0, 60).mapToObj(minute -> 3600L * number + 60L * minute));
     }
 
     @Test
