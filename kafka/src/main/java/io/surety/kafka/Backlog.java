@@ -7,14 +7,22 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.jspecify.annotations.Nullable;
 
-/** The deliveries that are not finished, oldest first. */
+/**
+ * The deliveries that are not finished, oldest first. They wait for verdicts and then for letters, and a wait for letters
+ * must not hold up later ones' verdicts, or their readings would turn late.
+ */
 final class Backlog {
     private static final long MAX_BYTES = 32 << 20;
+    private static final long RENEWAL_CHECK_NS = Duration.ofMillis(5).toNanos();
 
     private final DeadLetters deadLetters;
     private final Offsets offsets;
     private final Runnable requestCommit;
-    private final ArrayDeque<Delivery> deliveries = new ArrayDeque<>();
+    /** Those whose letters are under way. All are older than the unjudged. */
+    private final ArrayDeque<Delivery> judged = new ArrayDeque<>();
+    /** The oldest that has not been seen to have its verdicts, and all after it. */
+    private final ArrayDeque<Delivery> unjudged = new ArrayDeque<>();
+
     private long bytes;
     private boolean anyReadingJudged;
     private @Nullable RuntimeException failure;
@@ -26,12 +34,12 @@ final class Backlog {
     }
 
     void add(Delivery delivery) {
-        deliveries.add(delivery);
+        unjudged.add(delivery);
         bytes += delivery.bytes();
     }
 
     boolean isEmpty() {
-        return deliveries.isEmpty();
+        return judged.isEmpty() && unjudged.isEmpty();
     }
 
     /**
@@ -46,15 +54,12 @@ final class Backlog {
     boolean shrinkTo(long maxBytes, Duration patience) {
         long deadlineNs = System.nanoTime() + patience.toNanos();
         try {
-            while (failure == null
-                    && !deliveries.isEmpty()
-                    && deliveries.element().finish(deadLetters, bytes > maxBytes ? deadlineNs : System.nanoTime())) {
-                Delivery done = deliveries.remove();
-                bytes -= done.bytes();
-                done.ends().forEach(offsets::finish);
-                anyReadingJudged |= done.hasReadings();
-                if (done.mustNotBeReplayed()) {
-                    requestCommit.run();
+            while (failure == null && advance() && bytes > maxBytes && System.nanoTime() - deadlineNs < 0) {
+                long untilNs = System.nanoTime() + Math.min(deadlineNs - System.nanoTime(), RENEWAL_CHECK_NS);
+                if (judged.isEmpty()) {
+                    unjudged.element().awaitVerdicts(untilNs);
+                } else {
+                    judged.element().awaitLetters(untilNs);
                 }
             }
         } catch (InterruptedException e) {
@@ -64,6 +69,39 @@ final class Backlog {
             failure = e;
         }
         return bytes <= maxBytes;
+    }
+
+    /** Does all that needs no wait for verdicts or letters. Returns false if Kafka did not take a note. */
+    private boolean advance() throws InterruptedException {
+        dropFinished();
+        while (!unjudged.isEmpty() && unjudged.element().awaitVerdicts(System.nanoTime())) {
+            unjudged.element().report(deadLetters);
+            judged.add(unjudged.remove());
+            dropFinished();
+        }
+        while (dropFinished()) {
+            if (!judged.element().reportEarly(deadLetters)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns whether it stopped at one whose early records are next. */
+    private boolean dropFinished() throws InterruptedException {
+        while (!judged.isEmpty() && judged.element().awaitLetters(System.nanoTime())) {
+            if (judged.element().hasEarly()) {
+                return true;
+            }
+            Delivery done = judged.remove();
+            bytes -= done.bytes();
+            done.ends().forEach(offsets::finish);
+            anyReadingJudged |= done.hasReadings();
+            if (done.mustNotBeReplayed()) {
+                requestCommit.run();
+            }
+        }
+        return false;
     }
 
     /** Not thrown where it arises, since Connect takes a failure at a commit as a request to read again. */
@@ -76,14 +114,15 @@ final class Backlog {
     /** Whoever gets these partitions next reads on from their committed offsets. */
     void revoke(Collection<TopicPartition> partitions, Runnable abandonSends) {
         offsets.revoke(partitions);
+        judged.forEach(delivery -> delivery.revoke(partitions));
         boolean anyMayBeRepeated = false;
-        for (Delivery delivery : deliveries) {
+        for (Delivery delivery : unjudged) {
             anyMayBeRepeated |= delivery.revoke(partitions);
         }
         // The next renewal would vouch for their readings too.
         if (anyMayBeRepeated) {
             abandonSends.run();
-            deliveries.forEach(Delivery::sendAgain);
+            unjudged.forEach(Delivery::sendAgain);
         }
     }
 }

@@ -38,7 +38,6 @@ final class Delivery {
 
     private static final int MAX_REASONS = 10;
     private static final long CLOCK_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final long RENEWAL_CHECK_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private final List<SinkRecord> records;
     private final Offsets offsets;
@@ -62,7 +61,8 @@ final class Delivery {
     private long bytes;
     private CompletableFuture<Verdicts> verdicts;
     private long sentNs;
-    private @Nullable List<Future<Void>> reports;
+    /** The letters that have been started, and are not known to be written. */
+    private final ArrayDeque<Future<Void>> reports = new ArrayDeque<>();
 
     Delivery(
             Collection<SinkRecord> given,
@@ -137,31 +137,80 @@ final class Delivery {
         return bytes;
     }
 
-    /** Whether it is finished by the deadline. Throws if it never can be. */
-    boolean finish(DeadLetters deadLetters, long deadlineNs) throws InterruptedException {
+    /** Whether it has its verdicts by the deadline. Throws if it never can. */
+    boolean awaitVerdicts(long deadlineNs) throws InterruptedException {
+        if (!verdicts.isDone()) {
+            sender.renewIf(offsets::proveOwnership);
+        }
         try {
-            if (reports == null) {
-                reports = report(awaitVerdicts(deadlineNs), deadLetters);
+            verdicts.get(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+            return true;
+        } catch (TimeoutException _) {
+            return false;
+        } catch (ExecutionException e) {
+            if (!(e.getCause() instanceof SuretyException failure)
+                    || !(failure.code().retryable() || failure.code() == ErrorCode.CONFLICT)) {
+                throw new ConnectException("cannot send readings: " + e.getCause(), e.getCause());
+            } else if (failure.code().retryable() || System.nanoTime() - sentNs >= CLOCK_RETRY_NS) {
+                verdicts = send();
+            } else {
+                // The stream's manual clock has yet to be set.
+                TimeUnit.NANOSECONDS.sleep(deadlineNs - System.nanoTime());
             }
-            while (true) {
-                for (Future<Void> report : reports) {
-                    report.get(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+            return false;
+        }
+    }
+
+    /** Once it has its verdicts, starts the letters that need no note. */
+    void report(DeadLetters deadLetters) {
+        BitSet future = new BitSet();
+        for (Verdicts.Run run : verdicts.resultNow().runs()) {
+            for (int reading = run.first(); run.verdict().refused() && reading <= run.last(); reading++) {
+                if (run.verdict() == Verdict.FUTURE) {
+                    future.set(recordOf[reading]);
                 }
-                // Whoever has a revoked partition now will judge its records again, perhaps when their time has come.
-                early.removeIf(index -> !ends.containsKey(partitionOf(records.get(index))));
-                List<Integer> next = early.stream().limit(Offsets.MAX_NOTED).toList();
-                if (next.isEmpty()
-                        || !offsets.noteAsFuture(next.stream().map(records::get).toList())) {
-                    return next.isEmpty();
-                }
-                reports = write(next, deadLetters);
-                next.forEach(_ -> early.remove());
+                refuse(recordOf[reading], rowOf[reading], run.verdict(), run.detail());
             }
+        }
+        future.stream().forEach(early::add);
+        anyWasEarly = !future.isEmpty();
+        write(reasons.keySet().stream().filter(index -> !future.get(index)).toList(), deadLetters);
+    }
+
+    /** Whether the letters that it has started are written by the deadline. Throws if one never will be. */
+    boolean awaitLetters(long deadlineNs) throws InterruptedException {
+        try {
+            while (!reports.isEmpty()) {
+                reports.element().get(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+                reports.remove();
+            }
+            return true;
         } catch (TimeoutException _) {
             return false;
         } catch (ExecutionException e) {
             throw new ConnectException("cannot write a refused record to the dead-letter topic", e.getCause());
         }
+    }
+
+    /** Whether any `future` letter has yet to be started. */
+    boolean hasEarly() {
+        // Whoever has a revoked partition now will judge its records again, perhaps when their time has come.
+        early.removeIf(index -> !ends.containsKey(partitionOf(records.get(index))));
+        return !early.isEmpty();
+    }
+
+    /**
+     * Notes some early records, and starts their letters. All earlier deliveries must be finished, and its own letters so
+     * far written. Returns false if Kafka did not take the note.
+     */
+    boolean reportEarly(DeadLetters deadLetters) {
+        List<Integer> next = early.stream().limit(Offsets.MAX_NOTED).toList();
+        if (!offsets.noteAsFuture(next.stream().map(records::get).toList())) {
+            return false;
+        }
+        write(next, deadLetters);
+        next.forEach(_ -> early.remove());
+        return true;
     }
 
     private void read(int index, TextReader.Format format) {
@@ -212,53 +261,11 @@ final class Delivery {
         return null;
     }
 
-    private Verdicts awaitVerdicts(long deadlineNs) throws InterruptedException, TimeoutException {
-        do {
-            if (!verdicts.isDone()) {
-                sender.renewIf(offsets::proveOwnership);
-            }
-            long waitNs = Math.min(deadlineNs - System.nanoTime(), RENEWAL_CHECK_NS);
-            try {
-                return verdicts.get(waitNs, TimeUnit.NANOSECONDS);
-            } catch (TimeoutException _) {
-                // The send may be waiting for a renewal.
-            } catch (ExecutionException e) {
-                if (!(e.getCause() instanceof SuretyException failure)
-                        || !(failure.code().retryable() || failure.code() == ErrorCode.CONFLICT)) {
-                    throw new ConnectException("cannot send readings: " + e.getCause(), e.getCause());
-                } else if (failure.code().retryable() || System.nanoTime() - sentNs >= CLOCK_RETRY_NS) {
-                    verdicts = send();
-                } else {
-                    // The stream's manual clock has yet to be set.
-                    TimeUnit.NANOSECONDS.sleep(waitNs);
-                }
-            }
-        } while (System.nanoTime() - deadlineNs < 0);
-        throw new TimeoutException();
-    }
-
-    /** Starts the letters that need no note. */
-    private List<Future<Void>> report(Verdicts judged, DeadLetters deadLetters) {
-        BitSet future = new BitSet();
-        for (Verdicts.Run run : judged.runs()) {
-            for (int reading = run.first(); run.verdict().refused() && reading <= run.last(); reading++) {
-                if (run.verdict() == Verdict.FUTURE) {
-                    future.set(recordOf[reading]);
-                }
-                refuse(recordOf[reading], rowOf[reading], run.verdict(), run.detail());
-            }
+    private void write(List<Integer> indexes, DeadLetters deadLetters) {
+        for (int index : indexes) {
+            reports.add(deadLetters.write(
+                    records.get(index), String.join("\n", Objects.requireNonNull(reasons.get(index)))));
         }
-        future.stream().forEach(early::add);
-        anyWasEarly = !future.isEmpty();
-        return write(
-                reasons.keySet().stream().filter(index -> !future.get(index)).toList(), deadLetters);
-    }
-
-    private List<Future<Void>> write(List<Integer> indexes, DeadLetters deadLetters) {
-        return indexes.stream()
-                .map(index -> deadLetters.write(
-                        records.get(index), String.join("\n", Objects.requireNonNull(reasons.get(index)))))
-                .toList();
     }
 
     private void refuse(int index, int row, Verdict verdict, String detail) {

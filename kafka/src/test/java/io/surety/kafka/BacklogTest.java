@@ -67,7 +67,7 @@ class BacklogTest {
     private final List<CompletableFuture<Verdicts>> sends = new CopyOnWriteArrayList<>();
     private final Map<Long, String> refused = new TreeMap<>();
     private final List<SinkRecord> letters = new ArrayList<>();
-    private final CompletableFuture<Void> deadLettersWritten = new CompletableFuture<>();
+    private CompletableFuture<Void> deadLettersWritten = new CompletableFuture<>();
     /** How many of the next reports are done on return, as Connect's are if the producer turns them down. */
     private int dropped;
 
@@ -382,6 +382,52 @@ class BacklogTest {
         committed();
         assertThat(renewalDue).isFalse();
         assertThat(inKafka).containsValue(new OffsetAndMetadata(40));
+    }
+
+    private void refuseAsLate() {
+        sends.getLast()
+                .complete(new Verdicts.Builder().add(0, Verdict.LATE, "closed").build(1));
+    }
+
+    @Test
+    void aLeaseIsRenewedWhileAnEarlierDeliveryWaitsForItsLetters() {
+        read = 40;
+        put(GOOD);
+        refuseAsLate();
+        put(GOOD);
+        renewalDue = true;
+        backlog.makeRoom(Duration.ZERO);
+        assertThat(renewalDue).isFalse();
+        assertThat(inKafka).containsValue(new OffsetAndMetadata(40));
+    }
+
+    @Test
+    void lettersDoNotWaitForEarlierLetters() {
+        for (int count = 0; count < 3; count++) {
+            put(GOOD);
+            refuseAsLate();
+        }
+        assertThat(committed()).isZero();
+        assertThat(letters).extracting(SinkRecord::kafkaOffset).containsExactly(0L, 1L, 2L);
+        deadLettersWritten.complete(null);
+        assertThat(committed()).isEqualTo(3);
+    }
+
+    /** Its note would commit an offset past them. */
+    @Test
+    void aFutureLetterWaitsForEarlierLetters() {
+        put(GOOD);
+        refuseAsLate();
+        put(GOOD);
+        refuseAsFuture(1);
+        assertThat(refused).containsOnlyKeys(0L);
+        assertThat(inKafka).isEmpty();
+        CompletableFuture<Void> first = deadLettersWritten;
+        deadLettersWritten = new CompletableFuture<>();
+        first.complete(null);
+        assertThat(committed()).isOne();
+        assertThat(refused).containsOnlyKeys(0L, 1L);
+        assertThat(inKafka).containsValue(new OffsetAndMetadata(1, "future 0"));
     }
 
     @Test
