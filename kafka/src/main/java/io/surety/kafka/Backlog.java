@@ -3,6 +3,7 @@ package io.surety.kafka;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Iterator;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +81,13 @@ final class Backlog {
             dropFinished();
         }
         while (dropFinished()) {
-            if (!judged.element().reportEarly(deadLetters)) {
+            Iterator<Delivery> each = judged.iterator();
+            Delivery oldest = each.next();
+            // A note and its letters take two round trips, in which several deliveries may come.
+            while (each.hasNext() && oldest.absorb(each.next())) {
+                each.remove();
+            }
+            if (!oldest.reportEarly(deadLetters)) {
                 return false;
             }
         }

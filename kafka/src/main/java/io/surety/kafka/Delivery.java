@@ -18,7 +18,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -31,13 +30,15 @@ import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 
-/** The records of one put, until each reading has a verdict and each refusal has been recorded. */
+/** The records of one put, and of any that it absorbs, until each reading has a verdict and each refusal has been recorded. */
 final class Delivery {
     /** About what Connect holds for a record, beside its value. */
     private static final int RECORD_BYTES = 512;
 
     private static final int MAX_REASONS = 10;
     private static final long CLOCK_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private record Letter(SinkRecord record, String reasons) {}
 
     private final List<SinkRecord> records;
     private final Offsets offsets;
@@ -48,7 +49,7 @@ final class Delivery {
     private final Map<Integer, List<String>> reasons = new TreeMap<>();
 
     /** The records with a reading in the future, which is the one refusal that a replay may not repeat, and no letter yet. */
-    private final ArrayDeque<Integer> early = new ArrayDeque<>();
+    private final ArrayDeque<Letter> early = new ArrayDeque<>();
 
     private boolean anyWasEarly;
 
@@ -99,7 +100,14 @@ final class Delivery {
 
     /** Returns whether it has a send with readings of these partitions that may still be repeated. */
     boolean revoke(Collection<TopicPartition> partitions) {
-        return ends.keySet().removeAll(partitions) && isUnjudged();
+        boolean any = ends.keySet().removeAll(partitions);
+        forgetRevokedEarly();
+        return any && isUnjudged();
+    }
+
+    /** Whoever has a revoked partition now will judge its records again, perhaps when their time has come. */
+    private void forgetRevokedEarly() {
+        early.removeIf(letter -> !ends.containsKey(partitionOf(letter.record())));
     }
 
     /** After its send was abandoned. Readings of revoked partitions are left out. */
@@ -130,7 +138,7 @@ final class Delivery {
 
     /** Whether a reading that it refused could be saved, if the record were judged again. */
     boolean mustNotBeReplayed() {
-        return anyWasEarly;
+        return anyWasEarly && !offsets.keepsNotes();
     }
 
     long bytes() {
@@ -172,9 +180,16 @@ final class Delivery {
                 refuse(recordOf[reading], rowOf[reading], run.verdict(), run.detail());
             }
         }
-        future.stream().forEach(early::add);
         anyWasEarly = !future.isEmpty();
-        write(reasons.keySet().stream().filter(index -> !future.get(index)).toList(), deadLetters);
+        reasons.forEach((index, each) -> {
+            Letter letter = new Letter(records.get(index), String.join("\n", each));
+            if (future.get(index)) {
+                early.add(letter);
+            } else {
+                write(letter, deadLetters);
+            }
+        });
+        forgetRevokedEarly();
     }
 
     /** Whether the letters that it has started are written by the deadline. Throws if one never will be. */
@@ -194,9 +209,18 @@ final class Delivery {
 
     /** Whether any `future` letter has yet to be started. */
     boolean hasEarly() {
-        // Whoever has a revoked partition now will judge its records again, perhaps when their time has come.
-        early.removeIf(index -> !ends.containsKey(partitionOf(records.get(index))));
         return !early.isEmpty();
+    }
+
+    /** Takes over what is left of the next delivery, if that is only early records, and one note holds those of both. */
+    boolean absorb(Delivery next) throws InterruptedException {
+        if (early.size() + next.early.size() > Offsets.MAX_NOTED || !next.awaitLetters(System.nanoTime())) {
+            return false;
+        }
+        early.addAll(next.early);
+        ends.putAll(next.ends);
+        bytes += next.bytes;
+        return true;
     }
 
     /**
@@ -204,12 +228,11 @@ final class Delivery {
      * far written. Returns false if Kafka did not take the note.
      */
     boolean reportEarly(DeadLetters deadLetters) {
-        List<Integer> next = early.stream().limit(Offsets.MAX_NOTED).toList();
-        if (!offsets.noteAsFuture(next.stream().map(records::get).toList())) {
+        List<Letter> next = early.stream().limit(Offsets.MAX_NOTED).toList();
+        if (!offsets.noteAsFuture(next.stream().map(Letter::record).toList())) {
             return false;
         }
-        write(next, deadLetters);
-        next.forEach(_ -> early.remove());
+        next.forEach(_ -> write(early.remove(), deadLetters));
         return true;
     }
 
@@ -261,11 +284,8 @@ final class Delivery {
         return null;
     }
 
-    private void write(List<Integer> indexes, DeadLetters deadLetters) {
-        for (int index : indexes) {
-            reports.add(deadLetters.write(
-                    records.get(index), String.join("\n", Objects.requireNonNull(reasons.get(index)))));
-        }
+    private void write(Letter letter, DeadLetters deadLetters) {
+        reports.add(deadLetters.write(letter.record(), letter.reasons()));
     }
 
     private void refuse(int index, int row, Verdict verdict, String detail) {

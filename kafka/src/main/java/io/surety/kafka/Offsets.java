@@ -85,6 +85,10 @@ final class Offsets {
         }
     }
 
+    boolean keepsNotes() {
+        return consumer != null;
+    }
+
     boolean wasRefusedAsFuture(SinkRecord record) {
         NavigableSet<Long> offsets = noted.get(Delivery.partitionOf(record));
         return offsets != null && offsets.contains(record.originalKafkaOffset());

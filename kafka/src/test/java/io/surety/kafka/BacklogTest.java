@@ -301,12 +301,94 @@ class BacklogTest {
     }
 
     @Test
-    void aFutureLetterIsCommittedAtOnce() {
+    void aFutureLetterWithNoNoteIsCommittedAtOnce() {
+        offsets = new Offsets(null);
+        backlog = new Backlog(new DeadLetters(this::report, true), offsets, () -> commitsRequested++);
         put(GOOD);
         refuseAsFuture(1);
         deadLettersWritten.complete(null);
         assertThat(committed()).isEqualTo(1);
         assertThat(commitsRequested).isEqualTo(1);
+    }
+
+    /** Connect reads no records while it waits for the backlog to be finished. */
+    @Test
+    void aFutureLetterWithANoteAsksForNoCommit() {
+        put(GOOD);
+        refuseAsFuture(1);
+        assertThat(inKafka).containsValue(new OffsetAndMetadata(0, "future 0"));
+        deadLettersWritten.complete(null);
+        assertThat(committed()).isEqualTo(1);
+        assertThat(commitsRequested).isZero();
+    }
+
+    private void judgeLast(Verdict... verdicts) {
+        Verdicts.Builder builder = new Verdicts.Builder();
+        for (int row = 0; row < verdicts.length; row++) {
+            if (verdicts[row] != Verdict.SAVED) {
+                builder.add(row, verdicts[row], "refused");
+            }
+        }
+        sends.getLast().complete(builder.build(verdicts.length));
+    }
+
+    /** Those that are started later are not written yet. */
+    private void writeLettersSoFar() {
+        CompletableFuture<Void> started = deadLettersWritten;
+        deadLettersWritten = new CompletableFuture<>();
+        started.complete(null);
+    }
+
+    @Test
+    void manyDeliveriesShareANote() {
+        int count = Offsets.MAX_NOTED + 1;
+        for (int each = 0; each < count; each++) {
+            put(GOOD, GOOD);
+            judgeLast(Verdict.SAVED, Verdict.FUTURE);
+        }
+        assertThat(committed()).isOne();
+        assertThat(refused).hasSize(Offsets.MAX_NOTED);
+        assertThat(inKafka.get(PARTITION).metadata())
+                .startsWith("future 0 2 4 ")
+                .endsWith(" 198");
+        writeLettersSoFar();
+        assertThat(committed()).isEqualTo(2 * count - 1);
+        assertThat(inKafka).containsValue(new OffsetAndMetadata(2 * count - 1, "future 0"));
+        writeLettersSoFar();
+        assertThat(committed()).isEqualTo(2 * count);
+    }
+
+    @Test
+    void aSharedNotePassesNoUnwrittenLetter() {
+        put(GOOD);
+        judgeLast(Verdict.FUTURE);
+        put(GOOD);
+        judgeLast(Verdict.LATE);
+        SinkRecord other = new SinkRecord("readings", 1, null, null, null, GOOD, 0);
+        backlog.add(new Delivery(List.of(other), schema, TextReader.Format.NDJSON, offsets, sender));
+        judgeLast(Verdict.FUTURE);
+        assertThat(committed()).isZero();
+        assertThat(inKafka).isEqualTo(Map.of(PARTITION, new OffsetAndMetadata(0, "future 0")));
+        assertThat(letters).hasSize(2).doesNotContain(other);
+    }
+
+    @Test
+    void aSharedNoteLeavesOutRecordsFromBeforeAPartitionCameBack() {
+        SinkRecord other = new SinkRecord("readings", 1, null, null, null, GOOD, 7);
+        SinkRecord own = new SinkRecord("readings", 0, null, null, null, GOOD, read++);
+        backlog.add(new Delivery(List.of(other, own), schema, TextReader.Format.NDJSON, offsets, sender));
+        judgeLast(Verdict.FUTURE, Verdict.FUTURE);
+        commitFailure = new CommitFailedException();
+        committed();
+        revoke(PARTITION);
+        commitFailure = null;
+        read = 0;
+        put(GOOD);
+        judgeLast(Verdict.SAVED);
+        assertThat(committed()).isZero();
+        assertThat(letters).containsExactly(other);
+        writeLettersSoFar();
+        assertThat(committed()).isOne();
     }
 
     @Test
@@ -384,16 +466,11 @@ class BacklogTest {
         assertThat(inKafka).containsValue(new OffsetAndMetadata(40));
     }
 
-    private void refuseAsLate() {
-        sends.getLast()
-                .complete(new Verdicts.Builder().add(0, Verdict.LATE, "closed").build(1));
-    }
-
     @Test
     void aLeaseIsRenewedWhileAnEarlierDeliveryWaitsForItsLetters() {
         read = 40;
         put(GOOD);
-        refuseAsLate();
+        judgeLast(Verdict.LATE);
         put(GOOD);
         renewalDue = true;
         backlog.makeRoom(Duration.ZERO);
@@ -405,7 +482,7 @@ class BacklogTest {
     void lettersDoNotWaitForEarlierLetters() {
         for (int count = 0; count < 3; count++) {
             put(GOOD);
-            refuseAsLate();
+            judgeLast(Verdict.LATE);
         }
         assertThat(committed()).isZero();
         assertThat(letters).extracting(SinkRecord::kafkaOffset).containsExactly(0L, 1L, 2L);
@@ -417,14 +494,12 @@ class BacklogTest {
     @Test
     void aFutureLetterWaitsForEarlierLetters() {
         put(GOOD);
-        refuseAsLate();
+        judgeLast(Verdict.LATE);
         put(GOOD);
         refuseAsFuture(1);
         assertThat(refused).containsOnlyKeys(0L);
         assertThat(inKafka).isEmpty();
-        CompletableFuture<Void> first = deadLettersWritten;
-        deadLettersWritten = new CompletableFuture<>();
-        first.complete(null);
+        writeLettersSoFar();
         assertThat(committed()).isOne();
         assertThat(refused).containsOnlyKeys(0L, 1L);
         assertThat(inKafka).containsValue(new OffsetAndMetadata(1, "future 0"));
