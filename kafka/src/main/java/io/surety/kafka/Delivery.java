@@ -18,7 +18,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -31,14 +30,15 @@ import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 
-/** The records of one put, until each reading has a verdict and each refusal has been recorded. */
+/** The records of one put, and of any that it absorbs, until each reading has a verdict and each refusal has been recorded. */
 final class Delivery {
     /** About what Connect holds for a record, beside its value. */
     private static final int RECORD_BYTES = 512;
 
     private static final int MAX_REASONS = 10;
     private static final long CLOCK_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final long RENEWAL_CHECK_NS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    private record Letter(SinkRecord record, String reasons) {}
 
     private final List<SinkRecord> records;
     private final Offsets offsets;
@@ -49,7 +49,7 @@ final class Delivery {
     private final Map<Integer, List<String>> reasons = new TreeMap<>();
 
     /** The records with a reading in the future, which is the one refusal that a replay may not repeat, and no letter yet. */
-    private final ArrayDeque<Integer> early = new ArrayDeque<>();
+    private final ArrayDeque<Letter> early = new ArrayDeque<>();
 
     private boolean anyWasEarly;
 
@@ -62,7 +62,8 @@ final class Delivery {
     private long bytes;
     private CompletableFuture<Verdicts> verdicts;
     private long sentNs;
-    private @Nullable List<Future<Void>> reports;
+    /** The letters that have been started, and are not known to be written. */
+    private final ArrayDeque<Future<Void>> reports = new ArrayDeque<>();
 
     Delivery(
             Collection<SinkRecord> given,
@@ -99,7 +100,14 @@ final class Delivery {
 
     /** Returns whether it has a send with readings of these partitions that may still be repeated. */
     boolean revoke(Collection<TopicPartition> partitions) {
-        return ends.keySet().removeAll(partitions) && isUnjudged();
+        boolean any = ends.keySet().removeAll(partitions);
+        forgetRevokedEarly();
+        return any && isUnjudged();
+    }
+
+    /** Whoever has a revoked partition now will judge its records again, perhaps when their time has come. */
+    private void forgetRevokedEarly() {
+        early.removeIf(letter -> !ends.containsKey(partitionOf(letter.record())));
     }
 
     /** After its send was abandoned. Readings of revoked partitions are left out. */
@@ -130,38 +138,102 @@ final class Delivery {
 
     /** Whether a reading that it refused could be saved, if the record were judged again. */
     boolean mustNotBeReplayed() {
-        return anyWasEarly;
+        return anyWasEarly && !offsets.keepsNotes();
     }
 
     long bytes() {
         return bytes;
     }
 
-    /** Whether it is finished by the deadline. Throws if it never can be. */
-    boolean finish(DeadLetters deadLetters, long deadlineNs) throws InterruptedException {
+    /** Whether it has its verdicts by the deadline. Throws if it never can. */
+    boolean awaitVerdicts(long deadlineNs) throws InterruptedException {
+        if (!verdicts.isDone()) {
+            sender.renewIf(offsets::proveOwnership);
+        }
         try {
-            if (reports == null) {
-                reports = report(awaitVerdicts(deadlineNs), deadLetters);
+            verdicts.get(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+            return true;
+        } catch (TimeoutException _) {
+            return false;
+        } catch (ExecutionException e) {
+            if (!(e.getCause() instanceof SuretyException failure)
+                    || !(failure.code().retryable() || failure.code() == ErrorCode.CONFLICT)) {
+                throw new ConnectException("cannot send readings: " + e.getCause(), e.getCause());
+            } else if (failure.code().retryable() || System.nanoTime() - sentNs >= CLOCK_RETRY_NS) {
+                verdicts = send();
+            } else {
+                // The stream's manual clock has yet to be set.
+                TimeUnit.NANOSECONDS.sleep(deadlineNs - System.nanoTime());
             }
-            while (true) {
-                for (Future<Void> report : reports) {
-                    report.get(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+            return false;
+        }
+    }
+
+    /** Once it has its verdicts, starts the letters that need no note. */
+    void report(DeadLetters deadLetters) {
+        BitSet future = new BitSet();
+        for (Verdicts.Run run : verdicts.resultNow().runs()) {
+            for (int reading = run.first(); run.verdict().refused() && reading <= run.last(); reading++) {
+                if (run.verdict() == Verdict.FUTURE) {
+                    future.set(recordOf[reading]);
                 }
-                // Whoever has a revoked partition now will judge its records again, perhaps when their time has come.
-                early.removeIf(index -> !ends.containsKey(partitionOf(records.get(index))));
-                List<Integer> next = early.stream().limit(Offsets.MAX_NOTED).toList();
-                if (next.isEmpty()
-                        || !offsets.noteAsFuture(next.stream().map(records::get).toList())) {
-                    return next.isEmpty();
-                }
-                reports = write(next, deadLetters);
-                next.forEach(_ -> early.remove());
+                refuse(recordOf[reading], rowOf[reading], run.verdict(), run.detail());
             }
+        }
+        anyWasEarly = !future.isEmpty();
+        reasons.forEach((index, each) -> {
+            Letter letter = new Letter(records.get(index), String.join("\n", each));
+            if (future.get(index)) {
+                early.add(letter);
+            } else {
+                write(letter, deadLetters);
+            }
+        });
+        forgetRevokedEarly();
+    }
+
+    /** Whether the letters that it has started are written by the deadline. Throws if one never will be. */
+    boolean awaitLetters(long deadlineNs) throws InterruptedException {
+        try {
+            while (!reports.isEmpty()) {
+                reports.element().get(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+                reports.remove();
+            }
+            return true;
         } catch (TimeoutException _) {
             return false;
         } catch (ExecutionException e) {
             throw new ConnectException("cannot write a refused record to the dead-letter topic", e.getCause());
         }
+    }
+
+    /** Whether any `future` letter has yet to be started. */
+    boolean hasEarly() {
+        return !early.isEmpty();
+    }
+
+    /** Takes over what is left of the next delivery, if that is only early records, and one note holds those of both. */
+    boolean absorb(Delivery next) throws InterruptedException {
+        if (early.size() + next.early.size() > Offsets.MAX_NOTED || !next.awaitLetters(System.nanoTime())) {
+            return false;
+        }
+        early.addAll(next.early);
+        ends.putAll(next.ends);
+        bytes += next.bytes;
+        return true;
+    }
+
+    /**
+     * Notes some early records, and starts their letters. All earlier deliveries must be finished, and its own letters so
+     * far written. Returns false if Kafka did not take the note.
+     */
+    boolean reportEarly(DeadLetters deadLetters) {
+        List<Letter> next = early.stream().limit(Offsets.MAX_NOTED).toList();
+        if (!offsets.noteAsFuture(next.stream().map(Letter::record).toList())) {
+            return false;
+        }
+        next.forEach(_ -> write(early.remove(), deadLetters));
+        return true;
     }
 
     private void read(int index, TextReader.Format format) {
@@ -212,53 +284,8 @@ final class Delivery {
         return null;
     }
 
-    private Verdicts awaitVerdicts(long deadlineNs) throws InterruptedException, TimeoutException {
-        do {
-            if (!verdicts.isDone()) {
-                sender.renewIf(offsets::proveOwnership);
-            }
-            long waitNs = Math.min(deadlineNs - System.nanoTime(), RENEWAL_CHECK_NS);
-            try {
-                return verdicts.get(waitNs, TimeUnit.NANOSECONDS);
-            } catch (TimeoutException _) {
-                // The send may be waiting for a renewal.
-            } catch (ExecutionException e) {
-                if (!(e.getCause() instanceof SuretyException failure)
-                        || !(failure.code().retryable() || failure.code() == ErrorCode.CONFLICT)) {
-                    throw new ConnectException("cannot send readings: " + e.getCause(), e.getCause());
-                } else if (failure.code().retryable() || System.nanoTime() - sentNs >= CLOCK_RETRY_NS) {
-                    verdicts = send();
-                } else {
-                    // The stream's manual clock has yet to be set.
-                    TimeUnit.NANOSECONDS.sleep(waitNs);
-                }
-            }
-        } while (System.nanoTime() - deadlineNs < 0);
-        throw new TimeoutException();
-    }
-
-    /** Starts the letters that need no note. */
-    private List<Future<Void>> report(Verdicts judged, DeadLetters deadLetters) {
-        BitSet future = new BitSet();
-        for (Verdicts.Run run : judged.runs()) {
-            for (int reading = run.first(); run.verdict().refused() && reading <= run.last(); reading++) {
-                if (run.verdict() == Verdict.FUTURE) {
-                    future.set(recordOf[reading]);
-                }
-                refuse(recordOf[reading], rowOf[reading], run.verdict(), run.detail());
-            }
-        }
-        future.stream().forEach(early::add);
-        anyWasEarly = !future.isEmpty();
-        return write(
-                reasons.keySet().stream().filter(index -> !future.get(index)).toList(), deadLetters);
-    }
-
-    private List<Future<Void>> write(List<Integer> indexes, DeadLetters deadLetters) {
-        return indexes.stream()
-                .map(index -> deadLetters.write(
-                        records.get(index), String.join("\n", Objects.requireNonNull(reasons.get(index)))))
-                .toList();
+    private void write(Letter letter, DeadLetters deadLetters) {
+        reports.add(deadLetters.write(letter.record(), letter.reasons()));
     }
 
     private void refuse(int index, int row, Verdict verdict, String detail) {
