@@ -35,4 +35,7 @@ Once every batch had its verdict, every sum was right. A run that is given up st
 The audit allowed three cores for a cluster. Sampled over 20 s at a time, clusters of either size used four to six for most of a run, and up to eight. `.ci/run` started ten on 32 cores, so any other work tipped the five-node ones over.
 It now starts at most six at once (`3bcc463f`). The 17 runs, their seeds, loads, lengths and limits are the same, and the whole takes about ten minutes longer.
 
+Six still need the machine to themselves. The first run of this kind shared it with eight other jobs, and seven of the ten `faults` seeds failed `majority_carries_on`.
+Each breach was in the cold start, before the first fault, and every other check of those runs passed.
+
 **Lesson.** Near a cliff, compare two commits at the same moment and not in turn.

@@ -14,7 +14,7 @@
 | wrong, delayed or refused | none | none |
 
 So a result takes about 10 ms more, and the nodes about 4% more CPU. The likely cause of the first is [the second commit of each live result](late-commits.md); the fixes were not timed apart.
-The runs are short, with a two-minute window. The README's figures are for the full hour, and were not measured again. MQTT, Kafka and flat-out ingest were not timed.
+The runs are short, with a two-minute window. MQTT and Kafka were not timed.
 
 The same comparison was repeated on `663d67cd`, with the new order of work, eras and spills:
 
@@ -26,6 +26,19 @@ The same comparison was repeated on `663d67cd`, with the new order of work, eras
 | wrong or refused; exact results delayed | none | none |
 
 Those fixes added nothing that three runs can show. Nor did those up to `f8ce26f5`, for the delay: it went from 35-38 ms on `657357e` to 47-48 ms, and the cores from 1.77-1.87 to 1.98-2.05.
+
+Healthy and flat out, `657357e` and `ad5e8851` ran alternately after `surety train`, with `--node-cores 2 --check-homes 6000 --window 600 --seed 7`. The two scenarios ran side by side, on eight cores each.
+
+| | `657357e` | `ad5e8851` |
+| --- | --- | --- |
+| `steady --seconds 120`: median result delay, ms | 23, 23, 25 | 26, 27, 28 |
+| its p99, ms | 41, 40, 43 | 46, 48, 59 |
+| cores | 0.73, 0.71, 0.69 | 0.72, 0.73, 0.73 |
+| `flat-out --seconds 900`: million readings a CPU-second | 2.32, 2.40, 2.18 | 1.84, 1.71, 1.83 |
+| its median acknowledgement, ms | 165, 163, 169 | 271, 293, 267 |
+
+**So flat out the nodes save about a fifth less.** My guess is [the client's smaller batches](cold-start-and-many-partitions.md), but no fix was timed alone. These runs replace the README's figures for the full hour,
+which were a p99 of 55 to 77 ms (45 to 58 ms for acknowledgements), 0.7 to 1.0 cores, and 1.8 to 2.5 million readings a CPU-second.
 
 ## An audit needs idle cores
 
