@@ -26,7 +26,7 @@ The first attempt only asked for a commit right after the letter, which left a g
 A second look at Connect 4.4 found no public way either. `SinkTaskContext` can ask for a commit, but says neither that it was taken nor what was committed, and the offsets that `preCommit` is given start with no metadata.
 A `ConsumerInterceptor` hears of commits, but the user would have to configure it, and it cannot read a note back. So the field stays.
 
-**Cost.** A commit, and a wait for the letters before it, for each 100 such records. Not measured. A letter that is written after a crash does not name its row.
+**Cost.** A commit, and a wait for the letters before it, for each 100 such records, which was [measured later](letters-hold-up-readings.md). A letter that is written after a crash does not name its row.
 
 **Tests.** `BacklogTest.aFutureLetterStaysTrueIfTheWorkerDiesBeforeItsCommit` failed before. `KillsIT` checks that the consumer is reached on a real worker.
 
