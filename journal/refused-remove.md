@@ -10,12 +10,16 @@ Its era also stopped n4 and n5, which had seen more, so the check missed them an
 
 **Fix.**
 
-- With no controller, `Removals` runs every check first, against the last map that the asked node has heard of. With no map at all, it refuses while two other nodes are down, since they might share a part.
+- With no controller, `Removals` runs every check first, against the last map that the asked node has heard of. With no map at all, it refuses while two other nodes are down, since they might share a part, and a control node has started empty.
 - The checked removal goes to the control nodes with the word not to wait, and is the new controller's first commit. So it no longer depends on the asked node, which that commit may stop.
 - A node that a removal stops answers the request first, and exits 300 ms later. It takes no further state meanwhile.
 - These refusals say "by this request", and one without a controller says that it cannot speak for earlier ones. After an attempt that may have reached a node, the client reports any failure as "may or may not".
 
 The other calls that the client repeats carry a ticket, so a repeat gets the first attempt's answer.
+
+**A fault of that fix.** It first refused whenever two other nodes were down. An independent test lost a zone of three in a power cut, and each removal named the other two, so the cluster stayed down.
+Two electors with their own disks have every commit between them, so their winner now makes the check, as before. One on an old copy of its disk looks the same, and a refusal can then still come too late.
+`aZoneThatIsLostInAStopOfAllNodesCanBeRemoved` failed without this.
 
 **What is left.** A group can be stranded only if a node that was removed earlier still votes in it, and only a node that has joined can say so. If there has been such a removal, and no joined node speaks for one of the node's parts, the last check
 and the commit still follow the election. What the nodes said before it then counts, so their stopping is no ground for a refusal. But after a stop of all nodes, a removal that would strand a group is refused too late. The reply says that the control group
@@ -28,7 +32,7 @@ may have given up what only that node held, and `aRefusalAfterAStopOfAllNodesAnd
 | Never refuse after the election | It would strand a partition for good. |
 | Replay a control node's log for its map | That node is the stale one, and may not know of the earlier removal. |
 
-**Cost.** One more question to every node when there is no controller. In a cluster of seven or more that was wholly stopped, a control node cannot be removed until at most one other is down; an empty directory will do for those.
+**Cost.** One more question to every node when there is no controller. In a cluster of seven or more that was wholly stopped and has an emptied control disk, a control node cannot be removed until at most one other is down; an empty directory will do for those.
 Two messages between nodes changed, within a wire version that has not been released.
 
 **Tests.** `RemovalBesideAStaleNodeTest`, whose ten other cases all failed before, and `ClusterApiTest`. On real nodes both removals now succeed and say so. The first script takes a success for a failure of its harness, so it was rerun

@@ -3,6 +3,9 @@ package io.surety.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.surety.cluster.api.ClusterStatus;
+import io.surety.cluster.api.FileSizes;
+import io.surety.cluster.api.NodeSettings;
+import io.surety.platform.sim.Simulation;
 import io.surety.query.manifest.Manifest;
 import io.surety.sql.ManifestCompiler;
 import java.util.List;
@@ -50,8 +53,33 @@ class RemovalBesideAStaleNodeTest extends Restoring {
         assertNothingIsLost();
     }
 
+    /** The two control nodes that are left have every commit between them, so their election gives up nothing. */
     @Test
-    void norDoesOneBecauseANodeStillHearsTheThird() {
+    void aZoneThatIsLostInAStopOfAllNodesCanBeRemoved() {
+        cluster = new SimulatedCluster(
+                new Simulation(1),
+                List.of("a", "b", "c", "a", "b", "c", "c"),
+                FileSizes.DEFAULT,
+                NodeSettings.FAN_OUT,
+                NodeSettings.FAN_IN);
+        declare(withPartitions(7));
+        closeThrough(0);
+        cluster.simulation().runFor(3_000);
+        send(0, 3, 1);
+        stop(0, 1, 2, 3, 4, 5, 6);
+        restartStopped(0, 1, 3, 4);
+        cluster.simulation().runFor(10_000);
+
+        assertThat(IntStream.of(2, 5, 6).mapToObj(node -> remove(0, node))).containsOnly(REMOVED);
+
+        cluster.simulation().runFor(30_000);
+        assertThat(allReasons()).isEmpty();
+        send(3, 5, 1);
+        assertEveryNodeCountsLoadsOfOne(5);
+    }
+
+    @Test
+    void aRefusalLosesNothingWhereANodeStillHearsTheThird() {
         form(5);
         leaveTheStreamOnTheThirdAlone(false);
         for (int node : new int[] {0, 1, 3}) {

@@ -248,6 +248,11 @@ public final class ControlView implements FeedDirectory {
         return removals.remove(id);
     }
 
+    /** Whether this run began on a directory that had never joined. */
+    boolean startedEmpty() {
+        return provenance.found() == null;
+    }
+
     /** The removals for whose sake this node may have been elected. Each is given once. */
     public List<ControlCalls.Remove> takeOrderedRemovals() {
         return removals.takeOrders();

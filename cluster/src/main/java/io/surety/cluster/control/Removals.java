@@ -16,8 +16,8 @@ import io.surety.platform.Loop;
 import io.surety.platform.Network;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,10 +46,12 @@ final class Removals {
     record Inquiry(String node, long version) {}
 
     /** Whether a node is in touch with the one in question, and who votes in its groups. */
-    record Testimony(boolean reaches, boolean joined, List<Voters> groups) {}
+    record Testimony(boolean reaches, boolean joined, boolean startedEmpty, List<Voters> groups) {}
 
     /** @param order the removal, if it has passed all checks */
     record Excuse(String node, ControlCalls.@Nullable Remove order) {}
+
+    private record Request(String node, CompletableFuture<Boolean> reply) {}
 
     private static final Method<Inquiry, Testimony> INQUIRE = new Method<>(
             "removal.inquire", Network.Lane.URGENT, Codec.json(Inquiry.class), Codec.json(Testimony.class));
@@ -65,8 +67,7 @@ final class Removals {
     private final Map<String, Loop.Timer> excused = new ConcurrentHashMap<>();
     private final Map<String, ControlCalls.Remove> orders = new ConcurrentHashMap<>();
 
-    /** The requests in progress, each with its node. */
-    private final Map<CompletableFuture<Boolean>, String> replies = new LinkedHashMap<>();
+    private final List<Request> inProgress = new ArrayList<>();
 
     Removals(Links links, Formation formation, ControlView control) {
         this.links = links;
@@ -93,11 +94,10 @@ final class Removals {
 
     /** Takes the removals of a committed map that this node will never act on. */
     void confirm(List<String> removed) {
-        replies.forEach((reply, node) -> {
-            if (removed.contains(node)) {
-                reply.complete(true);
-            }
-        });
+        inProgress.stream()
+                .filter(request -> removed.contains(request.node))
+                .toList()
+                .forEach(request -> request.reply.complete(true));
     }
 
     CompletableFuture<Boolean> remove(String id) {
@@ -112,8 +112,9 @@ final class Removals {
         // Only the majority may give a node up, or the two sides of a partition could each remove the other.
         links.peers().requireMajority();
         CompletableFuture<Boolean> reply = new CompletableFuture<>();
-        replies.put(reply, id);
-        loop.when(reply, _ -> replies.remove(reply), _ -> replies.remove(reply));
+        Request request = new Request(id, reply);
+        inProgress.add(request);
+        loop.when(reply, _ -> inProgress.remove(request), _ -> inProgress.remove(request));
         Async.when(
                 loop,
                 control.ask(ControlCalls.CHECK_REMOVAL, id, CONTROLLER_PATIENCE_MS),
@@ -160,7 +161,9 @@ final class Removals {
 
     private CompletableFuture<Boolean> electWithout(String id, Map<String, Testimony> testimonies) {
         boolean controls = control.toAsk().contains(id);
-        ControlCalls.Remove order = controls && showAllVoters(id, testimonies)
+        ControlCalls.Remove order = controls
+                        && showAllVoters(id, testimonies)
+                        && possibleSharers(id, testimonies).isEmpty()
                 ? new ControlCalls.Remove(id, formation.identity().removed().size())
                 : null;
         CompletableFuture<Boolean> removed = Async.then(
@@ -247,10 +250,11 @@ final class Removals {
                 _ -> new Testimony(
                         links.peers().answersDirectly(inquiry.node),
                         control.joined(),
+                        control.startedEmpty(),
                         links.consensus().voters()));
     }
 
-    /** By the last map that this node has heard of. After a stop of all nodes there is none, so any two may share a part. */
+    /** By the last map that this node has heard of. */
     private void requireMajoritiesWithout(String id, Map<String, Testimony> testimonies) {
         ControlState state = control.state();
         if (state.version() > 0) {
@@ -259,12 +263,20 @@ final class Removals {
             return;
         }
         requireSilent(id, testimonies);
+        List<String> sharers = possibleSharers(id, testimonies);
+        // Electors that have their disks have every commit between them, so their winner can safely make this check.
+        if (!sharers.isEmpty()
+                && electors(id).stream().map(testimonies::get).anyMatch(said -> said != null && said.startedEmpty)) {
+            throw needs(id, sharers, "the cluster");
+        }
+    }
+
+    /** After a stop of all nodes there is no map, so any two silent nodes may have a part's other copies. */
+    private List<String> possibleSharers(String id, Map<String, Testimony> testimonies) {
         List<String> silent = others(id, formation.identity().nodes()).stream()
                 .filter(node -> !testimonies.containsKey(node))
                 .toList();
-        if (silent.size() >= NodeEdits.FEWEST_COPIES) {
-            throw needs(id, silent, "the cluster");
-        }
+        return control.state().version() == 0 && silent.size() >= NodeEdits.FEWEST_COPIES ? silent : List.of();
     }
 
     /** The map says where a part should be. Only its replicas know who votes, and a removed node may still be a voter. */
