@@ -352,10 +352,10 @@ class BacklogTest {
                 .startsWith("future 0 2 4 ")
                 .endsWith(" 198");
         writeLettersSoFar();
-        assertThat(committed()).isEqualTo(2 * count - 1);
-        assertThat(inKafka).containsValue(new OffsetAndMetadata(2 * count - 1, "future 0"));
+        assertThat(committed()).isEqualTo(2L * count - 1);
+        assertThat(inKafka).containsValue(new OffsetAndMetadata(2L * count - 1, "future 0"));
         writeLettersSoFar();
-        assertThat(committed()).isEqualTo(2 * count);
+        assertThat(committed()).isEqualTo(2L * count);
     }
 
     @Test
