@@ -24,6 +24,8 @@ Two electors with their own disks have every commit between them, so their winne
 **What is left.** A group can be stranded only if a node that was removed earlier still votes in it, and only a node that has joined can say so. If there has been such a removal, and no joined node speaks for one of the node's parts, the last check
 and the commit still follow the election. What the nodes said before it then counts, so their stopping is no ground for a refusal. But after a stop of all nodes, a removal that would strand a group is refused too late. The reply says that the control group
 may have given up what only that node held, and `aRefusalAfterAStopOfAllNodesAndAnUnfinishedRemovalLosesNothing` shows the loss. Likewise, a 503 may be followed by no removal though the election took place.
+An independent test showed that twice on real nodes, after a finished earlier removal: the election's era stopped the two other nodes, and with them the majority that the commit needed. Asking again gives up the same data, but so does starting the node.
+Its idea was to note in the map when a removed node has left every group. That was not built.
 
 | other designs, none built | why not |
 | --- | --- |

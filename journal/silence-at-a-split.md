@@ -57,6 +57,10 @@ A snapshot is 16 bytes longer, and a logged answer 8.
 `aMissedSecondWaitsOnlyUntilTheChildrenAnswer` took the children down when they would now have answered. It now does so before they can, and its old course must close on time.
 On three real nodes, 7 of 9 split streams and 4 of their 9 twins lost readings before the fix, and none after it.
 
+**That cost is a bug too.** An independent test showed it with no fault: a gateway that uploads once in each lateness was held after one missing reading, for all of `outage.lateness` in a steady fleet of eight. Nothing was lost.
+We tried noting the silence only if a low second is still left. That passed every test and let a thin second go, but not a missed one. It would also close a silence's partial first second when only that is still to come, which loses readings.
+The two look the same when the batch arrives, and a delay is the lesser harm, so the rule stays. `OutageTest.oneThinSecondIsNotHeldThoughTheNextSixComeInOneBatch` is expected to fail.
+
 **Still open,** with or without a split. A run is judged only once its first second is due. If a backlog has begun to come by then, newest first, and has left under five seconds, those are taken for chance and close on time.
 No fix has been tried. It would have to look for runs among seconds that are not due, where a sender may use any order, and `OnlyShortSecondsAreHeld` forbids such a hold.
 `OutageTest.aSilenceSavesTheRestOfABacklogThatBeganToComeBeforeItWasDue` is expected to fail.

@@ -267,6 +267,23 @@ class OutageTest {
         assertSaves(first, first + 2, 8);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "that batch looks just like the newest part of a silence's backlog",
+            withExceptions = AssertionError.class)
+    void oneThinSecondIsNotHeldThoughTheNextSixComeInOneBatch() {
+        run(70, _ -> 8);
+        long thin = slide();
+        run(1, _ -> 7);
+        run(5, _ -> 0);
+
+        assertSaves(thin + 1, slide(), 8);
+        run(1, _ -> 0);
+        run(7, _ -> 8);
+
+        assertClosesOnTime();
+    }
+
     /** Each gateway sends its plugs' readings twice a minute. The first few seconds all have some, by luck or as a burst. */
     @ParameterizedTest
     @CsvSource({"1, 3", "10, 4", "500, 5", "500, 12"})
