@@ -34,7 +34,7 @@ The last used to ask for duplicates, which nothing on that machine could know, a
 A row that the stream says it has forgotten is now looked up too. Looking up every row first would have been simpler, but a note that is wrong would then keep a row from being saved. `savedRowsAreNotLateAfterTheLatenessIsRaised` failed before.
 
 **After a restore, rows that it had given up were called duplicates.** A manual clock never goes back otherwise, so a load that finds it behind a note cuts that note back to the closed seconds, and marks the rest as in doubt.
-A load that was ended between noting a move and making it looks the same, and loses nothing by that, since the stream knows its open seconds. `rowsThatARestoreGaveUpAreNoDuplicates` failed before.
+A load that was ended between noting a move and making it looks the same. That was thought to cost nothing, and [did](replay-cut-too-far.md). `rowsThatARestoreGaveUpAreNoDuplicates` failed before.
 
 **Still open.** Nothing shows the restore if the clock is moved on by hand or from another machine first, or if no load moved it after the backup. Notes of version 1 are not cut.
 The cluster's [eras](abandoned-history.md) would show it, but no client sees them, and a plain restart begins one too. `norAreTheyIfTheClockHasBeenMovedPastThem` is expected to fail.

@@ -8,7 +8,7 @@ import io.surety.cli.ingest.LoadNotes.Period;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.Verdict;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -39,7 +39,9 @@ final class EarlierLoads {
     private final PriorityQueue<Place> next =
             new PriorityQueue<>(Comparator.comparingLong(place -> place.times.firstMs()));
     private final PriorityQueue<Held> held = new PriorityQueue<>(Comparator.comparingLong(Held::lastMs));
-    private final LongOpenHashSet digests = new LongOpenHashSet();
+
+    /** Up to which time each held digest is believed. A batch that was cut has digests of rows past its last time. */
+    private final Long2LongOpenHashMap believedThroughMs = new Long2LongOpenHashMap();
 
     /** @param clockMs the stream's, or Long.MIN_VALUE if it has not started */
     EarlierLoads(Path directory, StreamSchema schema, long clockMs) throws IOException {
@@ -86,14 +88,21 @@ final class EarlierLoads {
      */
     private Head cutBack(Path file, Head head, long clockMs) throws IOException {
         try (FileChannel notes = FileChannel.open(file, READ, WRITE)) {
-            Place first = firstToReach(schema.closedThrough(clockMs) * 1000, file, notes, LoadNotes.HEAD_BYTES);
+            long openFromMs = schema.closedThrough(clockMs) * 1000;
+            Place first = firstToReach(openFromMs, file, notes, LoadNotes.HEAD_BYTES);
             Period doubt = head.unanswered();
             for (Place place = first; place != null; place = firstToReach(Long.MIN_VALUE, file, notes, place.end())) {
-                doubt = doubt.spanning(place.times);
+                doubt = doubt.spanning(new Period(Math.max(openFromMs, place.times.firstMs()), place.times.lastMs()));
             }
             // The old clock stays until the rows have gone, so that a cut that is interrupted is made again.
             notes.write(new Head(head.driven(), doubt).encode().flip(), 0);
-            notes.truncate(first == null ? notes.size() : first.position);
+            if (first != null && first.times.firstMs() < openFromMs) {
+                // A digest does not show its time, so all of this batch's stay, and its last time is moved back.
+                notes.write(ByteBuffer.allocate(Long.BYTES).putLong(0, openFromMs - 1), first.position + Long.BYTES);
+                notes.truncate(first.end());
+            } else if (first != null) {
+                notes.truncate(first.position);
+            }
             Head cut = new Head(new Period(head.driven().firstMs(), clockMs), doubt);
             notes.write(cut.encode().flip(), 0);
             return cut;
@@ -103,11 +112,16 @@ final class EarlierLoads {
     /** What sending a row again would give, if the stream remembered it; null if it is not noted. */
     @Nullable
     Verdict find(Batch batch, int row) throws IOException {
-        turnTo(batch.timeMs(row));
+        long timeMs = batch.timeMs(row);
+        turnTo(timeMs);
         long digest = LoadNotes.digest(batch, row);
-        return digests.contains(digest)
+        return believes(digest, timeMs)
                 ? Verdict.DUPLICATE
-                : digests.contains(digest | LoadNotes.CONFLICT) ? Verdict.CONFLICT : null;
+                : believes(digest | LoadNotes.CONFLICT, timeMs) ? Verdict.CONFLICT : null;
+    }
+
+    private boolean believes(long digest, long timeMs) {
+        return timeMs <= believedThroughMs.getOrDefault(digest, Long.MIN_VALUE);
     }
 
     /** Whether these loads had the clock for as long as a row of this time could be saved, and noted all that they saved. */
@@ -120,7 +134,8 @@ final class EarlierLoads {
 
     private void turnTo(long timeMs) throws IOException {
         while (!held.isEmpty() && held.element().lastMs < timeMs) {
-            Arrays.stream(held.remove().digests).forEach(digests::remove);
+            Held passed = held.remove();
+            Arrays.stream(passed.digests).forEach(digest -> believedThroughMs.remove(digest, passed.lastMs));
         }
         while (!next.isEmpty() && next.element().times.firstMs() <= timeMs) {
             Place place = next.remove();
@@ -130,7 +145,8 @@ final class EarlierLoads {
                         .asLongBuffer()
                         .get(noted);
                 held.add(new Held(place.times.lastMs(), noted));
-                Arrays.stream(noted).forEach(digests::add);
+                Arrays.stream(noted)
+                        .forEach(digest -> believedThroughMs.mergeLong(digest, place.times.lastMs(), Math::max));
                 queue(firstToReach(timeMs, place.file, in, place.end()));
             }
         }

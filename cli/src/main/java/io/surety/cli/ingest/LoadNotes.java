@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * remember}, which a replay passes in moments. Losing the file loses no data.
  *
  * <p>It holds a {@link Head}, then each batch's first and last time, a count, and so many {@link #digest}s, in order of time.
+ * A digest says nothing of a row that is later than its batch's last time.
  */
 final class LoadNotes implements Closeable {
     static final String SUFFIX = ".v2";

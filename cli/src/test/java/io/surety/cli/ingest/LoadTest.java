@@ -70,6 +70,7 @@ class LoadTest {
         long closedMs;
         int repliesLeft = Integer.MAX_VALUE;
         int movesLeft = Integer.MAX_VALUE;
+        int movesBeforeALostOne = Integer.MAX_VALUE;
 
         @Override
         public CompletableFuture<Verdicts> send(ReadingBatch batch) {
@@ -103,6 +104,9 @@ class LoadTest {
         @Override
         public void advanceClock(long nowMs) throws InterruptedException {
             assertThat(nowMs).isGreaterThan(clockMs == null ? Long.MIN_VALUE : clockMs);
+            if (movesBeforeALostOne-- == 0) {
+                throw new InterruptedException();
+            }
             startMs = clockMs == null ? nowMs : startMs;
             clockMs = nowMs;
             if (--movesLeft == 0) {
@@ -241,6 +245,30 @@ class LoadTest {
         assertThat(replay(text)).startsWith("60 saved, 40 duplicate, 1 refused").contains("1 conflict");
         assertThat(replay(text + (START + 9000) + ",a,1\n")).startsWith("1 saved, 100 duplicate, 1 refused");
         assertThat(replay(text.replace(",a,", ",b,"))).startsWith("0 saved, 0 duplicate, 101 refused");
+    }
+
+    @Test
+    void aLoadResumesAfterAMoveOfTheClockThatTookNoEffect() throws IOException, InterruptedException {
+        String text = file(IntStream.range(0, 600).mapToObj(row -> (long) row));
+        stream.schema = schema(100_000);
+        stream.movesBeforeALostOne = 3;
+        assertThatThrownBy(() -> replay(text)).isInstanceOf(InterruptedException.class);
+        assertThat(replay(text)).startsWith("300 saved, 300 duplicate, 0 refused");
+        assertThat(replay(text)).startsWith("0 saved, 600 duplicate, 0 refused");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {94, 95, 96, 99})
+    void aRestoreLeavesOnlyTheClosedPartOfABatchBelieved(int closedSeconds) throws IOException, InterruptedException {
+        String text = file(IntStream.range(0, 300).mapToObj(row -> (long) row));
+        stream.schema = schema(100_000);
+        replay(text);
+        stream.clockMs = (START + closedSeconds) * 1000 + SCHEMA.latenessMs();
+        stream.saved.subList(closedSeconds, 300).clear();
+        replay(hour(1));
+        skipOld = true;
+        assertThat(replay(file(Stream.of((long) closedSeconds)))).startsWith("0 saved, 0 duplicate, 0 refused");
+        assertThat(replay(text)).startsWith("0 saved, " + closedSeconds + " duplicate, 0 refused");
     }
 
     @Test
