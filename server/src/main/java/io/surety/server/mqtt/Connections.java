@@ -1,5 +1,6 @@
 package io.surety.server.mqtt;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -11,7 +12,7 @@ final class Connections {
     static final class Connection {
         final long atMs;
 
-        /** Whether its client has been heard of at another node since. Nothing more that it carries is saved or answered. */
+        /** Whether its client is known to have made another since, at any node. Nothing more that it carries is saved or answered. */
         boolean left;
 
         Connection(long atMs) {
@@ -25,6 +26,10 @@ final class Connections {
     }
 
     private final LinkedHashMap<Long, Connection> oldestFirst = new LinkedHashMap<>();
+
+    /** The last connections that may still carry messages. However old, they must be found, to be marked as left. */
+    private final Map<Long, Connection> open = new HashMap<>();
+
     private final long maxEntries;
     private final long keepMs;
     private long forgottenThroughMs;
@@ -37,6 +42,7 @@ final class Connections {
 
     Connection add(long client, long nowMs) {
         Connection connection = new Connection(nowMs);
+        open.put(client, connection);
         oldestFirst.putLast(client, connection);
         for (Map.Entry<Long, Connection> oldest = oldestFirst.firstEntry();
                 oldest != null && (oldestFirst.size() > maxEntries || oldest.getValue().atMs < nowMs - keepMs);
@@ -46,7 +52,12 @@ final class Connections {
         return connection;
     }
 
+    void close(long client, Connection connection) {
+        open.remove(client, connection);
+    }
+
     Connection lastOf(long client) {
-        return oldestFirst.getOrDefault(client, new Connection(forgottenThroughMs));
+        Connection last = open.get(client);
+        return last != null ? last : oldestFirst.getOrDefault(client, new Connection(forgottenThroughMs));
     }
 }

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves one client's packets. */
 final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
     /** A client whose CONNECT was accepted. */
-    private record Session(Device device, Inbox inbox) {}
+    private record Session(Device device, Resends.Sender sender, Inbox inbox) {}
 
     private final MqttPort port;
     private final Packets packets;
@@ -98,9 +98,12 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
         Resends.Sender sender =
                 port.resends.connected(device.name, connect.variableHeader().isCleanSession());
         session = new Session(
-                device, new Inbox(port, device, sender, (code, why) -> end(context, code, why), () -> pace(context)));
-        device.welcome();
+                device,
+                sender,
+                new Inbox(port, device, sender, (code, why) -> end(context, code, why), () -> pace(context)));
+        // Once welcomed, the client may connect again, and that connection must be the later one here too.
         port.devices.add(device);
+        device.welcome();
     }
 
     private void refuse(ChannelHandlerContext context, MqttConnectReturnCode code) {
@@ -217,6 +220,7 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
         ended = true;
         if (session != null) {
             port.devices.remove(session.device);
+            port.resends.closed(session.sender);
         }
     }
 

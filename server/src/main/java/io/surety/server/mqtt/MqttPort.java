@@ -36,7 +36,8 @@ public final class MqttPort {
             Gateway gateway, Merger merger, ScheduledExecutorService keeping, Access access, MemoryBudget budget) {
         this.access = access;
         this.budget = budget;
-        this.resends = new Resends(gateway, Runtime.getRuntime().maxMemory() / 64);
+        this.resends =
+                new Resends(gateway::meetOtherServers, Runtime.getRuntime().maxMemory() / 64);
         this.publisher = new Publisher(gateway, merger, new Stamps(resends.others::rank));
         this.refusals = gateway.refusals();
         this.keeping = new Keeping(gateway, keeping);

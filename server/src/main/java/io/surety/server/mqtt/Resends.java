@@ -1,6 +1,5 @@
 package io.surety.server.mqtt;
 
-import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.OtherServers;
 import io.surety.protocol.ErrorCode;
 import io.surety.protocol.SuretyException;
@@ -13,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -22,7 +23,7 @@ import tools.jackson.core.JacksonException;
  * it for a new message with the same content. So a message is known again only on the very next one. Thread-safe.
  */
 final class Resends {
-    static final String LEFT = "a client with this id has connected to another node";
+    static final String LEFT = "a client with this id has made a newer connection";
 
     private static final long KEEP_MS = Duration.ofMinutes(10).toMillis();
 
@@ -95,11 +96,11 @@ final class Resends {
     private long bytes;
 
     /** @param maxBytes for messages, and as much again for connections */
-    Resends(Gateway gateway, long maxBytes) {
+    Resends(Function<UnaryOperator<byte[]>, OtherServers> meetOthers, long maxBytes) {
         this.maxBytes = maxBytes;
         // Questions may come at once.
         synchronized (this) {
-            others = gateway.meetOtherServers(this::reply);
+            others = meetOthers.apply(this::reply);
             enquiries = new Enquiries(others);
             connections = new Connections(maxBytes, KEEP_MS + TRANSIT_MS, others.nowMs());
         }
@@ -114,8 +115,15 @@ final class Resends {
         long client = name.digest();
         synchronized (this) {
             Connection previous = connections.lastOf(client);
+            // Its loop may yet read messages that this connection sends again.
+            previous.left = true;
             return new Sender(client, connections.add(client, others.nowMs()), previous, cleanStart, new FreedIds());
         }
+    }
+
+    /** Called once nothing more is read from the connection. */
+    synchronized void closed(Sender sender) {
+        connections.close(sender.client, sender.connection);
     }
 
     /**
@@ -135,7 +143,7 @@ final class Resends {
         Sent earlier;
         synchronized (this) {
             if (sender.connection.left) {
-                // Another node has been told what came on it, and saves the rest.
+                // A later connection goes by what has come on it so far, and saves the rest.
                 return CompletableFuture.failedFuture(SuretyException.unavailable(LEFT));
             }
             earlier = oldestFirst.get(id);
@@ -157,7 +165,7 @@ final class Resends {
 
     /**
      * Notes an answer that is about to be sent, and says whether it may be. On a connection that has been left it may not:
-     * another node is to be told of the message, and the client may be there after all and use the id again.
+     * a later one is to be told of the message, and the client may be there after all and use the id again.
      *
      * @param freesId false for a PUBREC that a PUBREL is to follow
      */
