@@ -22,3 +22,8 @@ In a cluster that had removed a node, I kept every feed beside a stray, and open
 
 A fix needs the controller to place a partition on its stray, and only once every holder is known to have no log. Nodes already name their logs when they join.
 It must also keep the moved counts, and choose among strays of several histories. I did not build that.
+
+## A way out, seen once
+
+In one run on real processes no node was added after the removal. The map gave n5 the partition, n5 opened its log, and the earlier results were right. A range of counts was on no disk, and deleting the tasks and applying them again mended that.
+Presumably n5 had the partition in the map that it joined at, so its log never became a stray. That is a race, which the simulation loses, so the docs do not advise it.
