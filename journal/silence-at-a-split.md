@@ -55,6 +55,7 @@ A snapshot is 16 bytes longer, and a logged answer 8.
 
 **Tests.** 53 new or marked cases of `SilenceAtFenceTest` and `OutageTest` failed without the fix. Without the second rule 35 fail, and without the third 6.
 `aMissedSecondWaitsOnlyUntilTheChildrenAnswer` took the children down when they would now have answered. It now does so before they can, and its old course must close on time.
+A second reader found that weaker: no test has children that return with several full seconds, which now passes for a silence.
 On three real nodes, 7 of 9 split streams and 4 of their 9 twins lost readings before the fix, and none after it.
 
 **That cost is a bug too.** An independent test showed it with no fault: a gateway that uploads once in each lateness was held after one missing reading, for all of `outage.lateness` in a steady fleet of eight. Nothing was lost.
@@ -64,3 +65,17 @@ The two look the same when the batch arrives, and a delay is the lesser harm, so
 **Still open,** with or without a split. A run is judged only once its first second is due. If a backlog has begun to come by then, newest first, and has left under five seconds, those are taken for chance and close on time.
 No fix has been tried. It would have to look for runs among seconds that are not due, where a sender may use any order, and `OnlyShortSecondsAreHeld` forbids such a hold.
 `OutageTest.aSilenceSavesTheRestOfABacklogThatBeganToComeBeforeItWasDue` is expected to fail.
+
+## A backlog in which one request overtook the first
+
+**Found by** an independent test of the fix above, with no fault or split. The code before had it too.
+
+**How it showed.** After a silence of 7 or 9 s, swapping the first two requests of the backlog lost one second as `late`. Sending the fourth first lost two or three.
+
+**Cause.** The first second only waited to see. A reading in one of the next four broke the run, so it closed just as its backlog began to come.
+
+**Fix.** A sender that is merely slow keeps to the lateness. So a run that has lasted long enough is a silence if what breaks it is a second that was already due. It costs a hold only where a reading came past its lateness.
+
+**Still open** if the overtaking second is not yet due, as the fourth is after 7 s. That is exactly what a slow sender that missed three seconds sends, and those must not be held.
+
+**Tests.** The three cases of `OutageTest.aShortSilenceSavesABacklogOfWhichADueSecondOvertakesTheFirst` failed before. Its twin with a second that is not due is expected to fail.

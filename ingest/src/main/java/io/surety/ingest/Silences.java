@@ -93,6 +93,10 @@ final class Silences {
                 unbrokenAtMs = clockMs;
             } else if (waited && end <= last) {
                 noteSilenceBehindNewest(first, last, outage);
+                // A slow sender keeps to the lateness, so what fills a due slide is a silence's backlog.
+                if (first < end && end <= Math.min(due, tenure.through()) && last - first >= usual.silenceSeconds()) {
+                    silentThrough = last;
+                }
                 // A backlog that has reached this partition's own slides may have been to its heirs first.
                 if (slide > silentThrough && end <= tenure.through() && awaitsHeirs(last)) {
                     suspect = slide;

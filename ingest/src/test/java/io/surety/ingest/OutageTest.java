@@ -284,6 +284,35 @@ class OutageTest {
         assertClosesOnTime();
     }
 
+    @ParameterizedTest
+    @CsvSource({"7, 1", "9, 1", "9, 3"})
+    void aShortSilenceSavesABacklogOfWhichADueSecondOvertakesTheFirst(int seconds, int overtaking) {
+        assertSavesBacklogOvertakenBy(overtaking, seconds);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a second that comes in time shows only that a slow sender has missed the few before it",
+            withExceptions = AssertionError.class)
+    void aShortSilenceSavesABacklogOfWhichASecondThatIsNotDueOvertakesTheFirst() {
+        assertSavesBacklogOvertakenBy(3, 7);
+    }
+
+    private void assertSavesBacklogOvertakenBy(int overtaking, int seconds) {
+        run(70, _ -> 8);
+        long first = slide();
+        run(seconds, _ -> 0);
+
+        assertSaves(first + overtaking, first + overtaking, 8);
+        LongStream.rangeClosed(first, slide())
+                .filter(slide -> slide != first + overtaking)
+                .forEach(slide -> assertSaves(slide, slide, 8));
+        run(1, _ -> 0);
+        run(7, _ -> 8);
+        assertClosesOnTime();
+        Replay.check(stream, 0);
+    }
+
     /** Each gateway sends its plugs' readings twice a minute. The first few seconds all have some, by luck or as a burst. */
     @ParameterizedTest
     @CsvSource({"1, 3", "10, 4", "500, 5", "500, 12"})
