@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A live task runs on nodes with little heap, while a second stream, with a manual clock, asks for too much of it. */
@@ -285,6 +286,35 @@ class SmallHeapTest {
         live.run(60);
 
         assertThat(live.cluster.status(small).reasons()).noneMatch(reason -> reason.contains("median need more heap"));
+    }
+
+    @Test
+    void aNewcomerWithAsMuchHeapTakesPartitionsOfASteadyStream() {
+        sendSteadilyWhileANodeJoins(1L << 30);
+        assertThat(live.status().streams())
+                .filteredOn(stream -> stream.name().equals("meters"))
+                .flatMap(stream -> stream.partitions())
+                .anyMatch(partition -> partition.replicas().contains(live.cluster.id(3)));
+    }
+
+    @Test
+    @ExpectedToFail("moves for balance weigh a partition's keys, and not its open readings")
+    void aNewcomerWithLittleHeapDoesNotThrottleASteadyStream() {
+        sendSteadilyWhileANodeJoins(24 << 20);
+    }
+
+    /** The stream has few keys, and ten seconds of readings open. */
+    private void sendSteadilyWhileANodeJoins(long heapBytes) {
+        restartAllWithHeap(1L << 30);
+        createMeters("partitions: 6");
+        for (int second = 0; second < 80; second++) {
+            if (second == 20) {
+                var _ = addNodeWithHeap(heapBytes);
+            }
+            advanceTo(Math.max(0, second - 9));
+            assertThat(send(second, 20_000, row -> row % 997)).isEqualTo(20_000);
+            live.run(1);
+        }
     }
 
     private int addNodeWithHeap(long bytes) {
