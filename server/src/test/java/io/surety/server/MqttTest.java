@@ -11,6 +11,7 @@ import io.netty.handler.codec.mqtt.MqttMessageIdVariableHeader;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttPubReplyMessageVariableHeader;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
+import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodes;
 import io.netty.handler.codec.mqtt.MqttUnsubAckMessage;
 import io.netty.handler.codec.mqtt.MqttVersion;
@@ -275,6 +276,29 @@ class MqttTest {
         assertThat(client.readAck().reasonCode()).isEqualTo((byte) 0x83);
         client.publish(2, CSV, "ts,home,load\n-1,1,0");
         assertThat(client.readDisconnect()).isEqualTo(MqttReasonCodes.Disconnect.SERVER_BUSY);
+    }
+
+    @Test
+    void aReplacedConnectionIsStillReadForWhatWillNotBeSentAgain() throws IOException, InterruptedException {
+        MqttClient replaced = connect(MqttVersion.MQTT_5, "a");
+        connect(MqttVersion.MQTT_5, "a");
+        assertThat(replaced.readDisconnect()).isEqualTo(MqttReasonCodes.Disconnect.SESSION_TAKEN_OVER);
+
+        replaced.publish(1, CSV, reading(1));
+        replaced.publish(0, MqttQoS.AT_MOST_ONCE, CSV, reading(2).getBytes(UTF_8));
+        // So that the next takes another read.
+        awaitSaved(2, 100);
+        replaced.publish(0, MqttQoS.AT_MOST_ONCE, CSV, reading(3).getBytes(UTF_8));
+        awaitSaved(2, 10_000);
+        awaitSaved(3, 10_000);
+
+        assertThat(gateway.saved).containsOnlyKeys(List.of(1000L, 2L), List.of(1000L, 3L));
+    }
+
+    private void awaitSaved(long home, int mostMs) throws InterruptedException {
+        for (int waitedMs = 0; waitedMs < mostMs && !gateway.saved.containsKey(List.of(1000L, home)); waitedMs += 5) {
+            Thread.sleep(5);
+        }
     }
 
     @Test

@@ -32,7 +32,9 @@ final class Devices {
     void add(Device device) {
         Device earlier = byName.put(device.name, device);
         if (earlier != null) {
-            earlier.disconnect(MqttReasonCodes.Disconnect.SESSION_TAKEN_OVER, "another client connected with this id");
+            // What it sent at QoS 0 may still be unread, and will not come again.
+            earlier.disconnectGently(
+                    MqttReasonCodes.Disconnect.SESSION_TAKEN_OVER, "another client connected with this id");
         }
     }
 

@@ -124,6 +124,10 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
             case MqttUnsubscribeMessage unsubscribe
             when unsubscribe.payload().topics().isEmpty() ->
                 end(context, Disconnect.PROTOCOL_ERROR, "UNSUBSCRIBE needs a topic filter");
+            case MqttPublishMessage publish
+            when !client.isConnected() && publish.fixedHeader().qosLevel() != MqttQoS.AT_MOST_ONCE -> {
+                // It can get no answer, and must not be saved behind its resend on the connection that replaced this.
+            }
             case MqttPublishMessage publish -> {
                 current.inbox.add(publish, packetBytes);
                 pace(context);
@@ -177,10 +181,9 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
 
     /** A client with many messages unanswered, or that does not read its answers, is made to wait. */
     private void pace(ChannelHandlerContext context) {
-        context.channel()
-                .config()
-                .setAutoRead(unanswered() <= Device.MAX_UNANSWERED
-                        && context.channel().isWritable());
+        // Once its last answer has gone, a channel is never writable again.
+        boolean backedUp = !context.channel().isWritable() && (session == null || session.device.isConnected());
+        context.channel().config().setAutoRead(unanswered() <= Device.MAX_UNANSWERED && !backedUp);
     }
 
     private int unanswered() {
