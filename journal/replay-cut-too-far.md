@@ -16,3 +16,6 @@ Noting a move only after it is made was not taken: a load that is ended just aft
 The cut still works out the open seconds from the present `lateness`, so it is wrong if that is changed between the restore, or the lost move, and the next load.
 
 **Tests.** `LoadTest.aLoadResumesAfterAMoveOfTheClockThatTookNoEffect` failed before. So did `aRestoreLeavesOnlyTheClosedPartOfABatchBelieved`, which also checks that the first row given up is no duplicate.
+
+**Still open.** An independent test of this fix finished such a load with only the remaining files. The open seconds' notes were cut and never written again, so a later load of all the files loaded nothing. Counts stayed right.
+The notes cannot tell a lost move from a restore, and believing them would call given-up rows duplicates. `soDoesOneThatWasFinishedWithOnlyTheRemainingRows` is expected to fail.

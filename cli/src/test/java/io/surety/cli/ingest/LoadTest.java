@@ -257,6 +257,17 @@ class LoadTest {
         assertThat(replay(text)).startsWith("0 saved, 600 duplicate, 0 refused");
     }
 
+    @Test
+    @ExpectedToFail("that move looks like a restore, so the notes of the seconds that were still open are given up")
+    void soDoesOneThatWasFinishedWithOnlyTheRemainingRows() throws IOException, InterruptedException {
+        String text = file(IntStream.range(0, 600).mapToObj(row -> (long) row));
+        stream.schema = schema(100_000);
+        stream.movesBeforeALostOne = 3;
+        assertThatThrownBy(() -> replay(text)).isInstanceOf(InterruptedException.class);
+        replay(file(IntStream.range(300, 600).mapToObj(row -> (long) row)));
+        assertThat(replay(text)).startsWith("0 saved, 600 duplicate, 0 refused");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {94, 95, 96, 99})
     void aRestoreLeavesOnlyTheClosedPartOfABatchBelieved(int closedSeconds) throws IOException, InterruptedException {
