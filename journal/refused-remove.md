@@ -21,6 +21,10 @@ The other calls that the client repeats carry a ticket, so a repeat gets the fir
 Two electors with their own disks have every commit between them, so their winner now makes the check, as before. One on an old copy of its disk looks the same, and a refusal can then still come too late.
 `aZoneThatIsLostInAStopOfAllNodesCanBeRemoved` failed without this.
 
+**A second fault.** The next independent test lost such a zone again. The first `remove` mostly got a 409 that told it to start two nodes that were running, "with an empty directory" if need be. Asking again worked.
+They had answered before the election, but had not joined its winner within the three seconds that the second inquiry allows, and silence was taken for death. A node that has answered this request is now named as slow, in a 503, which the command repeats.
+`nodesThatAreSlowToJoinAfterTheElectionAreNotTakenForDown` failed without this. Its first draft also paused the two before the first inquiry, where nothing can tell them from dead nodes, and the 409 stays.
+
 **What is left.** A group can be stranded only if a node that was removed earlier still votes in it, and only a node that has joined can say so. If there has been such a removal, and no joined node speaks for one of the node's parts, the last check
 and the commit still follow the election. What the nodes said before it then counts, so their stopping is no ground for a refusal. But after a stop of all nodes, a removal that would strand a group is refused too late. The reply says that the control group
 may have given up what only that node held, and `aRefusalAfterAStopOfAllNodesAndAnUnfinishedRemovalLosesNothing` shows the loss. Likewise, a 503 may be followed by no removal though the election took place.

@@ -56,19 +56,7 @@ class RemovalBesideAStaleNodeTest extends Restoring {
     /** The two control nodes that are left have every commit between them, so their election gives up nothing. */
     @Test
     void aZoneThatIsLostInAStopOfAllNodesCanBeRemoved() {
-        cluster = new SimulatedCluster(
-                new Simulation(1),
-                List.of("a", "b", "c", "a", "b", "c", "c"),
-                FileSizes.DEFAULT,
-                NodeSettings.FAN_OUT,
-                NodeSettings.FAN_IN);
-        declare(withPartitions(7));
-        closeThrough(0);
-        cluster.simulation().runFor(3_000);
-        send(0, 3, 1);
-        stop(0, 1, 2, 3, 4, 5, 6);
-        restartStopped(0, 1, 3, 4);
-        cluster.simulation().runFor(10_000);
+        loseAZoneInAStopOfAllNodes();
 
         assertThat(IntStream.of(2, 5, 6).mapToObj(node -> remove(0, node))).containsOnly(REMOVED);
 
@@ -76,6 +64,35 @@ class RemovalBesideAStaleNodeTest extends Restoring {
         assertThat(allReasons()).isEmpty();
         send(3, 5, 1);
         assertEveryNodeCountsLoadsOfOne(5);
+    }
+
+    @Test
+    void nodesThatAreSlowToJoinAfterTheElectionAreNotTakenForDown() {
+        loseAZoneInAStopOfAllNodes();
+        CompletableFuture<String> reply = startRemoving(0, 2);
+        // After a second without a controller, every node is asked and answers.
+        cluster.simulation().runFor(1_100);
+        IntStream.of(3, 4).forEach(node -> cluster.machine(node).pause(5_000));
+        cluster.simulation().runFor(15_000);
+
+        assertThat(reply.getNow("no reply")).contains("ask again").doesNotContain("also without");
+        assertThat(remove(0, 2)).isEqualTo(REMOVED);
+    }
+
+    private void loseAZoneInAStopOfAllNodes() {
+        cluster = new SimulatedCluster(
+                new Simulation(1),
+                List.of("a", "b", "c", "a", "b", "c", "c"),
+                FileSizes.DEFAULT,
+                NodeSettings.FAN_OUT,
+                NodeSettings.FAN_IN);
+        declare(withPartitions(21));
+        closeThrough(0);
+        cluster.simulation().runFor(3_000);
+        send(0, 3, 1);
+        stop(0, 1, 2, 3, 4, 5, 6);
+        restartStopped(0, 1, 3, 4);
+        cluster.simulation().runFor(10_000);
     }
 
     @Test
@@ -171,10 +188,14 @@ class RemovalBesideAStaleNodeTest extends Restoring {
                 .toArray();
     }
 
-    private String remove(int asked, int node) {
-        CompletableFuture<String> reply = cluster.gateway(asked)
+    private CompletableFuture<String> startRemoving(int asked, int node) {
+        return cluster.gateway(asked)
                 .removeNode(cluster.id(node))
                 .handle((_, failure) -> failure == null ? REMOVED : failure.getMessage());
+    }
+
+    private String remove(int asked, int node) {
+        CompletableFuture<String> reply = startRemoving(asked, node);
         cluster.simulation().runFor(15_000);
         return reply.getNow("no reply");
     }

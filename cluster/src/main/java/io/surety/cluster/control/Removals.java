@@ -138,7 +138,7 @@ final class Removals {
                 Map<String, Testimony> testimonies = new TreeMap<>(earlier);
                 testimonies.values().removeIf(testimony -> !testimony.joined);
                 testimonies.putAll(heard);
-                requireMajoritiesWithout(id, map, testimonies);
+                requireMajoritiesWithout(id, map, testimonies, earlier.keySet());
                 return commit(new ControlCalls.Remove(id, map.removed().size()), heard.keySet());
             });
         });
@@ -259,7 +259,7 @@ final class Removals {
         ControlState state = control.state();
         if (state.version() > 0) {
             NodeEdits.requireCopiesWithout(state.map(), id);
-            requireMajoritiesWithout(id, state.map(), testimonies);
+            requireMajoritiesWithout(id, state.map(), testimonies, Set.of());
             return;
         }
         requireSilent(id, testimonies);
@@ -279,15 +279,22 @@ final class Removals {
         return control.state().version() == 0 && silent.size() >= NodeEdits.FEWEST_COPIES ? silent : List.of();
     }
 
-    /** The map says where a part should be. Only its replicas know who votes, and a removed node may still be a voter. */
-    private static void requireMajoritiesWithout(String id, ClusterMap map, Map<String, Testimony> testimonies) {
+    /**
+     * The map says where a part should be. Only its replicas know who votes, and a removed node may still be a voter.
+     *
+     * @param heardEarlier nodes that have answered this request before, so that their silence does not mean they are down
+     */
+    private static void requireMajoritiesWithout(
+            String id, ClusterMap map, Map<String, Testimony> testimonies, Set<String> heardEarlier) {
         requireSilent(id, testimonies);
         for (Part part : Part.allOf(map)) {
             List<String> others = part.placement().replicas().stream()
                     .filter(node -> !node.equals(id) && !map.removed().contains(node))
                     .toList();
             if (part.placement().hosts().contains(id) && others.stream().noneMatch(testimonies::containsKey)) {
-                throw needs(id, others, part.title());
+                List<String> slow =
+                        others.stream().filter(heardEarlier::contains).toList();
+                throw slow.isEmpty() ? needs(id, others, part.title()) : awaits(id, slow);
             }
         }
         Map<String, Voters> newest = new TreeMap<>();
@@ -350,6 +357,11 @@ final class Removals {
 
     private static SuretyException running(String id) {
         return new SuretyException(ErrorCode.CONFLICT, "node " + id + " is running; stop it before removing it");
+    }
+
+    private static SuretyException awaits(String id, List<String> slow) {
+        return SuretyException.unavailable("node " + id + " was not removed by this request, since "
+                + NodeAddress.named(slow.stream()) + " did not join the new controller in time; ask again");
     }
 
     private static SuretyException needs(String id, List<String> down, String part) {
