@@ -211,6 +211,11 @@ public final class Partition {
         return machine.store().rowsIn(openSlide);
     }
 
+    /** The heap that its open readings count as, which is the same at every replica. */
+    public long openBytes() {
+        return machine.openBytes();
+    }
+
     /** Gives up its caches, unless readings have come or closed since the last call. */
     public void shrinkIfIdle() {
         machine.shrinkIfIdle();

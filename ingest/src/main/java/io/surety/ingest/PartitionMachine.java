@@ -305,6 +305,10 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         reportSize();
     }
 
+    long openBytes() {
+        return Room.bytesOf(spec.schema(), 0, judge.openReadings());
+    }
+
     /** The same at every replica. */
     private long neededBytes() {
         return Room.bytesOf(spec.schema(), store.keys().weight(), judge.openReadings());

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A live task runs on nodes with little heap, while a second stream, with a manual clock, asks for too much of it. */
@@ -298,7 +297,6 @@ class SmallHeapTest {
     }
 
     @Test
-    @ExpectedToFail("moves for balance weigh a partition's keys, and not its open readings")
     void aNewcomerWithLittleHeapDoesNotThrottleASteadyStream() {
         sendSteadilyWhileANodeJoins(24 << 20);
     }

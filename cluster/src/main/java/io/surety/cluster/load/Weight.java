@@ -6,7 +6,8 @@ package io.surety.cluster.load;
  *
  * @param work for each second, in bytes of stored readings, each counted once more for every two keyed tasks
  * @param historySeconds how many seconds of its readings a move would have to copy and load
- * @param heapBytes the heap that its keys count as, with what their tasks need, or that its distinct values take
+ * @param heapBytes what a value range's distinct values take. For a partition, the greater of what its open readings take
+ *     and what its keys count as, with what their tasks need
  */
 public record Weight(long work, long historySeconds, long heapBytes) {
     public static final Weight NONE = new Weight(0, 0, 0);

@@ -339,7 +339,7 @@ public final class PartitionHost implements Hosted, Feed.Owner, Partition.Listen
         weight = new Weight(
                 bytes + bytes * producers.size() / 2,
                 blocks.log().diskBytes() / Math.max(1, bytes),
-                context.keyBytes());
+                Math.max(context.keyBytes(), partition.openBytes()));
     }
 
     @Override

@@ -30,7 +30,7 @@ final class HeapRelief {
                 movable.remove(choice.part);
                 String cause = String.format(
                         Locale.ROOT,
-                        "keys and values take %.0f%% of the heap that %s has for them",
+                        "keys, open readings and values take %.0f%% of the heap that %s has for them",
                         100 * layout.fullness(from),
                         from);
                 layout.startMove(choice.part, from, choice.to, cause);
