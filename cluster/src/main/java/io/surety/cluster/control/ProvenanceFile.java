@@ -33,6 +33,7 @@ final class ProvenanceFile {
         load();
         if (found == null && ofEarlierRelease) {
             found = Provenance.UNDATED;
+            firstVersion = found.firstVersion();
         }
     }
 
