@@ -17,6 +17,7 @@ import io.surety.protocol.Verdict;
 import io.surety.server.text.Chunk;
 import io.surety.server.text.TextOptions;
 import io.surety.server.text.TextReader;
+import io.surety.server.text.TextSeries;
 import java.io.IOException;
 import java.io.InputStream;
 import java.math.BigDecimal;
@@ -109,8 +110,9 @@ final class IngestCommand implements Callable<Integer> {
                                     report,
                                     replaySettings(notesDirectory(status, writer)))
                             : Load.direct(destination, report)) {
+                TextSeries texts = new TextSeries();
                 for (int file = 0; file < sources.size(); file++) {
-                    read(file, sources.get(file), load, writer.schema());
+                    read(file, sources.get(file), texts, load, writer.schema());
                 }
                 load.finish();
             } finally {
@@ -136,7 +138,7 @@ final class IngestCommand implements Callable<Integer> {
         }
     }
 
-    private void read(int file, Source source, Load load, StreamSchema schema)
+    private void read(int file, Source source, TextSeries texts, Load load, StreamSchema schema)
             throws IOException, InterruptedException {
         TextReader.Format format = Objects.requireNonNullElse(layout.format, source.formatByName());
         // A row from a pipe must not go late while it waits for others. The client merges the small sends.
@@ -144,9 +146,7 @@ final class IngestCommand implements Callable<Integer> {
         int chunkRows = live ? 1 : CHUNK_ROWS;
         TextOptions options = layout.toOptions(source, refusedFile != null);
         try (InputStream in = source.open()) {
-            TextReader reader = live
-                    ? TextReader.openLive(format, in, schema, options)
-                    : TextReader.open(format, in, schema, options);
+            TextReader reader = texts.openNext(format, in, schema, options, live);
             for (Chunk chunk = reader.read(chunkRows); chunk.rows() > 0; chunk = reader.read(chunkRows)) {
                 load.add(file, chunk);
             }

@@ -33,8 +33,7 @@ record Provenance(
     private static final int MAX_ASKED = 64;
 
     /** Of a directory that an earlier release wrote. It may be of any history, and of any age. */
-    static final Provenance UNDATED =
-            new Provenance(0, 0, List.of(), new TreeMap<>(), List.of(), List.of(), List.of());
+    static final Provenance UNDATED = new Provenance(0, 0, List.of(), new TreeMap<>(), List.of(), List.of(), List.of());
 
     Provenance {
         joins = Objects.requireNonNullElse(joins, List.of());

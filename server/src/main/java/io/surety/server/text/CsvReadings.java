@@ -252,14 +252,18 @@ final class CsvReadings implements TextReader {
         private void countLines(char[] text, int from, int to) {
             int lineEnds = 0;
             int separators = 0;
+            int inLastLine = 0;
             for (int at = from; at < to; at++) {
                 boolean lineEnd = text[at] == '\n' || text[at] == '\r';
                 // Blank lines hold no row.
                 lineEnds += lineEnd && (at == from || (text[at - 1] != '\n' && text[at - 1] != '\r')) ? 1 : 0;
-                separators += text[at] == separator && separator != ' ' ? 1 : 0;
+                int found = text[at] == separator && separator != ' ' ? 1 : 0;
+                separators += found;
+                inLastLine = lineEnd ? 0 : inLastLine + found;
             }
             quotedLineEnds += lineEnds;
-            quotedSeparators += lineEnds > 0 ? separators : 0;
+            // If it is made of rows, its last line holds the fields before this column.
+            quotedSeparators += lineEnds > 0 && inLastLine >= count ? separators : 0;
         }
 
         private void addName(String name) {

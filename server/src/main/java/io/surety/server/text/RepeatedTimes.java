@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Places local times that occur twice. A key's rows are in the other hour once its times turn back. */
 final class RepeatedTimes {
+    /** How far a regular key's gaps may differ. */
+    private static final long DRIFT_MS = 60_000;
+
     /** A key's rows at its latest time, and how they follow those before. */
     private static final class Trail {
         long timeMs;
@@ -18,9 +21,11 @@ final class RepeatedTimes {
         // Between its last three times; 0 while unknown.
         long gapMs;
         long gapBeforeMs;
+        long repeatMs;
         int timesInRepeat;
         int rowsBefore;
         boolean turned;
+        boolean hasPlainTime;
         List<Object> lastRow = List.of();
 
         void add(long nextMs, boolean inRepeat) {
@@ -33,8 +38,15 @@ final class RepeatedTimes {
                 rowsBefore = rows;
                 rows = 0;
             }
+            hasPlainTime |= !inRepeat;
             timeMs = nextMs;
             rows++;
+        }
+
+        boolean isUsualGap(long stepMs) {
+            return gapMs > 0
+                    && Math.abs(stepMs - gapMs) <= DRIFT_MS
+                    && (gapBeforeMs == 0 || Math.abs(stepMs - gapBeforeMs) <= DRIFT_MS);
         }
     }
 
@@ -56,13 +68,20 @@ final class RepeatedTimes {
      * Takes every reading in turn. One whose time occurs twice has the earlier, and gets the later if that is meant.
      *
      * @param repeatMs how far apart the two are; 0 if its time occurs once
-     * @return false if nothing so far tells which it is
+     * @return null, or why nothing so far tells which hour is meant
      */
-    boolean place(ReadingBatch batch, int row, long repeatMs) {
+    @Nullable
+    String place(ReadingBatch batch, int row, long repeatMs) {
         StreamSchema schema = batch.schema();
         Trail trail = trails.computeIfAbsent(batch.keyOf(row), _ -> new Trail());
         long[] timesMs = batch.longs(schema.timeColumn());
+        String doubt = null;
         if (repeatMs == 0) {
+            long localStepMs = direction * (timesMs[row] - trail.timeMs) - trail.repeatMs;
+            if (!trail.hasPlainTime && !trail.turned && trail.isUsualGap(localStepMs)) {
+                doubt = "its key's first rows are in an hour that occurs twice, and never turn back;"
+                        + " load them with the rows before, or add an offset";
+            }
             trail.turned = false;
         } else {
             List<Object> whole =
@@ -73,18 +92,21 @@ final class RepeatedTimes {
             boolean copiesFirstRow = trail.gapMs == 0 && whole.equals(trail.lastRow);
             if (copiesFirstRow && timesMs[row] % repeatMs == 0) {
                 // On the hour, it is as likely to be an idle meter's next hourly reading.
-                return false;
+                return "the row repeats its key's first, in an hour that occurs twice; remove it, or add an offset";
             }
             trail.turned = trail.rows > 0
                     && Math.abs(stepMs) < 2 * repeatMs
                     && (trail.turned
                             || (stepMs < 0 && -stepMs < repeatMs)
                             || (stepMs == 0 && !copiesFirstRow && startsOtherHour(trail, repeatMs, sequenced)));
+            // A key that reports hourly, or less often, can pass the turn without going back.
+            trail.turned |= stepMs > 0 && trail.isUsualGap(stepMs + repeatMs);
             trail.lastRow = whole;
+            trail.repeatMs = repeatMs;
             timesMs[row] += trail.turned ? direction * repeatMs : 0;
         }
         trail.add(timesMs[row], repeatMs != 0);
-        return true;
+        return doubt;
     }
 
     /** For a row with the time of the one before. It may also be a repeated line, or the next in a sequence. */

@@ -67,6 +67,10 @@ final class RowBuilder {
 
     /** @param textBytes about how long the text is, or 0 if that is not known */
     RowBuilder(StreamSchema schema, TextOptions options, long textBytes) {
+        this(schema, options, textBytes, RepeatedTimes.inOrder(options.repeatedHour()));
+    }
+
+    RowBuilder(StreamSchema schema, TextOptions options, long textBytes, @Nullable RepeatedTimes repeatedTimes) {
         this.schema = schema;
         this.options = options;
         int columns = schema.columns().size();
@@ -76,7 +80,7 @@ final class RowBuilder {
         texts = new String[columns + 1];
         keepText = options.keepText();
         timeColumn = schema.timeColumn();
-        repeatedTimes = RepeatedTimes.inOrder(options.repeatedHour());
+        this.repeatedTimes = repeatedTimes;
         constants = new char[columns][];
         for (int column = 0; column < columns; column++) {
             columnsByName.put(name(column).toLowerCase(Locale.ROOT), column);
@@ -256,13 +260,11 @@ final class RowBuilder {
                 refuse(column, "is missing");
             }
         }
-        if (problem == null
-                && repeatedTimes != null
-                && !repeatedTimes.place(readings, reading, parser.times.repeatMs())) {
-            refuse(
-                    readings.schema().timeColumn(),
-                    Chunk.TWO_WAYS + ": the row repeats its key's first, in an hour that occurs twice;"
-                            + " remove it, or add an offset");
+        String doubt = problem == null && repeatedTimes != null
+                ? repeatedTimes.place(readings, reading, parser.times.repeatMs())
+                : null;
+        if (doubt != null) {
+            refuse(timeColumn, Chunk.TWO_WAYS + ": " + doubt);
         }
         if (problem != null) {
             readings.truncate(reading);

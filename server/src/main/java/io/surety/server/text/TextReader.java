@@ -21,21 +21,7 @@ public interface TextReader {
     /** For a text of about so many bytes, from which the first chunk is sized. */
     static TextReader open(Format format, InputStream in, long bytes, StreamSchema schema, TextOptions options)
             throws IOException {
-        return open(format, in, new RowBuilder(schema, options, bytes), options, false);
-    }
-
-    /** For rows that are sent as they come, so that one with a stray quote must not hold back the next. */
-    static TextReader openLive(Format format, InputStream in, StreamSchema schema, TextOptions options)
-            throws IOException {
-        return open(format, in, new RowBuilder(schema, options, 0), options, true);
-    }
-
-    private static TextReader open(Format format, InputStream in, RowBuilder rows, TextOptions options, boolean live)
-            throws IOException {
-        return switch (format) {
-            case CSV -> new CsvReadings(new Lines(Decoding.rows(in, options.charset())), rows, options, live);
-            case NDJSON -> new NdjsonReadings(in, rows, NdjsonReadings.STREAM_BUFFER_BYTES);
-        };
+        return TextSeries.open(format, in, new RowBuilder(schema, options, bytes), options, false);
     }
 
     /** For a short text in UTF-8. A stream's buffers would be hundreds of times its size. */

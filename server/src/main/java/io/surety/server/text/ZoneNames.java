@@ -20,7 +20,14 @@ import org.jspecify.annotations.Nullable;
  * applies that region's summer time whatever the name said, which is an hour off.
  */
 final class ZoneNames {
-    private record Use(ZoneId zone, int summerSeconds) {
+    private static final int HOUR_SECONDS = 3_600;
+
+    /** @param former whether it is a summer time that the zone no longer keeps */
+    private record Use(ZoneId zone, int summerSeconds, boolean former) {
+        boolean counts(LocalDateTime local, @Nullable ZoneId own) {
+            return !former || (zone.equals(own) && zone.getRules().isValidOffset(local, offsetAt(local)));
+        }
+
         ZoneOffset offsetAt(LocalDateTime local) {
             ZoneOffset standard = zone.getRules().getStandardOffset(local.toInstant(ZoneOffset.UTC));
             return ZoneOffset.ofTotalSeconds(standard.getTotalSeconds() + summerSeconds);
@@ -44,10 +51,11 @@ final class ZoneNames {
 
         private static void add(ZoneId id, int style) {
             TimeZone zone = TimeZone.getTimeZone(id);
-            add(zone.getDisplayName(false, style, Locale.ENGLISH), new Use(id, 0));
-            if (zone.observesDaylightTime()) {
-                add(zone.getDisplayName(true, style, Locale.ENGLISH), new Use(id, zone.getDSTSavings() / 1000));
-            }
+            add(zone.getDisplayName(false, style, Locale.ENGLISH), new Use(id, 0, false));
+            boolean former = !zone.observesDaylightTime();
+            add(
+                    zone.getDisplayName(true, style, Locale.ENGLISH),
+                    new Use(id, former ? HOUR_SECONDS : zone.getDSTSavings() / 1000, former));
         }
 
         private static void add(String name, Use use) {
@@ -70,6 +78,7 @@ final class ZoneNames {
                 .results()
                 .map(MatchResult::group)
                 .flatMap(words -> usesOfLastWords(words).stream())
+                .filter(use -> use.counts(local, own))
                 .toList();
         List<Use> owned = uses.stream().filter(use -> use.zone.equals(own)).toList();
         return (owned.isEmpty() ? uses : owned)

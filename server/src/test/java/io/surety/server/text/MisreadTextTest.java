@@ -27,12 +27,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Texts that invite a wrong reading. Each is read rightly or refused aloud, and no row goes without a verdict. */
 class MisreadTextTest {
     private static final String HEADER = "ts,device,load\n";
     private static final String OBJECT = "{\"ts\":1,\"device\":\"a\",\"load\":1}";
 
+    private final TextSeries texts = new TextSeries();
     private List<String> columns = List.of();
     private Map<String, String> constants = Map.of();
     private @Nullable Character separator;
@@ -59,7 +61,7 @@ class MisreadTextTest {
                 600_000);
         TextOptions options =
                 new TextOptions(UTF_8, columns, separator, 0, mark, null, null, order, constants, sequence, true);
-        return live ? TextReader.openLive(format, in, schema, options) : TextReader.open(format, in, schema, options);
+        return texts.openNext(format, in, schema, options, live);
     }
 
     private Chunk read(TextReader.Format format, String text) throws IOException {
@@ -158,6 +160,11 @@ class MisreadTextTest {
             OLDEST_FIRST | false | 01:00=2 01:00=2 02:00=4 02:00=5 | 23:00 23:00 00:00 01:00
             OLDEST_FIRST | false | 00:00=5 02:00=5 02:00=5         | 22:00 00:00 01:00
             OLDEST_FIRST | false | 01:00=1 02:00=1 02:15=1 02:15=1 02:30=1 | 23:00 00:00 00:15 00:15 00:30
+            OLDEST_FIRST | false | 00:00=5 01:00=5 02:00=5 02:01=5 03:01=5 | 22:00 23:00 00:00 01:01 02:01
+            NEWEST_FIRST | false | 04:01=5 03:01=5 02:01=5 02:00=5 01:00=5 | 03:01 02:01 01:01 00:00 23:00
+            OLDEST_FIRST | false | 00:00=5 01:00=5 02:00=5 02:05=5 02:00=5 | 22:00 23:00 00:00 00:05 01:00
+            OLDEST_FIRST | false | 00:50=5 01:00=5 02:00=5 02:01=5 | 22:50 23:00 00:00 00:01
+            OLDEST_FIRST | false | 00:00=5 01:30=5 02:00=5 03:30=5 | 22:00 23:30 01:00 02:30
             OLDEST_FIRST | true  | 01:01=0 02:00=1 02:00=2         | 23:01 00:00 01:00
             OLDEST_FIRST | true  | 01:00=0 02:00=1 02:00=2         | 23:00 00:00 01:00
             NEWEST_FIRST | true  | 03:00=0 02:00=1 02:00=2         | 02:00 01:00 00:00
@@ -182,6 +189,34 @@ class MisreadTextTest {
     void aKeysFirstTwoRowsCannotBeToldApartIfTheyAreEqualAndInTheRepeatedHour() throws IOException {
         order = RepeatedHour.OLDEST_FIRST;
         Chunk chunk = read(CSV, HEADER + "2026-10-25 02:00,a,5\n2026-10-25 02:00,a,5\n");
+        assertThat(chunk.invalid()).singleElement().matches(run -> run.detail().contains(Chunk.TWO_WAYS));
+    }
+
+    @Test
+    void aKeyThatBeginsInTheRepeatedHourAndRunsStraightOutOfItCouldBeReadTwoWays() throws IOException {
+        order = RepeatedHour.OLDEST_FIRST;
+        Chunk chunk = read(CSV, HEADER + "2026-10-25 02:40,a,5\n2026-10-25 02:50,a,5\n2026-10-25 03:00,a,5\n");
+        assertThat(chunk.invalid()).singleElement().matches(run -> run.detail().contains(Chunk.TWO_WAYS));
+    }
+
+    @Test
+    void theRepeatedHourGoesOnFromOneFileToTheNext() throws IOException {
+        order = RepeatedHour.OLDEST_FIRST;
+        var _ = read(CSV, HEADER + "2026-10-25 02:40,a,5\n2026-10-25 02:00,a,5\n");
+        Chunk next = read(CSV, HEADER + "2026-10-25 02:20,a,5\n");
+        assertThat(Instant.ofEpochMilli(next.readings().longs(0)[0])).isEqualTo("2026-10-25T01:20:00Z");
+    }
+
+    @Test
+    void anAddressOfTwoLinesIsNotTakenForRows() throws IOException {
+        Chunk chunk = read(CSV, "ts,device,load,address\n1,a,2,\"Unit 4, 9 Mill Lane,\nYork, UK\"\n");
+        assertThat(describe(chunk)).isEqualTo("a 2000");
+    }
+
+    @Test
+    @ExpectedToFail("between tabs a point is always the decimal mark")
+    void pointsBetweenThousandsInATabbedFileCouldBeReadTwoWays() throws IOException {
+        Chunk chunk = read(CSV, "ts\tdevice\tload\n1\ta\t950\n2\ta\t1.500\n");
         assertThat(chunk.invalid()).singleElement().matches(run -> run.detail().contains(Chunk.TWO_WAYS));
     }
 

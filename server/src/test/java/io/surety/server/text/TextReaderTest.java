@@ -311,6 +311,8 @@ class TextReaderTest {
             yyyy-MM-dd HH:mm z    | Europe/London  | 2026-07-01 12:00 BST           | 2026-07-01T11:00:00Z
             yyyy-MM-dd HH:mm z    | Asia/Kolkata   | 2026-07-01 12:00 IST           | 2026-07-01T06:30:00Z
             yyyy-MM-dd HH:mm z    |                | 2026-07-01 12:00 IST           | more than one zone
+            yyyy-MM-dd HH:mm z    | America/Mexico_City | 2010-07-01 12:00 CDT      | 2010-07-01T17:00:00Z
+            yyyy-MM-dd HH:mm z    | Asia/Manila    | 2026-07-01 12:00 PDT           | 2026-07-01T19:00:00Z
             d MMM yyyy h:mm a z   |                | 1 Jul 2026 1:00 PM EDT         | 2026-07-01T17:00:00Z
             yyyy-MM-dd HH:mm zzzz |                | 2026-07-01 12:00 Eastern Standard Time | 2026-07-01T17:00:00Z
             yyyy-MM-dd HH:mm VV   |                | 2026-07-01 12:00 Europe/London | 2026-07-01T11:00:00Z

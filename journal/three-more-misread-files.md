@@ -1,0 +1,13 @@
+# An address, an old summer time, and thousands between tabs
+
+**Found by** an independent test of the operator's tools.
+
+**A quoted address of two lines made its row invalid**, if it had about as many commas as the header. The guard against two stray quotes, which make one field of the rows between them, only counted separators.
+It now also asks that the field's last line have those of a row's earlier columns. `MisreadTextTest.anAddressOfTwoLinesIsNotTakenForRows` failed before. A field whose lines are shaped just like rows is still refused, aloud.
+
+**`CDT` in 2010 was refused with `--time-zone America/Mexico_City`**, with advice to give that option. `ZoneNames` knew only the summer times that zones keep today.
+A former one now counts for the user's own zone, at times when it was in force. Counting it always would have turned `PDT` into Manila's. A row of `TextReaderTest.readsTimesInAFormat` failed before.
+
+**`1.500` between tabs is read as 1.5**, though a German spreadsheet's text export may mean 1,500. This is open. Semicolons have a guard, and one word would extend it to tabs, but that was not done:
+every program that writes tabs and three decimals, as the released manual allows, would have its readings refused until one was under 1 or over 999. That is the commoner file, and on a live stream they would be lost.
+A guard that waits for the whole file does not fit a reader that sends as it goes. `pointsBetweenThousandsInATabbedFileCouldBeReadTwoWays` is expected to fail.
