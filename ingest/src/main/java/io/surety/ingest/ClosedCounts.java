@@ -23,8 +23,8 @@ final class ClosedCounts {
     private final Cutoffs cutoffs;
     private final IntArrayList counts = new IntArrayList();
 
-    /** The slides up to this one were counted from their blocks. What they had lent is forgotten, so they lend no more. */
-    private long recountedThrough = Long.MIN_VALUE;
+    /** What the slides up to this one had lent is forgotten, so they lend no more, though their counts may be known. */
+    private long loansForgottenThrough = Long.MIN_VALUE;
 
     /** The slide of the first live reading. It is seldom whole, and those before it say nothing of the fleet. */
     private long begunAt = NOT_BEGUN;
@@ -58,9 +58,9 @@ final class ClosedCounts {
                 ofAll.leastReadings(below), Math.max(ofLive.leastReadings(below), ofFleet.leastReadings(below)));
     }
 
-    /** The slides past this one are open, or their counts have been known since they closed. */
+    /** The slides past this one are open, or their counts and loans have been known since they closed. */
     long after() {
-        return Math.max(recountedThrough, knownAfter());
+        return Math.max(loansForgottenThrough, knownAfter());
     }
 
     /** The readings of a slide past {@link #after}. */
@@ -91,7 +91,7 @@ final class ClosedCounts {
     void takeIn(Command.Recount recount) {
         if (recount.through() == knownAfter()) {
             counts.addAll(0, recount.counts());
-            recountedThrough = Math.max(recountedThrough, recount.through());
+            loansForgottenThrough = Math.max(loansForgottenThrough, recount.through());
             measure(store.closedThrough());
         }
     }
@@ -99,7 +99,13 @@ final class ClosedCounts {
     /** Call it just before the store closes these slides. */
     void closing(long through) {
         begunAt = cutoffs.isBackfilling() ? NOT_BEGUN : begunAt;
-        long keptAfter = keptAfter(through);
+        long keptAfter = lendingAfter(through);
+        if (!cutoffs.oldRules()) {
+            loansForgottenThrough = Math.max(loansForgottenThrough, keptAfter);
+            if (cutoffs.timing().outage() != null) {
+                keptAfter = Math.min(keptAfter, through - UsualCount.SECONDS_KEPT);
+            }
+        }
         for (long slide = Math.max(keptAfter, store.closedThrough()) + 1; slide <= through; slide++) {
             counts.add(store.rowsIn(slide));
             if (slide >= cutoffs.liveFrom() && store.rowsIn(slide) > 0) {
@@ -110,26 +116,26 @@ final class ClosedCounts {
         if (cutoffs.oldRules()) {
             followOldRules();
         } else {
-            keysRepeat = isFleet(since(begunAt, through));
+            keysRepeat = isFleet(UsualCount.lastMinute(since(begunAt, through)));
         }
         measure(through);
     }
 
     void write(ByteWriter out) {
         Formats.writeCounts(out, counts);
-        out.putLong(begunAt).putBoolean(keysRepeat).putLong(recountedThrough);
+        out.putLong(begunAt).putBoolean(keysRepeat).putLong(loansForgottenThrough);
     }
 
     void restore(ByteReader in, int version, long closedThrough) {
         counts.clear();
         counts.addAll(Formats.readCounts(in));
         if (version < Formats.SILENCES) {
-            recountedThrough = Long.MIN_VALUE;
+            loansForgottenThrough = Long.MIN_VALUE;
             followOldRules();
         } else {
             begunAt = in.getLong();
             keysRepeat = in.getBoolean();
-            recountedThrough = in.getLong();
+            loansForgottenThrough = in.getLong();
         }
         measure(closedThrough);
     }
@@ -138,7 +144,7 @@ final class ClosedCounts {
         return store.closedThrough() - counts.size();
     }
 
-    private long keptAfter(long through) {
+    private long lendingAfter(long through) {
         if (cutoffs.timing().outage() != null) {
             // An import may be of slides from long before the partition's clock is known.
             return Math.max(
@@ -175,9 +181,9 @@ final class ClosedCounts {
         return some.length < UsualCount.SECONDS_FOR_A_DEVIATION ? UsualCount.NONE : UsualCount.of(some);
     }
 
-    /** Those of the last 60 that are past a slide. */
+    /** Those of the last 90 that are past a slide. */
     private int[] since(long slide, long closedThrough) {
-        long wanted = closedThrough - Math.clamp(slide, closedThrough - UsualCount.SECONDS, closedThrough);
+        long wanted = closedThrough - Math.clamp(slide, closedThrough - UsualCount.SECONDS_KEPT, closedThrough);
         return counts.subList((int) Math.max(0, counts.size() - wanted), counts.size())
                 .toIntArray();
     }

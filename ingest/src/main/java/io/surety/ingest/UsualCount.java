@@ -9,14 +9,17 @@ import java.util.stream.IntStream;
  * @param chance how far below its mean a healthy second may fall
  * @param surelyShort no healthy second holds less than this, however much they vary
  * @param least the lowest count
+ * @param leastFilled the lowest but for empty seconds
  * @param steady whether all the counts are equal
- * @param longestGap the most empty seconds in a row
  */
-record UsualCount(int median, double chance, double surelyShort, int least, boolean steady, int longestGap) {
-    static final UsualCount NONE = new UsualCount(0, 0, 0, 0, false, 0);
+record UsualCount(int median, double chance, double surelyShort, int least, int leastFilled, boolean steady, Gaps gaps) {
+    static final UsualCount NONE = new UsualCount(0, 0, 0, 0, 0, false, Gaps.NONE);
 
     static final int SECONDS = 60;
     static final int SECONDS_FOR_A_DEVIATION = 10;
+
+    /** {@link Gaps} looks at the minute before an empty run, and half a minute of that leaves no usual count. */
+    static final int SECONDS_KEPT = SECONDS + SECONDS / 2;
 
     /** One burst may straddle two seconds, of which the first is not counted. */
     private static final int LEAST_SECONDS = 2;
@@ -37,22 +40,28 @@ record UsualCount(int median, double chance, double surelyShort, int least, bool
     private static final double LEAST_ROOTS = 3;
 
     /** The counts are oldest first. */
-    static UsualCount of(int[] counts) {
-        if (counts.length < LEAST_SECONDS) {
+    static UsualCount of(int[] kept) {
+        if (kept.length < LEAST_SECONDS) {
             return NONE;
         }
+        int[] counts = lastMinute(kept);
         int[] sorted = counts.clone();
         Arrays.sort(sorted);
         int median = sorted[(sorted.length - 1) / 2];
+        int leastFilled = Arrays.stream(sorted).filter(count -> count > 0).findFirst().orElse(0);
         double roots = LEAST_ROOTS * Math.sqrt(median);
         boolean steady = sorted[0] == sorted[sorted.length - 1];
+        Gaps gaps = Gaps.of(kept);
         if (counts.length < SECONDS_FOR_A_DEVIATION) {
             double range = counts.length < SECONDS_FOR_A_RANGE ? median : sorted[sorted.length - 1] - sorted[0];
-            return new UsualCount(
-                    median, Math.max(roots, DEVIATIONS * range), 0, sorted[0], steady, longestGap(counts));
+            return new UsualCount(median, Math.max(roots, DEVIATIONS * range), 0, sorted[0], leastFilled, steady, gaps);
         }
         double chance = Math.max(roots, DEVIATIONS * deviation(counts));
-        return new UsualCount(median, chance, sorted[0] / 2.0 - roots, sorted[0], steady, longestGap(counts));
+        return new UsualCount(median, chance, sorted[0] / 2.0 - roots, sorted[0], leastFilled, steady, gaps);
+    }
+
+    static int[] lastMinute(int[] counts) {
+        return Arrays.copyOfRange(counts, Math.max(0, counts.length - SECONDS), counts.length);
     }
 
     /** The fewest readings with which a second is not short. */
@@ -67,32 +76,22 @@ record UsualCount(int median, double chance, double surelyShort, int least, bool
 
     /** So many low seconds in a row are a silence. */
     int silenceSeconds() {
-        return SILENCE_SECONDS * (longestGap + 1);
+        return SILENCE_SECONDS * (gaps.longest() + 1);
     }
 
-    /** Whether so many are rare enough to wait and see. */
+    /** Whether so many, after the empty ones that have just closed, are rare enough to wait and see. */
     boolean maySignalSilence(long lowSeconds) {
-        return lowSeconds > 2L * longestGap;
+        return gaps.current() + lowSeconds > gaps.longest();
     }
 
     /** Whether a second may be the one in which a silence began. One healthy second in 61 is the least so far. */
     boolean isPartial(int readings, double below) {
-        return readings < Math.min(below * median, Math.max(1, least));
+        return readings < Math.min(below * median, leastFilled);
     }
 
     /** What each second of a silence must reach. That is known only of a fleet that never varies, and needed only if it is small. */
     long leastAfterSilence(double below) {
         return steady && leastReadings(below) == 0 ? (long) Math.ceil(below * median) : 0;
-    }
-
-    private static int longestGap(int[] counts) {
-        int longest = 0;
-        int gap = 0;
-        for (int count : counts) {
-            gap = count == 0 ? gap + 1 : 0;
-            longest = Math.max(longest, gap);
-        }
-        return longest;
     }
 
     /**

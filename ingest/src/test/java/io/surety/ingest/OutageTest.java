@@ -220,6 +220,59 @@ class OutageTest {
         Replay.check(stream, 0);
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, 0", "4, 0", "1, 4", "4, 4"})
+    void aSilenceAfterALullSavesItsWholeBacklog(int lullSeconds, int sentOfFirst) {
+        run(70, _ -> 8);
+        run(lullSeconds, _ -> 0);
+        run(30, _ -> 8);
+        long first = slide();
+        run(1, _ -> sentOfFirst);
+        run(60, _ -> 0);
+
+        assertThat(stream.send(readings(first, sentOfFirst, 8))).isEqualTo(Verdicts.allSaved(8 - sentOfFirst));
+        assertSaves(first + 1, slide() - 1, 8);
+        run(7, _ -> 8);
+        assertClosesOnTime();
+        Replay.check(stream, 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 20", "8, 30", "8, 60", "20, 60"})
+    void aFleetWithRegularLullsIsNeverHeld(int lullSeconds, int period) {
+        for (int second = 0; second < 250; second++) {
+            int readings = Math.floorMod(second - 1, period) < lullSeconds ? 0 : 8;
+            stream.send(readings(slide(), 0, readings));
+            assertClosesOnTime();
+            run(1, _ -> 0);
+            assertClosesOnTime();
+        }
+    }
+
+    @Test
+    void aSilenceIsHeldOnceItOutlastsTheUsualLulls() {
+        assertSavesSilenceAfterLullsOfEightFrom(3);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "when they are due, the run is no longer than the fleet's usual lulls",
+            withExceptions = AssertionError.class)
+    void aSilenceSavesItsFirstSecondsThoughLullsOutlastTheLateness() {
+        assertSavesSilenceAfterLullsOfEightFrom(0);
+    }
+
+    private void assertSavesSilenceAfterLullsOfEightFrom(int secondOfSilence) {
+        run(80, second -> Math.floorMod(second - 1, 30) < 8 ? 0 : 8);
+        long first = slide();
+        run(60, _ -> 0);
+
+        assertSaves(first + secondOfSilence, slide() - 1, 8);
+        run(7, _ -> 8);
+        assertClosesOnTime();
+        Replay.check(stream, 0);
+    }
+
     /** The first batch leaves four empty seconds, and has the readings that show them to be part of a silence. */
     @Test
     void aShortSilenceSavesABacklogWhoseNewestSecondsComeInOneBatch() {
