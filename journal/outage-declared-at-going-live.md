@@ -10,7 +10,7 @@ The [earlier fix](backlogs-that-are-not-held.md) kept a backfill's minute only i
 
 **Fix.** Under a manual clock, a partition always keeps 60 counts. Entries of `657357e` keep none, as before, so its logs replay to the same verdicts.
 
-**Not done.** Keeping 60 under a wall clock too. An operator ends a hold by removing `outage` and adding it again, which works because the old counts are forgotten in between.
+**Not done.** Keeping 60 under a wall clock too. An operator ends a hold by removing `outage` and adding it again, which works because the old counts are forgotten in between. That [lost backlogs too](outage-just-added.md).
 
 **What it left.** Seconds of a backfill that `657357e` closed [had no counts](backfill-across-the-upgrade.md).
 

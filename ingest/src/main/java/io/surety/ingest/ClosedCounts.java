@@ -7,6 +7,8 @@ import io.surety.storage.MissingSlidesException;
 import io.surety.storage.block.BlockStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The counts of the newest closed slides: those that make the usual one, and all that another partition may hold. Replicated. */
@@ -102,9 +104,8 @@ final class ClosedCounts {
         long keptAfter = lendingAfter(through);
         if (!cutoffs.oldRules()) {
             loansForgottenThrough = Math.max(loansForgottenThrough, keptAfter);
-            if (cutoffs.timing().outage() != null) {
-                keptAfter = Math.min(keptAfter, through - UsualCount.SECONDS_KEPT);
-            }
+            // Also without an outage, which may be declared at any time.
+            keptAfter = Math.min(keptAfter, through - UsualCount.SECONDS_KEPT);
         }
         for (long slide = Math.max(keptAfter, store.closedThrough()) + 1; slide <= through; slide++) {
             counts.add(store.rowsIn(slide));
@@ -112,7 +113,30 @@ final class ClosedCounts {
                 begunAt = Math.min(begunAt, slide);
             }
         }
-        counts.removeElements(0, (int) Math.max(0, counts.size() - (through - keptAfter)));
+        keepNewest(through - keptAfter, through);
+    }
+
+    /** Takes the fleet as it now is. If it has just begun, shrunk or stopped, the seconds from before are forgotten. */
+    void outageAdded(Outage outage, LongPredicate wasSilent) {
+        int median = median();
+        int from = counts.size();
+        while (from > 0
+                && (median == 0 ? counts.getInt(from - 1) > 0 : counts.getInt(from - 1) < outage.below() * median)) {
+            from--;
+        }
+        long least = leastReadings(outage.below());
+        boolean shrunk = IntStream.range(from, counts.size())
+                .anyMatch(index -> counts.getInt(index) < least || wasSilent.test(knownAfter() + 1 + index));
+        int kept = Math.max(SLIDES_THAT_LEND, counts.size() - from);
+        if (kept < counts.size() && (median == 0 || shrunk || usual().maySignalSilence(0))) {
+            keepNewest(kept, store.closedThrough());
+            // It may have changed more than once.
+            outageAdded(outage, wasSilent);
+        }
+    }
+
+    private void keepNewest(long slides, long through) {
+        counts.removeElements(0, (int) Math.max(0, counts.size() - slides));
         if (cutoffs.oldRules()) {
             followOldRules();
         } else {

@@ -51,6 +51,10 @@ final class Cutoffs {
         return liveFrom == Long.MAX_VALUE;
     }
 
+    boolean isLiveWithoutOutage() {
+        return wallClock && timing().outage() == null;
+    }
+
     /** Whether slides have closed under a manual clock, and only by entries that are too old to note it. */
     boolean hasOldBackfill(long closedThrough) {
         return !wallClock && !isBackfilling() && closedThrough > origin;

@@ -166,6 +166,10 @@ final class Holds {
         waiting.headMap(through, true).clear();
     }
 
+    void outageAdded(Outage outage) {
+        closed.outageAdded(outage, silences::covers);
+    }
+
     ClosedCounts closedCounts() {
         return closed;
     }

@@ -1,6 +1,7 @@
 package io.surety.ingest;
 
 import io.surety.consensus.ReplicatedMachine;
+import io.surety.protocol.Outage;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
@@ -209,7 +210,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         closesInEntry = 0;
         allowances.learn(entry.terms());
         long endMs = Math.max(clockMs, entry.clockMs());
-        cutoffs.follow(entry.version(), allowances.terms(), entry.wallClock(), endMs, closedBefore);
+        followTerms(entry, endMs);
         judge.keepWithin(entry.room());
         loans.answeredBefore(entry.answeredBeforeMs());
         for (Command command : entry.commands()) {
@@ -320,6 +321,15 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
 
     private static Spills.Range readSpills(ByteReader in, int version) {
         return version < Formats.SPILLS ? Spills.Range.NONE : Spills.Range.read(in);
+    }
+
+    private void followTerms(Entry entry, long endMs) {
+        boolean heldNothing = cutoffs.isLiveWithoutOutage();
+        cutoffs.follow(entry.version(), allowances.terms(), entry.wallClock(), endMs, store.closedThrough());
+        Outage outage = timing().outage();
+        if (heldNothing && outage != null && !cutoffs.oldRules()) {
+            holds.outageAdded(outage);
+        }
     }
 
     /** Packs the held slides, and spills the newest once they fill the room. */

@@ -12,7 +12,8 @@ import java.util.stream.IntStream;
  * @param leastFilled the lowest but for empty seconds
  * @param steady whether all the counts are equal
  */
-record UsualCount(int median, double chance, double surelyShort, int least, int leastFilled, boolean steady, Gaps gaps) {
+record UsualCount(
+        int median, double chance, double surelyShort, int least, int leastFilled, boolean steady, Gaps gaps) {
     static final UsualCount NONE = new UsualCount(0, 0, 0, 0, 0, false, Gaps.NONE);
 
     static final int SECONDS = 60;
@@ -48,7 +49,8 @@ record UsualCount(int median, double chance, double surelyShort, int least, int 
         int[] sorted = counts.clone();
         Arrays.sort(sorted);
         int median = sorted[(sorted.length - 1) / 2];
-        int leastFilled = Arrays.stream(sorted).filter(count -> count > 0).findFirst().orElse(0);
+        int leastFilled =
+                Arrays.stream(sorted).filter(count -> count > 0).findFirst().orElse(0);
         double roots = LEAST_ROOTS * Math.sqrt(median);
         boolean steady = sorted[0] == sorted[sorted.length - 1];
         Gaps gaps = Gaps.of(kept);

@@ -640,6 +640,60 @@ class OutageTest {
         Replay.check(stream, 0);
     }
 
+    /** Each plug reports every 10 s, so a few seconds do not show a fleet. */
+    @ParameterizedTest
+    @CsvSource({"8, false", "8, true", "150, false", "150, true"})
+    void aSilenceJustAfterOutageIsAddedSavesItsBacklog(int plugs, boolean putBack) {
+        if (!putBack) {
+            change(Timing.of(PLUGS, null));
+        }
+        runInTurns(70, plugs);
+        change(Timing.of(PLUGS, null));
+        runInTurns(2, plugs);
+        change(HOLDING);
+
+        assertSavesBacklogOf(plugs);
+        Replay.check(stream, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, PLUGS_A_SECOND})
+    void outageThatIsAddedGoesByWhatTheFleetHasBecome(int plugsBefore) {
+        change(Timing.of(PLUGS, null));
+        run(70, _ -> plugsBefore);
+        runInTurns(13, 150);
+        change(HOLDING);
+
+        assertSavesBacklogOf(150);
+        assertThat(partition().closedThrough()).isEqualTo(slide() - 21);
+        Replay.check(stream, 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, 500, 8", "1000, 500, 25", "1000, 0, 8", "1000, 0, 25", "8, 3, 12", "8, 0, 7", "8, 0, 25"})
+    void takingOutageOutAndPuttingItBackEndsTheHoldOfAFleetThatHasShrunk(int before, int after, int seconds) {
+        run(70, _ -> before);
+        run(seconds, _ -> after);
+        assertThat(partition().hold()).isNotNull();
+
+        change(Timing.of(PLUGS, null));
+        change(HOLDING);
+
+        for (int second = 0; second < 70; second++) {
+            run(1, _ -> after);
+            assertClosesOnTime();
+        }
+        Replay.check(stream, 0);
+    }
+
+    private void runInTurns(int seconds, int plugs) {
+        for (int second = 0; second < seconds; second++) {
+            int from = (int) (slide() % 10) * plugs;
+            assertThat(stream.send(readings(slide(), from, from + plugs))).isEqualTo(Verdicts.allSaved(plugs));
+            run(1, _ -> 0);
+        }
+    }
+
     @Test
     void eachSlideKeepsTheLatenessThatItBeganWith() {
         long longer = change(new Timing(20_000, 10_000, 60_000, null));
