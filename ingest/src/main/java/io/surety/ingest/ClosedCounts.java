@@ -7,6 +7,8 @@ import io.surety.storage.MissingSlidesException;
 import io.surety.storage.block.BlockStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The counts of the newest closed slides: those that make the usual one, and all that another partition may hold. Replicated. */
@@ -23,8 +25,8 @@ final class ClosedCounts {
     private final Cutoffs cutoffs;
     private final IntArrayList counts = new IntArrayList();
 
-    /** The slides up to this one were counted from their blocks. What they had lent is forgotten, so they lend no more. */
-    private long recountedThrough = Long.MIN_VALUE;
+    /** What the slides up to this one had lent is forgotten, so they lend no more, though their counts may be known. */
+    private long loansForgottenThrough = Long.MIN_VALUE;
 
     /** The slide of the first live reading. It is seldom whole, and those before it say nothing of the fleet. */
     private long begunAt = NOT_BEGUN;
@@ -58,9 +60,9 @@ final class ClosedCounts {
                 ofAll.leastReadings(below), Math.max(ofLive.leastReadings(below), ofFleet.leastReadings(below)));
     }
 
-    /** The slides past this one are open, or their counts have been known since they closed. */
+    /** The slides past this one are open, or their counts and loans have been known since they closed. */
     long after() {
-        return Math.max(recountedThrough, knownAfter());
+        return Math.max(loansForgottenThrough, knownAfter());
     }
 
     /** The readings of a slide past {@link #after}. */
@@ -91,7 +93,7 @@ final class ClosedCounts {
     void takeIn(Command.Recount recount) {
         if (recount.through() == knownAfter()) {
             counts.addAll(0, recount.counts());
-            recountedThrough = Math.max(recountedThrough, recount.through());
+            loansForgottenThrough = Math.max(loansForgottenThrough, recount.through());
             measure(store.closedThrough());
         }
     }
@@ -99,37 +101,65 @@ final class ClosedCounts {
     /** Call it just before the store closes these slides. */
     void closing(long through) {
         begunAt = cutoffs.isBackfilling() ? NOT_BEGUN : begunAt;
-        long keptAfter = keptAfter(through);
+        long keptAfter = lendingAfter(through);
+        if (!cutoffs.oldRules()) {
+            loansForgottenThrough = Math.max(loansForgottenThrough, keptAfter);
+            // Also without an outage, which may be declared at any time.
+            keptAfter = Math.min(keptAfter, through - UsualCount.SECONDS_KEPT);
+        }
         for (long slide = Math.max(keptAfter, store.closedThrough()) + 1; slide <= through; slide++) {
             counts.add(store.rowsIn(slide));
             if (slide >= cutoffs.liveFrom() && store.rowsIn(slide) > 0) {
                 begunAt = Math.min(begunAt, slide);
             }
         }
-        counts.removeElements(0, (int) Math.max(0, counts.size() - (through - keptAfter)));
+        keepNewest(through - keptAfter, through);
+    }
+
+    /** Takes the fleet as it now is. If it has just begun, shrunk or stopped, the seconds from before are forgotten. */
+    void outageAdded(Outage outage, LongPredicate wasSilent) {
+        int median = median();
+        int from = counts.size();
+        while (from > 0
+                && (median == 0 ? counts.getInt(from - 1) > 0 : counts.getInt(from - 1) < outage.below() * median)) {
+            from--;
+        }
+        long least = leastReadings(outage.below());
+        boolean shrunk = IntStream.range(from, counts.size())
+                .anyMatch(index -> counts.getInt(index) < least || wasSilent.test(knownAfter() + 1 + index));
+        int kept = Math.max(SLIDES_THAT_LEND, counts.size() - from);
+        if (kept < counts.size() && (median == 0 || shrunk || usual().maySignalSilence(0))) {
+            keepNewest(kept, store.closedThrough());
+            // It may have changed more than once.
+            outageAdded(outage, wasSilent);
+        }
+    }
+
+    private void keepNewest(long slides, long through) {
+        counts.removeElements(0, (int) Math.max(0, counts.size() - slides));
         if (cutoffs.oldRules()) {
             followOldRules();
         } else {
-            keysRepeat = isFleet(since(begunAt, through));
+            keysRepeat = isFleet(UsualCount.lastMinute(since(begunAt, through)));
         }
         measure(through);
     }
 
     void write(ByteWriter out) {
         Formats.writeCounts(out, counts);
-        out.putLong(begunAt).putBoolean(keysRepeat).putLong(recountedThrough);
+        out.putLong(begunAt).putBoolean(keysRepeat).putLong(loansForgottenThrough);
     }
 
     void restore(ByteReader in, int version, long closedThrough) {
         counts.clear();
         counts.addAll(Formats.readCounts(in));
         if (version < Formats.SILENCES) {
-            recountedThrough = Long.MIN_VALUE;
+            loansForgottenThrough = Long.MIN_VALUE;
             followOldRules();
         } else {
             begunAt = in.getLong();
             keysRepeat = in.getBoolean();
-            recountedThrough = in.getLong();
+            loansForgottenThrough = in.getLong();
         }
         measure(closedThrough);
     }
@@ -138,7 +168,7 @@ final class ClosedCounts {
         return store.closedThrough() - counts.size();
     }
 
-    private long keptAfter(long through) {
+    private long lendingAfter(long through) {
         if (cutoffs.timing().outage() != null) {
             // An import may be of slides from long before the partition's clock is known.
             return Math.max(
@@ -175,9 +205,9 @@ final class ClosedCounts {
         return some.length < UsualCount.SECONDS_FOR_A_DEVIATION ? UsualCount.NONE : UsualCount.of(some);
     }
 
-    /** Those of the last 60 that are past a slide. */
+    /** Those of the last 90 that are past a slide. */
     private int[] since(long slide, long closedThrough) {
-        long wanted = closedThrough - Math.clamp(slide, closedThrough - UsualCount.SECONDS, closedThrough);
+        long wanted = closedThrough - Math.clamp(slide, closedThrough - UsualCount.SECONDS_KEPT, closedThrough);
         return counts.subList((int) Math.max(0, counts.size() - wanted), counts.size())
                 .toIntArray();
     }

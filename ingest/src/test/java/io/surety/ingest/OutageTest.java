@@ -220,6 +220,59 @@ class OutageTest {
         Replay.check(stream, 0);
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, 0", "4, 0", "1, 4", "4, 4"})
+    void aSilenceAfterALullSavesItsWholeBacklog(int lullSeconds, int sentOfFirst) {
+        run(70, _ -> 8);
+        run(lullSeconds, _ -> 0);
+        run(30, _ -> 8);
+        long first = slide();
+        run(1, _ -> sentOfFirst);
+        run(60, _ -> 0);
+
+        assertThat(stream.send(readings(first, sentOfFirst, 8))).isEqualTo(Verdicts.allSaved(8 - sentOfFirst));
+        assertSaves(first + 1, slide() - 1, 8);
+        run(7, _ -> 8);
+        assertClosesOnTime();
+        Replay.check(stream, 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 20", "8, 30", "8, 60", "20, 60"})
+    void aFleetWithRegularLullsIsNeverHeld(int lullSeconds, int period) {
+        for (int second = 0; second < 250; second++) {
+            int readings = Math.floorMod(second - 1, period) < lullSeconds ? 0 : 8;
+            stream.send(readings(slide(), 0, readings));
+            assertClosesOnTime();
+            run(1, _ -> 0);
+            assertClosesOnTime();
+        }
+    }
+
+    @Test
+    void aSilenceIsHeldOnceItOutlastsTheUsualLulls() {
+        assertSavesSilenceAfterLullsOfEightFrom(3);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "when they are due, the run is no longer than the fleet's usual lulls",
+            withExceptions = AssertionError.class)
+    void aSilenceSavesItsFirstSecondsThoughLullsOutlastTheLateness() {
+        assertSavesSilenceAfterLullsOfEightFrom(0);
+    }
+
+    private void assertSavesSilenceAfterLullsOfEightFrom(int secondOfSilence) {
+        run(80, second -> Math.floorMod(second - 1, 30) < 8 ? 0 : 8);
+        long first = slide();
+        run(60, _ -> 0);
+
+        assertSaves(first + secondOfSilence, slide() - 1, 8);
+        run(7, _ -> 8);
+        assertClosesOnTime();
+        Replay.check(stream, 0);
+    }
+
     /** The first batch leaves four empty seconds, and has the readings that show them to be part of a silence. */
     @Test
     void aShortSilenceSavesABacklogWhoseNewestSecondsComeInOneBatch() {
@@ -585,6 +638,60 @@ class OutageTest {
         run(1, _ -> 500);
         assertClosesOnTime();
         Replay.check(stream, 0);
+    }
+
+    /** Each plug reports every 10 s, so a few seconds do not show a fleet. */
+    @ParameterizedTest
+    @CsvSource({"8, false", "8, true", "150, false", "150, true"})
+    void aSilenceJustAfterOutageIsAddedSavesItsBacklog(int plugs, boolean putBack) {
+        if (!putBack) {
+            change(Timing.of(PLUGS, null));
+        }
+        runInTurns(70, plugs);
+        change(Timing.of(PLUGS, null));
+        runInTurns(2, plugs);
+        change(HOLDING);
+
+        assertSavesBacklogOf(plugs);
+        Replay.check(stream, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, PLUGS_A_SECOND})
+    void outageThatIsAddedGoesByWhatTheFleetHasBecome(int plugsBefore) {
+        change(Timing.of(PLUGS, null));
+        run(70, _ -> plugsBefore);
+        runInTurns(13, 150);
+        change(HOLDING);
+
+        assertSavesBacklogOf(150);
+        assertThat(partition().closedThrough()).isEqualTo(slide() - 21);
+        Replay.check(stream, 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, 500, 8", "1000, 500, 25", "1000, 0, 8", "1000, 0, 25", "8, 3, 12", "8, 0, 7", "8, 0, 25"})
+    void takingOutageOutAndPuttingItBackEndsTheHoldOfAFleetThatHasShrunk(int before, int after, int seconds) {
+        run(70, _ -> before);
+        run(seconds, _ -> after);
+        assertThat(partition().hold()).isNotNull();
+
+        change(Timing.of(PLUGS, null));
+        change(HOLDING);
+
+        for (int second = 0; second < 70; second++) {
+            run(1, _ -> after);
+            assertClosesOnTime();
+        }
+        Replay.check(stream, 0);
+    }
+
+    private void runInTurns(int seconds, int plugs) {
+        for (int second = 0; second < seconds; second++) {
+            int from = (int) (slide() % 10) * plugs;
+            assertThat(stream.send(readings(slide(), from, from + plugs))).isEqualTo(Verdicts.allSaved(plugs));
+            run(1, _ -> 0);
+        }
     }
 
     @Test
