@@ -24,6 +24,7 @@ Two electors with their own disks have every commit between them, so their winne
 **A second fault.** The next independent test lost such a zone again. The first `remove` mostly got a 409 that told it to start two nodes that were running, "with an empty directory" if need be. Asking again worked.
 They had answered before the election, but had not joined its winner within the three seconds that the second inquiry allows, and silence was taken for death. A node that has answered this request is now named as slow, in a 503, which the command repeats.
 `nodesThatAreSlowToJoinAfterTheElectionAreNotTakenForDown` failed without this. Its first draft also paused the two before the first inquiry, where nothing can tell them from dead nodes, and the 409 stays.
+On real nodes the command then worked at once in 6 runs of 6. Nodes that are starved of CPU from the start can still be named as missing.
 
 **What is left.** A group can be stranded only if a node that was removed earlier still votes in it, and only a node that has joined can say so. If there has been such a removal, and no joined node speaks for one of the node's parts, the last check
 and the commit still follow the election. What the nodes said before it then counts, so their stopping is no ground for a refusal. But after a stop of all nodes, a removal that would strand a group is refused too late. The reply says that the control group

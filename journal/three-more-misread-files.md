@@ -3,7 +3,10 @@
 **Found by** an independent test of the operator's tools.
 
 **A quoted address of two lines made its row invalid**, if it had about as many commas as the header. The guard against two stray quotes, which make one field of the rows between them, only counted separators.
-It now also asks that the field's last line have those of a row's earlier columns. `MisreadTextTest.anAddressOfTwoLinesIsNotTakenForRows` failed before. A field whose lines are shaped just like rows is still refused, aloud.
+It now also asks that the field's first line have those of a row's later columns, and its last line those of the earlier ones. `MisreadTextTest.anAddressOfTwoLinesIsNotTakenForRows` failed before. A field whose lines are shaped just like rows is still refused, aloud.
+
+**The same guard missed 890 rows of 1,000**, as the next test found, if one separator was lacking among them, or the separator was a space. The command exited with 0.
+`QuotedLines` now also takes a field for rows if most of its whole lines, and at least two, have just a row's separators. `twoStrayQuotesHideNoRowsThoughTheSeparatorsDoNotAddUp` failed before. With fewer lines than that, the text is valid CSV, and is read as such.
 
 **`CDT` in 2010 was refused with `--time-zone America/Mexico_City`**, with advice to give that option. `ZoneNames` knew only the summer times that zones keep today.
 A former one now counts for the user's own zone, at times when it was in force. Counting it always would have turned `PDT` into Manila's. A row of `TextReaderTest.readsTimesInAFormat` failed before.

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A live task runs on nodes with little heap, while a second stream, with a manual clock, asks for too much of it. */
@@ -301,13 +302,20 @@ class SmallHeapTest {
         sendSteadilyWhileANodeJoins(24 << 20);
     }
 
+    @Test
+    @ExpectedToFail("a move that has no other node to go to asks only whether its snapshot fits")
+    void norDoesADrainOntoIt() {
+        sendSteadilyWhileANodeJoins(24 << 20, "n3");
+    }
+
     /** The stream has few keys, and ten seconds of readings open. */
-    private void sendSteadilyWhileANodeJoins(long heapBytes) {
+    private void sendSteadilyWhileANodeJoins(long heapBytes, String... drained) {
         restartAllWithHeap(1L << 30);
         createMeters("partitions: 6");
         for (int second = 0; second < 80; second++) {
             if (second == 20) {
                 var _ = addNodeWithHeap(heapBytes);
+                List.of(drained).forEach(node -> live.simulation.await(gateway().drainNode(node, true)));
             }
             advanceTo(Math.max(0, second - 9));
             assertThat(send(second, 20_000, row -> row % 997)).isEqualTo(20_000);

@@ -143,9 +143,9 @@ final class CsvReadings implements TextReader {
             setHeader(CsvHeader.of(fields.names, rows, false));
         } else if (fields.count >= header.namedFields()
                 && fields.lastFilled < header.columnOfField().length
-                && !fields.holdsRows(header)) {
+                && !fields.quotedLines.areRows(header.namedFields())) {
             rows.end();
-        } else if (fields.quotedLineEnds > 0) {
+        } else if (fields.quotedLines.any()) {
             passStrayQuote();
         } else {
             refuseLine(shapeProblem(header.namedFields()));
@@ -191,14 +191,8 @@ final class CsvReadings implements TextReader {
         int count;
         int lastFilled;
         boolean spaceBeforeQuote;
-        int quotedLineEnds;
-        private int quotedSeparators;
+        final QuotedLines quotedLines = new QuotedLines();
         private final StringBuilder timeParts = new StringBuilder();
-
-        /** Whether two stray quotes in one column have made a field of the rows between them. */
-        boolean holdsRows(CsvHeader header) {
-            return quotedLineEnds > 0 && quotedSeparators >= quotedLineEnds * (header.namedFields() - 1);
-        }
 
         @Override
         protected void beginRecord(long startingLine) {
@@ -209,8 +203,7 @@ final class CsvReadings implements TextReader {
             count = 0;
             lastFilled = -1;
             spaceBeforeQuote = false;
-            quotedLineEnds = 0;
-            quotedSeparators = 0;
+            quotedLines.clear();
         }
 
         @Override
@@ -250,20 +243,13 @@ final class CsvReadings implements TextReader {
         }
 
         private void countLines(char[] text, int from, int to) {
-            int lineEnds = 0;
-            int separators = 0;
-            int inLastLine = 0;
             for (int at = from; at < to; at++) {
-                boolean lineEnd = text[at] == '\n' || text[at] == '\r';
-                // Blank lines hold no row.
-                lineEnds += lineEnd && (at == from || (text[at - 1] != '\n' && text[at - 1] != '\r')) ? 1 : 0;
-                int found = text[at] == separator && separator != ' ' ? 1 : 0;
-                separators += found;
-                inLastLine = lineEnd ? 0 : inLastLine + found;
+                if (text[at] == '\n' || text[at] == '\r') {
+                    int named = header == null ? 0 : header.namedFields();
+                    quotedLines.add(new String(text, from, to - from), separator, count, named);
+                    return;
+                }
             }
-            quotedLineEnds += lineEnds;
-            // If it is made of rows, its last line holds the fields before this column.
-            quotedSeparators += lineEnds > 0 && inLastLine >= count ? separators : 0;
         }
 
         private void addName(String name) {

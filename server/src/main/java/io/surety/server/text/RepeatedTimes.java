@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Places local times that occur twice. A key's rows are in the other hour once its times turn back. */
 final class RepeatedTimes {
     /** How far a regular key's gaps may differ. */
-    private static final long DRIFT_MS = 60_000;
+    private static final long DRIFT_MS = 15_000;
 
     /** A key's rows at its latest time, and how they follow those before. */
     private static final class Trail {
@@ -25,6 +25,8 @@ final class RepeatedTimes {
         int timesInRepeat;
         int rowsBefore;
         boolean turned;
+        boolean wentBack;
+        int text;
         boolean hasPlainTime;
         List<Object> lastRow = List.of();
 
@@ -43,6 +45,11 @@ final class RepeatedTimes {
             rows++;
         }
 
+        /** Whether a later text's first row follows this trail. If not, the two texts may overlap. */
+        boolean runsOnInto(List<Object> row, long stepMs, long hourMs) {
+            return turned ? stepMs + hourMs >= 0 : stepMs > 0 || (isUsualGap(stepMs + hourMs) && !row.equals(lastRow));
+        }
+
         boolean isUsualGap(long stepMs) {
             return gapMs > 0
                     && Math.abs(stepMs - gapMs) <= DRIFT_MS
@@ -52,6 +59,7 @@ final class RepeatedTimes {
 
     private final int direction;
     private final Map<List<Object>, Trail> trails = new HashMap<>();
+    private int text;
 
     private RepeatedTimes(int direction) {
         this.direction = direction;
@@ -62,6 +70,10 @@ final class RepeatedTimes {
         return order == null || order == RepeatedHour.REFUSE
                 ? null
                 : new RepeatedTimes(order == RepeatedHour.NEWEST_FIRST ? -1 : 1);
+    }
+
+    void beginText() {
+        text++;
     }
 
     /**
@@ -75,38 +87,50 @@ final class RepeatedTimes {
         StreamSchema schema = batch.schema();
         Trail trail = trails.computeIfAbsent(batch.keyOf(row), _ -> new Trail());
         long[] timesMs = batch.longs(schema.timeColumn());
-        String doubt = null;
         if (repeatMs == 0) {
-            long localStepMs = direction * (timesMs[row] - trail.timeMs) - trail.repeatMs;
-            if (!trail.hasPlainTime && !trail.turned && trail.isUsualGap(localStepMs)) {
-                doubt = "its key's first rows are in an hour that occurs twice, and never turn back;"
-                        + " load them with the rows before, or add an offset";
-            }
-            trail.turned = false;
-        } else {
-            List<Object> whole =
-                    batch.valuesOf(row, IntStream.range(0, schema.columns().size()));
-            timesMs[row] += direction < 0 ? repeatMs : 0;
-            long stepMs = direction * (timesMs[row] - trail.timeMs);
-            boolean sequenced = schema.sequenceColumn() >= 0;
-            boolean copiesFirstRow = trail.gapMs == 0 && whole.equals(trail.lastRow);
-            if (copiesFirstRow && timesMs[row] % repeatMs == 0) {
-                // On the hour, it is as likely to be an idle meter's next hourly reading.
-                return "the row repeats its key's first, in an hour that occurs twice; remove it, or add an offset";
-            }
-            trail.turned = trail.rows > 0
-                    && Math.abs(stepMs) < 2 * repeatMs
-                    && (trail.turned
-                            || (stepMs < 0 && -stepMs < repeatMs)
-                            || (stepMs == 0 && !copiesFirstRow && startsOtherHour(trail, repeatMs, sequenced)));
-            // A key that reports hourly, or less often, can pass the turn without going back.
-            trail.turned |= stepMs > 0 && trail.isUsualGap(stepMs + repeatMs);
-            trail.lastRow = whole;
-            trail.repeatMs = repeatMs;
-            timesMs[row] += trail.turned ? direction * repeatMs : 0;
+            return passPlainTime(trail, timesMs[row]);
         }
-        trail.add(timesMs[row], repeatMs != 0);
-        return doubt;
+        List<Object> whole =
+                batch.valuesOf(row, IntStream.range(0, schema.columns().size()));
+        timesMs[row] += direction < 0 ? repeatMs : 0;
+        long stepMs = direction * (timesMs[row] - trail.timeMs);
+        if (trail.text != text && !trail.runsOnInto(whole, stepMs, repeatMs)) {
+            trail = new Trail();
+            trails.put(batch.keyOf(row), trail);
+        }
+        trail.text = text;
+        boolean copiesFirstRow = trail.gapMs == 0 && whole.equals(trail.lastRow);
+        if (copiesFirstRow && timesMs[row] % repeatMs == 0) {
+            // On the hour, it is as likely to be an idle meter's next hourly reading.
+            return "the row repeats its key's first, in an hour that occurs twice; remove it, or add an offset";
+        }
+        boolean near = trail.rows > 0 && Math.abs(stepMs) < 2 * repeatMs;
+        boolean turnsAgain = near && trail.turned && stepMs + repeatMs < (trail.wentBack ? -repeatMs / 2 : 0);
+        if (!near || !trail.turned) {
+            boolean sequenced = schema.sequenceColumn() >= 0;
+            trail.wentBack = near && stepMs < 0 && -stepMs < repeatMs;
+            // A key that reports hourly, or less often, can pass the turn without going back.
+            trail.turned = trail.wentBack
+                    || (near && stepMs == 0 && !copiesFirstRow && startsOtherHour(trail, repeatMs, sequenced))
+                    || (stepMs > 0 && trail.isUsualGap(stepMs + repeatMs));
+        }
+        trail.lastRow = whole;
+        trail.repeatMs = repeatMs;
+        timesMs[row] += trail.turned ? direction * repeatMs : 0;
+        trail.add(timesMs[row], true);
+        return turnsAgain ? "its key's times turn back twice in an hour that occurs twice; add an offset" : null;
+    }
+
+    private @Nullable String passPlainTime(Trail trail, long timeMs) {
+        long localStepMs = direction * (timeMs - trail.timeMs) - trail.repeatMs;
+        boolean lacksAnHour = !trail.hasPlainTime && !trail.turned && localStepMs > 0 && localStepMs <= trail.repeatMs;
+        trail.text = text;
+        trail.turned = false;
+        trail.add(timeMs, false);
+        return lacksAnHour
+                ? "its key's first rows are in an hour that occurs twice, and never turn back;"
+                        + " they need the rows before, or an offset"
+                : null;
     }
 
     /** For a row with the time of the one before. It may also be a repeated line, or the next in a sequence. */

@@ -15,6 +15,8 @@ public final class TextSeries {
             throws IOException {
         if (repeatedTimes == null) {
             repeatedTimes = RepeatedTimes.inOrder(options.repeatedHour());
+        } else {
+            repeatedTimes.beginText();
         }
         return open(format, in, new RowBuilder(schema, options, 0, repeatedTimes), options, live);
     }

@@ -160,10 +160,10 @@ class MisreadTextTest {
             OLDEST_FIRST | false | 01:00=2 01:00=2 02:00=4 02:00=5 | 23:00 23:00 00:00 01:00
             OLDEST_FIRST | false | 00:00=5 02:00=5 02:00=5         | 22:00 00:00 01:00
             OLDEST_FIRST | false | 01:00=1 02:00=1 02:15=1 02:15=1 02:30=1 | 23:00 00:00 00:15 00:15 00:30
-            OLDEST_FIRST | false | 00:00=5 01:00=5 02:00=5 02:01=5 03:01=5 | 22:00 23:00 00:00 01:01 02:01
-            NEWEST_FIRST | false | 04:01=5 03:01=5 02:01=5 02:00=5 01:00=5 | 03:01 02:01 01:01 00:00 23:00
-            OLDEST_FIRST | false | 00:00=5 01:00=5 02:00=5 02:05=5 02:00=5 | 22:00 23:00 00:00 00:05 01:00
-            OLDEST_FIRST | false | 00:50=5 01:00=5 02:00=5 02:01=5 | 22:50 23:00 00:00 00:01
+            OLDEST_FIRST | false | 00:00=5 01:00=5 02:00=5 02:00:01=5 03:00:02=5 | 22:00 23:00 00:00 01:00 02:00
+            NEWEST_FIRST | false | 04:00:03=5 03:00:02=5 02:00:01=5 02:00=5 | 03:00 02:00 01:00 00:00
+            OLDEST_FIRST | false | 00:00=5 01:00=5 02:00=5 02:00:30=5 02:00=5 | 22:00 23:00 00:00 00:00 01:00
+            OLDEST_FIRST | false | 00:50=5 01:00=5 02:00=5 02:00:01=5 | 22:50 23:00 00:00 00:00
             OLDEST_FIRST | false | 00:00=5 01:30=5 02:00=5 03:30=5 | 22:00 23:30 01:00 02:30
             OLDEST_FIRST | true  | 01:01=0 02:00=1 02:00=2         | 23:01 00:00 01:00
             OLDEST_FIRST | true  | 01:00=0 02:00=1 02:00=2         | 23:00 00:00 01:00
@@ -175,14 +175,21 @@ class MisreadTextTest {
             RepeatedHour stated, boolean numbered, String rows, String timesInUtc) throws IOException {
         order = stated;
         sequence = numbered;
-        Chunk chunk = read(
+        assertThat(timesInUtc(readAutumn(rows))).containsExactly(timesInUtc.split(" "));
+    }
+
+    private Chunk readAutumn(String rows) throws IOException {
+        return read(
                 CSV,
                 Stream.of(rows.split(" "))
                         .map(row -> "2026-10-25 " + row.replace("=", ",a,") + "\n")
                         .collect(Collectors.joining("", HEADER, "")));
-        assertThat(Arrays.stream(chunk.readings().longs(0), 0, chunk.readings().size())
-                        .mapToObj(ms -> Instant.ofEpochMilli(ms).toString().substring(11, 16)))
-                .containsExactly(timesInUtc.split(" "));
+    }
+
+    private static List<String> timesInUtc(Chunk chunk) {
+        return Arrays.stream(chunk.readings().longs(0), 0, chunk.readings().size())
+                .mapToObj(ms -> Instant.ofEpochMilli(ms).toString().substring(11, 16))
+                .toList();
     }
 
     @Test
@@ -192,24 +199,59 @@ class MisreadTextTest {
         assertThat(chunk.invalid()).singleElement().matches(run -> run.detail().contains(Chunk.TWO_WAYS));
     }
 
-    @Test
-    void aKeyThatBeginsInTheRepeatedHourAndRunsStraightOutOfItCouldBeReadTwoWays() throws IOException {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "02:40=5 02:50=5 03:00=5",
+                "02:30=5 03:00=5",
+                "00:00=5 01:00=5 02:00=5 02:00:05=5 02:00=6",
+                "02:10=5 02:09=5 02:50=5 02:00=5"
+            })
+    void aKeyThatLeavesTheRepeatedHourUnturnedOrTurnsTwiceCouldBeReadTwoWays(String rows) throws IOException {
         order = RepeatedHour.OLDEST_FIRST;
-        Chunk chunk = read(CSV, HEADER + "2026-10-25 02:40,a,5\n2026-10-25 02:50,a,5\n2026-10-25 03:00,a,5\n");
+        Chunk chunk = readAutumn(rows);
         assertThat(chunk.invalid()).singleElement().matches(run -> run.detail().contains(Chunk.TWO_WAYS));
     }
 
-    @Test
-    void theRepeatedHourGoesOnFromOneFileToTheNext() throws IOException {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            02:40=1 02:00=2         | 02:20=3                 | 01:20
+            02:00=1 02:20=2 02:40=3 | 02:00=4 02:20=5         | 01:00 01:20
+            02:00=1 02:20=2 02:40=3 | 02:20=2 02:40=3 02:00=4 | 00:20 00:40 01:00
+            00:00=1 01:00=2 02:00=3 | 02:00=3 02:00=4         | 00:00 01:00
+            """)
+    void theRepeatedHourGoesOnIntoTheNextFileUnlessTheyOverlap(String first, String next, String timesInUtc)
+            throws IOException {
         order = RepeatedHour.OLDEST_FIRST;
-        var _ = read(CSV, HEADER + "2026-10-25 02:40,a,5\n2026-10-25 02:00,a,5\n");
-        Chunk next = read(CSV, HEADER + "2026-10-25 02:20,a,5\n");
-        assertThat(Instant.ofEpochMilli(next.readings().longs(0)[0])).isEqualTo("2026-10-25T01:20:00Z");
+        var _ = readAutumn(first);
+        assertThat(timesInUtc(readAutumn(next))).containsExactly(timesInUtc.split(" "));
+    }
+
+    @Test
+    @ExpectedToFail("a row is placed before the later one that casts doubt on it is read")
+    void noRowOfAnHourThatIsInDoubtIsTaken() throws IOException {
+        order = RepeatedHour.OLDEST_FIRST;
+        assertThat(timesInUtc(readAutumn("02:40=5 02:50=5 03:00=5"))).doesNotContain("00:40");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ts,device,load,note\n1,a,1,\"x\n2,a,1,x\n3,a,1\n4,a,1,x\n5,a,1,x\"\n",
+                "ts,device,load,note,more\n1,a,1,x,\"x\n2,a,1,x,\n3,a,1,x,\n4,a,1,x,\n5,a,1,x\",\n",
+                "ts device load note\n1 a 1 \"x\n2 a  1 x\n3 a 1 x\n4 a 1 x\n5 a 1 x\"\n"
+            })
+    void twoStrayQuotesHideNoRowsThoughTheSeparatorsDoNotAddUp(String text) throws IOException {
+        Chunk chunk = read(CSV, text);
+        assertThat(chunk.rows()).isEqualTo(5);
+        assertThat(chunk.invalid().getFirst().detail()).contains("stray quote");
     }
 
     @Test
     void anAddressOfTwoLinesIsNotTakenForRows() throws IOException {
         Chunk chunk = read(CSV, "ts,device,load,address\n1,a,2,\"Unit 4, 9 Mill Lane,\nYork, UK\"\n");
+        assertThat(describe(chunk)).isEqualTo("a 2000");
+        chunk = read(CSV, "address,ts,device,load\n\"Unit 4, 9 Mill Lane,\nYork, UK\",1,a,2\n");
         assertThat(describe(chunk)).isEqualTo("a 2000");
     }
 
