@@ -48,18 +48,21 @@ public final class MessageReader {
     public @Nullable MessageRows read(byte[] payload, int maxRows) throws IOException {
         boolean jsonTakesAll =
                 forJson.stream().anyMatch(mapping -> !mapping.json().hasConditions());
+        // Another reader would pass over the mappings, and could find other values in it.
+        boolean meantAsJson = !forJson.isEmpty()
+                && (opensAsJson(payload) || (forCsv == null && ownFormat == TextReader.Format.NDJSON));
         List<JsonNode> documents = List.of();
         try {
             documents = forJson.isEmpty() ? documents : MappedJson.parse(payload);
         } catch (SuretyException notJson) {
-            if (jsonTakesAll || (forCsv == null && ownFormat == null && opensAsJson(payload))) {
+            if (jsonTakesAll || meantAsJson) {
                 throw notJson;
             }
         }
         documents.forEach(document -> readDocument(document, maxRows));
         if (!parts.isEmpty() || jsonTakesAll) {
             return new MessageRows(joinParts(), needTime);
-        } else if (forCsv != null) {
+        } else if (forCsv != null && !meantAsJson) {
             Chunk chunk = forCsv.readCsv(topic, payload, maxRows);
             needTime.set(0, chunk.rows(), forCsv.arrivalTime());
             return new MessageRows(chunk, needTime);
