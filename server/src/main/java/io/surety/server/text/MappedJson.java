@@ -55,22 +55,15 @@ final class MappedJson {
                     : found.at(JsonPointer.empty().appendProperty(stem + each)).at(after);
         }
 
-        /** What the star can stand for; null if there is no array or object in its place. */
-        @Nullable
-        List<String> each(JsonNode document) {
+        /** What the star can stand for. */
+        Stream<String> each(JsonNode document) {
             JsonNode found = document.at(before);
             String start = String.valueOf(stem);
-            if (found.isArray()) {
-                return IntStream.range(0, found.size())
-                        .mapToObj(Integer::toString)
-                        .toList();
-            }
-            return !found.isObject()
-                    ? null
+            return found.isArray()
+                    ? IntStream.range(0, found.size()).mapToObj(Integer::toString)
                     : found.propertyNames().stream()
                             .filter(name -> name.startsWith(start))
-                            .map(name -> name.substring(start.length()))
-                            .toList();
+                            .map(name -> name.substring(start.length()));
         }
     }
 
@@ -79,7 +72,7 @@ final class MappedJson {
 
     private final List<Field> fields = new ArrayList<>();
     private final List<Path> conditions;
-    private final @Nullable Path starred;
+    private final List<Path> starred;
     private final boolean indexesTop;
 
     /** @param columns the stream's, with null for those that the payload does not fill */
@@ -97,8 +90,7 @@ final class MappedJson {
         conditions = mapping.when().stream().map(Path::of).toList();
         starred = Stream.concat(conditions.stream(), fields.stream().flatMap(field -> Stream.ofNullable(field.path)))
                 .filter(path -> path.stem != null)
-                .findFirst()
-                .orElse(null);
+                .toList();
         indexesTop = mapping.json().values().stream().anyMatch(INDEX_FIRST.asMatchPredicate());
     }
 
@@ -164,12 +156,20 @@ final class MappedJson {
 
     /** What the star stands for in each row. */
     private Stream<String> rowsOf(JsonNode document) {
-        List<String> each = starred == null ? List.of("") : starred.each(document);
-        if (each == null) {
+        List<String> each =
+                starred.stream().flatMap(path -> path.each(document)).distinct().toList();
+        if (starred.isEmpty()) {
+            each = List.of("");
+        } else if (each.isEmpty() && !starred.stream().allMatch(path -> mayGiveNoRows(document.at(path.before)))) {
             // The row is read all the same, to be refused for what it lacks.
-            each = conditions.contains(starred) ? List.of() : List.of("0");
+            each = List.of("0");
         }
         return each.stream().filter(one -> conditions.stream().noneMatch(path -> isAbsent(path.find(document, one))));
+    }
+
+    /** With no rows, a mapping with conditions passes the object on. One without answers for it, whatever it holds. */
+    private boolean mayGiveNoRows(JsonNode underStar) {
+        return underStar.isContainer() && (hasConditions() || underStar.isEmpty());
     }
 
     private static void fill(RowBuilder rows, Field field, JsonNode document, String each) {

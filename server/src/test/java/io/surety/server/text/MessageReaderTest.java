@@ -71,4 +71,27 @@ class MessageReaderTest {
         assertThat(read("{'rgb':[255,128,0]}")).containsExactly(NOT_TAKEN);
         assertThatThrownBy(() -> read("{'rgb':[255,128,0")).hasMessageContaining(DAMAGED);
     }
+
+    @Test
+    void aStarThatFindsNoMemberRefusesTheObjectUnlessThereIsNothingToRead() throws IOException {
+        map("json: {load: '/plugs/sw:*/w'}");
+        assertThat(read("{'ts':1,'plugs':{'pm:0':{'w':41}}}"))
+                .containsExactly("column load: /plugs/sw:*/w is missing or null");
+        assertThat(read("{'ts':1,'plugs':{}} {'ts':1,'plugs':[]}")).isEmpty();
+    }
+
+    @Test
+    void withAConditionItPassesTheObjectOn() throws IOException {
+        map("when: /ts, json: {load: '/sw:*/w'}", "when: /ts, json: {load: '/pm:*/w'}");
+        assertThat(read("{'ts':1,'pm:0':{'w':41}}")).containsExactly("41");
+        assertThat(read("{'ts':1}")).containsExactly(NOT_TAKEN);
+    }
+
+    @Test
+    void aStarStandsForWhatAnyPointerFinds() throws IOException {
+        map("json: {ts: /t/*, load: /w/*}");
+        String noTime = "column ts: /t/* is missing or null";
+        assertThat(read("{'t':[1],'w':[41,100]}")).containsExactly("41", noTime);
+        assertThat(read("{'t':[],'w':41}")).containsExactly(noTime);
+    }
 }
