@@ -418,6 +418,19 @@ class MappedFaultsTest {
     }
 
     @Test
+    void soDoesOneThatFollowsTheReleaseOfManyScatteredIds() throws IOException {
+        publishWithNoRelease();
+        MqttClient again = connect(other);
+        for (int packetId = 3; packetId < 200; packetId += 2) {
+            again.sendHex("6202%04x".formatted(packetId));
+        }
+        for (int packetId = 3; packetId < 200; packetId += 2) {
+            assertThat(again.read().fixedHeader().messageType()).isEqualTo(MqttMessageType.PUBCOMP);
+        }
+        assertThat(countAfterDup(again)).isOne();
+    }
+
+    @Test
     void soDoesOneThatTheFirstNodeIsStillSaving() throws Exception {
         CompletableFuture<Void> judging = new CompletableFuture<>();
         gateway.beforeIngest = () -> judging;

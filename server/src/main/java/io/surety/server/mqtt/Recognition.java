@@ -123,7 +123,7 @@ final class Recognition {
             Reply reply = replies.fromEach().get(node);
             long thereMs = replies.askedMs() - reply.presentAgoMs();
             if ((reply.answer() != null || !reply.timesMs().isEmpty())
-                    && !sender.freed().contains(packetId)
+                    && !resends.hasFreed(sender, packetId)
                     && sender.previous().atMs < thereMs
                     && absentSince(thereMs, replies, node)) {
                 resume(new Progress(List.of(), reply.timesMs(), reply.answer(), sender.connection(), presentMs));

@@ -92,12 +92,14 @@ final class Resends {
     final OtherServers others;
     private final long maxBytes;
     private final Connections connections;
+    private final FreedIds.Room roomForIds;
     private final LinkedHashMap<Id, Sent> oldestFirst = new LinkedHashMap<>();
     private long bytes;
 
-    /** @param maxBytes for messages, and as much again for connections */
+    /** @param maxBytes for messages, and as much again for connections and for freed ids */
     Resends(Function<UnaryOperator<byte[]>, OtherServers> meetOthers, long maxBytes) {
         this.maxBytes = maxBytes;
+        roomForIds = new FreedIds.Room(maxBytes);
         // Questions may come at once.
         synchronized (this) {
             others = meetOthers.apply(this::reply);
@@ -117,7 +119,7 @@ final class Resends {
             Connection previous = connections.lastOf(client);
             // Its loop may yet read messages that this connection sends again.
             previous.left = true;
-            return new Sender(client, connections.add(client, others.nowMs()), previous, cleanStart, new FreedIds());
+            return new Sender(client, connections.add(client, others.nowMs()), previous, cleanStart, new FreedIds(roomForIds));
         }
     }
 
@@ -181,6 +183,10 @@ final class Resends {
             sent.received = true;
         }
         return true;
+    }
+
+    synchronized boolean hasFreed(Sender sender, int packetId) {
+        return sender.freed.contains(packetId);
     }
 
     synchronized boolean hasLeft(Sender sender) {
