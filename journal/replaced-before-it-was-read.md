@@ -16,3 +16,16 @@
 
 **Also found, and not mended.** With `time: arrival` at QoS 2, a client that resends on two connections in quick succession had 173 of 1,480 messages counted twice, and none with 100 ms between them.
 The middle connection is replaced before its resend is read, so the third cannot tell it from one that freed the packet id. That is the known issue of [a connection in between](arrival-resends.md).
+
+## Two more ways in which the reading stopped
+
+**Found by** an independent test of that fix.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| Every QoS 0 reading behind a PUBREL was lost. | The PUBREL could not be answered, which ended the connection as busy, and that dropped all later packets. So did any message with an unknown outcome. | A busy end stops only the answers. From then on every packet that needs one is passed over. |
+| A device that closed its socket while it was owed an answer lost up to 565 of 600. | The failed write closed the channel. | A failed write also stops only the answers, and leaves the 2 s. |
+
+**Cost.** A busy node goes on taking a connection's QoS 0 messages for those 2 s, within its memory budget.
+
+**Tests.** `MqttTest.aReleaseDoesNotEndTheReadingOfAReplacedConnection` and the two after it.

@@ -30,6 +30,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -293,6 +295,53 @@ class MqttTest {
         awaitSaved(3, 10_000);
 
         assertThat(gateway.saved).containsOnlyKeys(List.of(1000L, 2L), List.of(1000L, 3L));
+    }
+
+    @Test
+    void aReleaseDoesNotEndTheReadingOfAReplacedConnection() throws IOException, InterruptedException {
+        MqttClient replaced = connect(MqttVersion.MQTT_5, "a");
+        replaced.publish(1, MqttQoS.EXACTLY_ONCE, CSV, reading(1).getBytes(UTF_8));
+        replaced.readAck();
+        connect(MqttVersion.MQTT_5, "a");
+        replaced.sendHex("62020001");
+        assertStillRead(replaced);
+    }
+
+    @Test
+    void norDoesAMessageWhoseOutcomeIsUnknown() throws IOException, InterruptedException {
+        gateway.horizonMs = 1000;
+        gateway.beforeIngest = () -> {
+            gateway.beforeIngest = () -> CompletableFuture.completedFuture(null);
+            return CompletableFuture.failedFuture(SuretyException.unavailable("cut off"));
+        };
+        MqttClient client = connect(MqttVersion.MQTT_5, "a");
+        client.publish(1, CSV, "ts,home,load\n2,1,0");
+        assertThat(client.readDisconnect()).isEqualTo(MqttReasonCodes.Disconnect.SERVER_BUSY);
+        assertStillRead(client);
+    }
+
+    private void assertStillRead(MqttClient client) throws IOException, InterruptedException {
+        client.publish(0, MqttQoS.AT_MOST_ONCE, CSV, reading(2).getBytes(UTF_8));
+        awaitSaved(2, 10_000);
+        assertThat(gateway.saved).containsKey(List.of(1000L, 2L));
+    }
+
+    @Test
+    @EnabledOnOs(value = OS.LINUX, disabledReason = "other kernels drop what is unread when a connection is reset")
+    void norDoesAnAnswerThatCannotBeWritten() throws IOException, InterruptedException {
+        CompletableFuture<Void> judging = new CompletableFuture<>();
+        gateway.beforeIngest = () -> judging;
+        MqttClient client = connect(MqttVersion.MQTT_5, "a");
+        // They take several reads. The first answer draws a reset, and a later one fails.
+        String topic = CSV + "/" + "x".repeat(150);
+        for (int home = 1; home <= 150; home++) {
+            MqttQoS qos = home % 10 == 1 ? MqttQoS.AT_LEAST_ONCE : MqttQoS.AT_MOST_ONCE;
+            client.publish(home, qos, topic, reading(home).getBytes(UTF_8));
+        }
+        client.close();
+        judging.complete(null);
+        awaitSaved(150, 10_000);
+        assertThat(gateway.saved).containsKey(List.of(1000L, 150L));
     }
 
     private void awaitSaved(long home, int mostMs) throws InterruptedException {

@@ -3,7 +3,6 @@ package io.surety.server.mqtt;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
@@ -64,6 +63,8 @@ final class Device {
 
     Device(Channel channel, MqttConnectMessage connect, Role role, String tokenHolder) {
         this.channel = channel;
+        // A client that has closed its socket makes writes fail, while its last messages may be unread.
+        channel.config().setAutoClose(false);
         this.role = role;
         version5 = isVersion5(connect.variableHeader());
         namedByUs = connect.payload().clientIdentifier().isEmpty();
@@ -167,7 +168,15 @@ final class Device {
      * the answers that are still on their way, and their messages would be sent again.
      */
     void disconnectGently(MqttReasonCodes.Disconnect code, String why) {
-        sayLast(code, why);
+        if (isConnected()) {
+            sayLast(code, why);
+            linger();
+        }
+    }
+
+    /** Sends no more, and leaves some time to read what has come. */
+    private void linger() {
+        closing = true;
         channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> {
             var _ = channel instanceof DuplexChannel socket ? socket.shutdownOutput() : channel.close();
         });
@@ -186,7 +195,11 @@ final class Device {
 
     void send(MqttMessage message) {
         if (isConnected()) {
-            channel.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+            channel.writeAndFlush(message).addListener(written -> {
+                if (!written.isSuccess() && isConnected()) {
+                    linger();
+                }
+            });
         }
     }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelOutputShutdownEvent;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import io.netty.handler.codec.mqtt.MqttConnectVariableHeader;
@@ -114,6 +115,10 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
 
     private void serve(ChannelHandlerContext context, Session current, MqttMessage message, int packetBytes) {
         Device client = current.device;
+        if (!client.isConnected() && needsAnswer(message.fixedHeader())) {
+            // It can get none, so it comes again, and must not take effect behind that resend.
+            return;
+        }
         switch (message) {
             case MqttPublishMessage publish
             when publish.variableHeader().properties().getProperty(MqttProperties.TOPIC_ALIAS) != null ->
@@ -124,10 +129,6 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
             case MqttUnsubscribeMessage unsubscribe
             when unsubscribe.payload().topics().isEmpty() ->
                 end(context, Disconnect.PROTOCOL_ERROR, "UNSUBSCRIBE needs a topic filter");
-            case MqttPublishMessage publish
-            when !client.isConnected() && publish.fixedHeader().qosLevel() != MqttQoS.AT_MOST_ONCE -> {
-                // It can get no answer, and must not be saved behind its resend on the connection that replaced this.
-            }
             case MqttPublishMessage publish -> {
                 current.inbox.add(publish, packetBytes);
                 pace(context);
@@ -151,6 +152,12 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
                 }
             }
         }
+    }
+
+    private static boolean needsAnswer(MqttFixedHeader packet) {
+        return packet.messageType() == MqttMessageType.PUBLISH
+                ? packet.qosLevel() != MqttQoS.AT_MOST_ONCE
+                : packet.messageType() != MqttMessageType.DISCONNECT;
     }
 
     private void subscribe(Device client, MqttSubscribeMessage message) {
@@ -206,7 +213,9 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
         if (session == null) {
             var _ = context.close();
         } else if (!ended && code == Disconnect.SERVER_BUSY) {
+            // The client is not at fault, so it is still read for what will not be sent again.
             session.device.disconnectGently(code, why);
+            return;
         } else if (!ended) {
             session.device.disconnect(code, why);
         }
@@ -231,6 +240,8 @@ final class MqttConnection extends SimpleChannelInboundHandler<MqttMessage> {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof IdleStateEvent && unanswered() == 0) {
             end(context, Disconnect.KEEP_ALIVE_TIMEOUT, "");
+        } else if (event instanceof ChannelOutputShutdownEvent) {
+            pace(context);
         }
     }
 
