@@ -88,10 +88,12 @@ final class MappedJson {
             }
         }
         conditions = mapping.when().stream().map(Path::of).toList();
-        starred = Stream.concat(conditions.stream(), fields.stream().flatMap(field -> Stream.ofNullable(field.path)))
-                .filter(path -> path.stem != null)
+        List<Path> paths = Stream.concat(conditions.stream(), fields.stream().flatMap(field -> Stream.ofNullable(field.path)))
                 .toList();
-        indexesTop = mapping.json().values().stream().anyMatch(INDEX_FIRST.asMatchPredicate());
+        starred = paths.stream().filter(path -> path.stem != null).toList();
+        // An array has no named members, so beside a name, digits are a name too.
+        indexesTop = mapping.json().values().stream().anyMatch(INDEX_FIRST.asMatchPredicate())
+                && paths.stream().map(Path::text).allMatch(INDEX_FIRST.asMatchPredicate());
     }
 
     /** The objects of a text that holds any number of them, or arrays of them. */

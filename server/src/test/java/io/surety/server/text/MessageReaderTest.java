@@ -94,4 +94,11 @@ class MessageReaderTest {
         assertThat(read("{'t':[1],'w':[41,100]}")).containsExactly("41", noTime);
         assertThat(read("{'t':[],'w':41}")).containsExactly(noTime);
     }
+
+    @Test
+    void digitsBesideANameAreANameToo() throws IOException {
+        map("when: /1, json: {load: /1}");
+        assertThat(read("[{'ts':1,'1':41}]")).containsExactly("41");
+        assertThat(read("[{'ts':1,'1':41},{'ts':2,'1':42}]")).containsExactly("41", "42");
+    }
 }
