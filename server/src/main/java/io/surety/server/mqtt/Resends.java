@@ -119,7 +119,8 @@ final class Resends {
             Connection previous = connections.lastOf(client);
             // Its loop may yet read messages that this connection sends again.
             previous.left = true;
-            return new Sender(client, connections.add(client, others.nowMs()), previous, cleanStart, new FreedIds(roomForIds));
+            return new Sender(
+                    client, connections.add(client, others.nowMs()), previous, cleanStart, new FreedIds(roomForIds));
         }
     }
 

@@ -88,7 +88,8 @@ final class MappedJson {
             }
         }
         conditions = mapping.when().stream().map(Path::of).toList();
-        List<Path> paths = Stream.concat(conditions.stream(), fields.stream().flatMap(field -> Stream.ofNullable(field.path)))
+        List<Path> paths = Stream.concat(
+                        conditions.stream(), fields.stream().flatMap(field -> Stream.ofNullable(field.path)))
                 .toList();
         starred = paths.stream().filter(path -> path.stem != null).toList();
         // An array has no named members, so beside a name, digits are a name too.

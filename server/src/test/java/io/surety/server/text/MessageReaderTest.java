@@ -51,7 +51,11 @@ class MessageReaderTest {
         }
         Chunk chunk = rows.chunk();
         return Stream.concat(
-                        Arrays.stream(chunk.readings().longs(2), 0, chunk.readings().size()).mapToObj(Long::toString),
+                        Arrays.stream(
+                                        chunk.readings().longs(2),
+                                        0,
+                                        chunk.readings().size())
+                                .mapToObj(Long::toString),
                         chunk.invalid().stream().map(run -> run.detail()))
                 .toList();
     }
