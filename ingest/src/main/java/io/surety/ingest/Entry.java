@@ -24,7 +24,10 @@ record Entry(
     byte[] encode(int expectedBytes) {
         ByteWriter out = new ByteWriter(64 + 16 * commands.size() + expectedBytes).putByte(Formats.VERSION);
         Formats.writeTerms(out, terms);
-        out.putBoolean(wallClock).putInt(room.keys()).putInt(room.openReadings());
+        out.putBoolean(wallClock)
+                .putInt(room.keys())
+                .putInt(room.openReadings())
+                .putInt(room.openSeconds());
         Formats.writeList(out, commands, command -> command.write(out));
         return out.putLong(clockMs).putLong(floor).putLong(answeredBeforeMs).toBytes();
     }
@@ -36,7 +39,10 @@ record Entry(
                 version,
                 Formats.readTerms(in, version),
                 version > Formats.OLDEST_VERSION && in.getBoolean(),
-                new Room(in.getInt(), in.getInt()),
+                new Room(
+                        in.getInt(),
+                        in.getInt(),
+                        version < Formats.LIMITED_SECONDS ? Room.MOST.openSeconds() : in.getInt()),
                 Formats.readList(in, _ -> Command.read(in, version)),
                 in.getLong(),
                 in.getLong(),

@@ -28,6 +28,9 @@ final class Formats {
     /** The first whose snapshots say how much heap they need. */
     static final int SIZED_SNAPSHOTS = 5;
 
+    /** The first whose entries limit the open seconds. */
+    static final int LIMITED_SECONDS = 5;
+
     /** It has no timing in its terms, and no held slides. */
     static final int OLDEST_VERSION = 3;
 

@@ -49,6 +49,7 @@ final class Judge {
     private ReadingBatch batch;
     private long batchNumber;
     private long openReadings;
+    private long weightOfSeconds;
     private Room room = Room.MOST;
 
     private long clockMs;
@@ -142,8 +143,14 @@ final class Judge {
         return new Ruling.Judged(unsaved, findings, numbered.select(unsaved, keys), refusedAtMs, lastSlide);
     }
 
-    long openReadings() {
-        return openReadings;
+    /** The open readings, and as many more as their seconds count as. */
+    long openWeight() {
+        return openReadings + weightOfSeconds;
+    }
+
+    /** What of that counts against the room. */
+    private long takenRoom() {
+        return cutoffs.oldRules() ? openReadings : openWeight();
     }
 
     /** Whether the next slide would close once it is due, but for a loan. That is no hold, and gives late rows no more time. */
@@ -152,12 +159,12 @@ final class Judge {
     }
 
     boolean hasRoom() {
-        return openReadings + weightOfAccounts() < room.openReadings();
+        return takenRoom() + weightOfAccounts() < room.openReadings();
     }
 
     /** Whether one more second would leave the reserve free, however large it is. */
     boolean hasRoomForRecall() {
-        return openReadings + weightOfAccounts() < room.openReadings() / 2;
+        return takenRoom() + weightOfAccounts() < room.openReadings() / 2;
     }
 
     /** In open readings. */
@@ -172,9 +179,14 @@ final class Judge {
     /** The open slides have changed by other means than a verdict. */
     void recount() {
         openReadings = store.looseRows() + Room.weightOfPacked(schema, store.packedBytes() + spills.heapBytes());
+        weighSeconds();
         for (Cursor cursor : cursors) {
             cursor.readings = null;
         }
+    }
+
+    private void weighSeconds() {
+        weightOfSeconds = Room.weightOfSeconds(schema, store.openSlides());
     }
 
     /** Null if the row was saved. */
@@ -210,17 +222,18 @@ final class Judge {
             if (cutoffs.oldRules()) {
                 return Finding.DEFERRED;
             }
-            if (openReadings < cursor.mostOpenReadings) {
+            if (takenRoom() < cursor.mostOpenReadings) {
                 if (arrivalMs != Command.Ingest.AFTER_LOAN) {
                     loans.add(slide, arrivalMs);
                 }
                 return Finding.DEFERRED;
             }
         }
+        if (takenRoom() >= cursor.mostOpenReadings || (readings == null && store.openSlides() >= room.openSeconds())) {
+            holds.turnedAway(slide, clockMs);
+            return Finding.NO_ROOM;
+        }
         if (heapRoomIn(cursor) <= 0) {
-            if (openReadings >= cursor.mostOpenReadings) {
-                holds.turnedAway(slide, clockMs);
-            }
             return Finding.NO_ROOM;
         }
         int id = knownId != HashKeyTable.ABSENT ? knownId : keys.add(batch, row, store.floor(), room.keys());
@@ -230,6 +243,7 @@ final class Judge {
         if (readings == null) {
             readings = store.openOrStart(slide);
             cursor.readings = readings;
+            weighSeconds();
         }
         keys.noteReading(id, timeMs, batch.sequenceOf(row));
         readings.add(id, batch, row);
@@ -291,7 +305,7 @@ final class Judge {
     private long heapRoomIn(Cursor cursor) {
         SlideReadings slide = cursor.readings;
         return Math.min(
-                cursor.mostOpenReadings - openReadings,
+                Math.max(0, cursor.mostOpenReadings - takenRoom()),
                 room.readingsOfOneSecond() - (slide == null ? 0 : slide.size()));
     }
 

@@ -23,6 +23,11 @@ public interface PartitionContext {
         return Room.MOST;
     }
 
+    /** The heap that this partition can take now, even if all others take as much. */
+    default long shareOfFreeBytes() {
+        return Long.MAX_VALUE;
+    }
+
     /** Told often by the leader what it holds, or null for nothing. */
     default void holds(@Nullable Hold hold) {}
 

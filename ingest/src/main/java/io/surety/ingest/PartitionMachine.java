@@ -306,12 +306,12 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
     }
 
     long openBytes() {
-        return Room.bytesOf(spec.schema(), 0, judge.openReadings());
+        return Room.bytesOf(spec.schema(), 0, judge.openWeight());
     }
 
     /** The same at every replica. */
     private long neededBytes() {
-        return Room.bytesOf(spec.schema(), store.keys().weight(), judge.openReadings());
+        return Room.bytesOf(spec.schema(), store.keys().weight(), judge.openWeight());
     }
 
     private static long readNeededBytes(ByteReader in, int version) {
@@ -327,14 +327,14 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         Room room = entry.room();
         boolean maySpill = entry.version() >= Formats.SPILLS;
         long held = Math.min(cutoffs.dueThrough(clockMs), tenure.through());
-        boolean tight = maySpill && room.wantsTightPacking(judge.openReadings(), () -> store.looseRowsThrough(held));
+        boolean tight = maySpill && room.wantsTightPacking(judge.openWeight(), () -> store.looseRowsThrough(held));
         if (store.packThrough(held, tight)) {
             judge.recount();
         }
         long after = store.closedThrough() + SLIDES_ON_THE_HEAP;
         if (maySpill
                 && room.wantsSpill(
-                        judge.openReadings(), () -> Room.weightOfPacked(spec.schema(), spills.bytesPast(after)))) {
+                        judge.openWeight(), () -> Room.weightOfPacked(spec.schema(), spills.bytesPast(after)))) {
             spills.spillPast(after);
             judge.recount();
         }
@@ -347,7 +347,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         // A split partition's keys still take their bytes, but count against the share for keys at its children alone.
         boolean retired = store.closedThrough() >= tenure.through();
         listener.resized(
-                footprint.bytes(judge.openReadings()) + allowances.heapBytes(),
+                footprint.bytes(judge.openWeight()) + allowances.heapBytes(),
                 retired ? 0 : store.keys().weight());
     }
 

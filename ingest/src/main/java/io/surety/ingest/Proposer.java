@@ -4,6 +4,7 @@ import io.surety.consensus.Group;
 import io.surety.platform.Clock;
 import io.surety.platform.Loop;
 import io.surety.protocol.ReadingBatch;
+import io.surety.storage.block.BlockStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -159,7 +160,7 @@ final class Proposer {
                 Formats.VERSION,
                 Terms.isNewer(terms, machine.allowances().terms()) ? terms : List.of(),
                 context.wallClock(),
-                context.room(machine.store().keys().weight()),
+                room(),
                 merged.stream().map(Pending::command).toList(),
                 clockMs,
                 context.floor(),
@@ -176,6 +177,12 @@ final class Proposer {
                     }
                 }),
                 failure -> settle(batches, () -> merged.forEach(pending -> pending.onFailure.accept(failure))));
+    }
+
+    private Room room() {
+        BlockStore store = machine.store();
+        return context.room(store.keys().weight())
+                .withMoreSeconds(store.schema(), store.openSlides(), context.shareOfFreeBytes());
     }
 
     private void settle(int batches, Runnable callbacks) {

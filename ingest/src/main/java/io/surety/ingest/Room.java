@@ -8,8 +8,10 @@ import java.util.function.LongSupplier;
  * rows.
  *
  * @param keys in the units of the key table's weight, where a long text counts as several keys
+ * @param openReadings packed readings and the open seconds themselves count as some
+ * @param openSeconds how many may have readings. It bounds what one entry adds: see {@link #withMoreSeconds}
  */
-public record Room(int keys, int openReadings) {
+public record Room(int keys, int openReadings, int openSeconds) {
     /** What the formats allow. */
     public static final Room MOST = new Room(Integer.MAX_VALUE, 1 << 24);
 
@@ -21,6 +23,37 @@ public record Room(int keys, int openReadings) {
 
     /** A snapshot copies them. */
     private static final int PACKED_COPIES = 2;
+
+    /** An open second's objects, and its places among the open and the held ones. */
+    private static final int BYTES_PER_SECOND = 272;
+
+    /** A column's first array in an open second. */
+    private static final int BYTES_PER_SECONDS_COLUMN = 52;
+
+    /** Any partition may have so many open, at a cost too small to count. */
+    private static final int FREE_SECONDS = 64;
+
+    /** An entry may always open so many seconds, if there is room for their weight. */
+    private static final int LEAST_MORE_SECONDS = 1_024;
+
+    /** With seconds limited by their weight alone. */
+    public Room(int keys, int openReadings) {
+        this(keys, openReadings, Integer.MAX_VALUE);
+    }
+
+    /**
+     * Lets new seconds take only so much heap. All partitions are offered the same free heap at once, and a batch that opens
+     * a second with each row takes many times what its request was charged.
+     */
+    Room withMoreSeconds(StreamSchema schema, int presentSeconds, long heapBytes) {
+        long more = Math.max(LEAST_MORE_SECONDS, heapBytes / bytesPerSecond(schema));
+        return new Room(keys, openReadings, (int) Math.min(openSeconds, presentSeconds + more));
+    }
+
+    /** How many open readings some open seconds count as, apart from the readings in them. */
+    static long weightOfSeconds(StreamSchema schema, int seconds) {
+        return Math.ceilDiv(Math.max(0, seconds - FREE_SECONDS) * bytesPerSecond(schema), bytesPerOpenReading(schema));
+    }
 
     /** How many open readings some packed ones count as. */
     static long weightOfPacked(StreamSchema schema, long bytes) {
@@ -70,7 +103,14 @@ public record Room(int keys, int openReadings) {
      * readings may also be in the sorter and, decoded, in two caches.
      */
     public static int bytesPerOpenReading(StreamSchema schema) {
-        int otherColumns = schema.columns().size() - schema.keyColumns().size() - 1;
-        return 32 + 16 * Math.max(1, otherColumns);
+        return 32 + 16 * otherColumns(schema);
+    }
+
+    private static long bytesPerSecond(StreamSchema schema) {
+        return BYTES_PER_SECOND + (long) BYTES_PER_SECONDS_COLUMN * otherColumns(schema);
+    }
+
+    private static int otherColumns(StreamSchema schema) {
+        return Math.max(1, schema.columns().size() - schema.keyColumns().size() - 1);
     }
 }

@@ -146,11 +146,13 @@ class RateLimitTest {
                 .isGreaterThanOrEqualTo(askedAhead ? slide + 2 : slide);
     }
 
-    @Test
-    void aBackfillBorrowsInPartsAndItsAccountsTakeRoom() {
+    /** The larger room would hold both backfills but for their accounts. */
+    @ParameterizedTest
+    @ValueSource(ints = {60_000, 90_000})
+    void aBackfillBorrowsInPartsAndItsAccountsTakeRoom(int room) {
         TestStream stream = limited(1, 3, 3);
         stream.limits.add(new Terms(0, 3, new Timing(5_000, 86_400_000, 60_000, null)));
-        stream.room = new Room(Integer.MAX_VALUE, 60_000);
+        stream.room = new Room(Integer.MAX_VALUE, room);
         int seconds = 4_000;
 
         assertThat(stream.send(backfill(stream.clockMs(), seconds))).isEqualTo(Verdicts.allSaved(3 * seconds));

@@ -44,6 +44,7 @@ final class TestStream implements PartitionContext, Partition.Listener {
     long manualClockMs;
     boolean wall;
     Room room = Room.MOST;
+    long shareOfFreeBytes = Long.MAX_VALUE;
     long floor = Long.MIN_VALUE;
     /** The chance that a loan request is lost, that its reply is, and that it arrives twice. */
     double loanFaults;
@@ -140,6 +141,11 @@ final class TestStream implements PartitionContext, Partition.Listener {
     @Override
     public Room room(int keys) {
         return room;
+    }
+
+    @Override
+    public long shareOfFreeBytes() {
+        return shareOfFreeBytes;
     }
 
     @Override

@@ -131,6 +131,12 @@ public final class PartitionHeap {
             return most;
         }
 
+        /** An equal part of what is free on the fullest of the nodes that the partition is on. */
+        public long shareOfFreeBytes(Collection<String> hosts) {
+            return sparesOf(hosts).mapToLong(spare -> spare.free.bytes).min().orElseThrow()
+                    / Math.max(1, accounts.get());
+        }
+
         private Amount grownBy(Spare spare, int takers) {
             Amount free = spare.free;
             return new Amount(held.bytes + free.bytes / takers, held.keyBytes + free.keyBytes / takers)
@@ -154,8 +160,7 @@ public final class PartitionHeap {
                 control.map().startedStreams().stream()
                         .mapToLong(stream -> childrenOn(hosts, stream))
                         .sum());
-        return Stream.concat(Stream.of(spare()), hosts.stream().map(this::heardFrom))
-                .filter(Objects::nonNull)
+        return sparesOf(hosts)
                 .mapToLong(spare -> spare.floorBytes + spare.free.bytes / 2 / children)
                 .map(bytes -> Math.ceilDiv(bytes, IMPORT_COPIES))
                 .min()
@@ -175,6 +180,11 @@ public final class PartitionHeap {
                         || isThere.getOrDefault(
                                 Objects.requireNonNull(child.parent()).number(), false))
                 .count();
+    }
+
+    /** This node's, and those of the hosts that are running short. */
+    private Stream<Spare> sparesOf(Collection<String> hosts) {
+        return Stream.concat(Stream.of(spare()), hosts.stream().flatMap(host -> Stream.ofNullable(heardFrom(host))));
     }
 
     private @Nullable Spare heardFrom(String host) {

@@ -128,6 +128,12 @@ final class ClusterContext implements PartitionContext {
     }
 
     @Override
+    public long shareOfFreeBytes() {
+        followMap();
+        return heap.shareOfFreeBytes(hosts);
+    }
+
+    @Override
     public void holds(@Nullable Hold hold) {
         long nowMs = links.platform().clock().monotonicMs();
         if (toldOfHold != (hold != null) || (toldOfHold && nowMs >= nextNoticeMs)) {

@@ -126,6 +126,11 @@ public final class BlockStore implements BlockSource {
         return open.computeIfAbsent(slide, _ -> new SlideReadings(layout, slide, spares));
     }
 
+    /** How many open slides have readings. */
+    public int openSlides() {
+        return open.size();
+    }
+
     public int rowsIn(long openSlide) {
         SlideReadings readings = open.get(openSlide);
         return readings == null ? 0 : readings.size();

@@ -4,9 +4,9 @@ import io.surety.protocol.Verdict;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
-import java.util.ArrayDeque;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
@@ -45,10 +45,10 @@ final class PackedRows {
     }
 
     /** Those on the heap. Any that have gone to {@link Spills} came before them. */
-    private final Deque<Page> pages = new ArrayDeque<>(0);
+    private final List<Page> pages = new ArrayList<>(0);
 
     /** A bit for each key id that has a reading here. */
-    private long[] keys = {};
+    private long[] keys = LongArrays.EMPTY_ARRAY;
 
     private int rows;
     private long pageBytes;
@@ -141,7 +141,7 @@ final class PackedRows {
             return null;
         }
         Verdict verdict = null;
-        for (Iterator<Page> left = pages.descendingIterator(); left.hasNext() && verdict == null; ) {
+        for (Iterator<Page> left = pages.reversed().iterator(); left.hasNext() && verdict == null; ) {
             Page page = left.next();
             if (page.firstId <= keyId && keyId <= page.lastId) {
                 verdict = ask.apply(page);

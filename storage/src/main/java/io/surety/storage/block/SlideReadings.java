@@ -7,6 +7,8 @@ import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.protocol.bytes.PackedLongs;
 import io.surety.storage.HeapSize;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -36,13 +38,13 @@ public final class SlideReadings {
     private int size;
 
     /** A bit for each key id, less its high bits, of the first {@link #markedRows} rows. */
-    private long[] keyMarks = {};
+    private long[] keyMarks = LongArrays.EMPTY_ARRAY;
 
     private int markedRows;
 
     private int scans;
     /** Linear probing over row + 1, for the first {@link #indexedRows} rows. */
-    private int[] index = new int[0];
+    private int[] index = IntArrays.EMPTY_ARRAY;
 
     private int indexedRows;
 
@@ -170,10 +172,10 @@ public final class SlideReadings {
         packed.addAll(stamps, columns, size);
         size = 0;
         resize(0);
-        keyMarks = new long[0];
+        keyMarks = LongArrays.EMPTY_ARRAY;
         markedRows = 0;
         scans = 0;
-        index = new int[0];
+        index = IntArrays.EMPTY_ARRAY;
         indexedRows = 0;
         encoded = null;
         return true;
@@ -366,7 +368,7 @@ public final class SlideReadings {
         if (capacity >= expectedRows || packed.rows() > 0 || !spares.mayTake()) {
             resize(capacity + capacity / 2 + 4);
         } else if (capacity < expectedRows / 16) {
-            resize(capacity * 4 + 16);
+            resize(Math.max(4, capacity * 2));
         } else {
             SpareColumns.Columns larger = spares.take(columns.length);
             System.arraycopy(stamps, 0, larger.stamps(), 0, size);
