@@ -78,7 +78,9 @@ final class Dispatcher {
 
     private void refreshRoute(@Nullable NodeLink avoided) {
         refreshedNs = nodes.nowNs();
-        NodeLink node = avoided == null && asked != null ? nodes.after(asked) : nodes.best(avoided);
+        NodeLink node = avoided == null && asked != null
+                ? nodes.after(asked)
+                : nodes.best(avoided == null ? List.of() : List.of(avoided));
         if (node == null) {
             return;
         }

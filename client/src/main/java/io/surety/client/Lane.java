@@ -12,7 +12,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -88,8 +90,10 @@ final class Lane {
     /** Those whose keys it has taken over, and whose readings must be judged before any of its own. */
     private final List<Lane> predecessors = new ArrayList<>();
 
+    /** The nodes that have failed its batches in the present trouble, the latest last. Any number may be cut off together. */
+    private final SequencedSet<NodeLink> avoided = new LinkedHashSet<>();
+
     private String leader;
-    private @Nullable NodeLink avoided;
     private long avoidedUntilNs;
     /** No batch leaves while this many rows are out. It grows with every verdict, and starts afresh at a resend. */
     private long windowRows = LEAST_WINDOW_ROWS;
@@ -177,7 +181,7 @@ final class Lane {
         leader = newLeader;
         NodeLink node = nodes.alive(newLeader);
         if (node != null) {
-            avoided = null;
+            avoided.remove(node);
             backoffUntilNs = 0;
             flights.stream().filter(flight -> flight.node != node).forEach(flight -> flight.node = null);
             dispatch();
@@ -196,12 +200,12 @@ final class Lane {
     }
 
     private @Nullable NodeLink chooseNode() {
-        NodeLink avoid = nodes.nowNs() < avoidedUntilNs ? avoided : null;
+        Collection<NodeLink> avoid = nodes.nowNs() < avoidedUntilNs ? avoided : List.of();
         NodeLink node = nodes.alive(leader);
-        if (node == null || node == avoid) {
+        if (node == null || avoid.contains(node)) {
             node = nodes.best(avoid);
         }
-        return node == null ? nodes.best(null) : node;
+        return node == null ? nodes.firstAlive(avoid) : node;
     }
 
     private void send(Flight flight) {
@@ -241,6 +245,9 @@ final class Lane {
                 return;
             }
             flights.remove(flight);
+            if (nodes.nowNs() >= avoidedUntilNs) {
+                avoided.clear();
+            }
             backoffNs = 0;
             windowRows += flight.batch.size();
             outbox.complete(flight.batch, judged.verdicts(), doubtful);
@@ -248,13 +255,14 @@ final class Lane {
         } else if (attempt == flight.attempt) {
             failed(
                     flight,
+                    node,
                     reply instanceof Message.Failure failure
                             ? failure.toException()
                             : new SuretyException(ErrorCode.INTERNAL, "a node's reply does not match the batch"));
         }
     }
 
-    private void failed(Flight flight, SuretyException failure) {
+    private void failed(Flight flight, NodeLink node, SuretyException failure) {
         if (!failure.code().retryable() && failure.code() != ErrorCode.MISDIRECTED) {
             flights.remove(flight);
             outbox.fail(flight.batch, failure);
@@ -263,7 +271,7 @@ final class Lane {
         long nowNs = nodes.nowNs();
         boolean overloaded = failure.code() == ErrorCode.OVERLOADED;
         if (!overloaded) {
-            avoided = flight.node;
+            avoided.addLast(node);
             avoidedUntilNs = nowNs + AVOID_NS;
         }
         // Batches that fail together are one signal, not several.

@@ -96,12 +96,12 @@ final class Nodes {
         return link != null && usable(link) ? link : null;
     }
 
-    /** The live node, other than one to avoid, that is likeliest to be with the majority. */
+    /** The live node, other than those to avoid, that is likeliest to be with the majority. */
     @Nullable
-    NodeLink best(@Nullable NodeLink avoided) {
+    NodeLink best(Collection<NodeLink> avoided) {
         NodeLink best = null;
         for (NodeLink link : links.values()) {
-            if (link != avoided && usable(link) && (best == null || link.judgedNs() > best.judgedNs())) {
+            if (!avoided.contains(link) && usable(link) && (best == null || link.judgedNs() > best.judgedNs())) {
                 best = link;
             }
         }
@@ -113,7 +113,12 @@ final class Nodes {
     NodeLink after(NodeLink last) {
         List<NodeLink> all = new ArrayList<>(links.values());
         Collections.rotate(all, -1 - all.indexOf(last));
-        return all.stream().filter(this::usable).findFirst().orElse(null);
+        return firstAlive(all);
+    }
+
+    @Nullable
+    NodeLink firstAlive(Collection<NodeLink> candidates) {
+        return candidates.stream().filter(this::usable).findFirst().orElse(null);
     }
 
     /** Each node in turn, alive or not. */

@@ -214,6 +214,16 @@ class StreamWriterTest {
     }
 
     @Test
+    void getsPastTwoNodesThatAreCutOffTogether() throws IOException {
+        StreamWriter writer =
+                open(ClientOptions.DEFAULTS.withSilence(Duration.ofMinutes(1)).withGiveUpAfter(Duration.ofSeconds(20)));
+        for (FakeGateway cutOff : cluster.gateways.subList(0, 2)) {
+            cutOff.beforeIngest = () -> CompletableFuture.failedFuture(SuretyException.unavailable("no majority"));
+        }
+        assertThat(writer.send(readings(0, 1)).join().of(0)).isEqualTo(Verdict.SAVED);
+    }
+
+    @Test
     void doesNotResendToABusyNode() throws IOException {
         StreamWriter writer = open(ClientOptions.DEFAULTS.withSilence(Duration.ofSeconds(1)));
         cluster.gateways.getFirst().beforeIngest = () -> after(2000);
