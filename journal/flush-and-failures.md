@@ -14,3 +14,19 @@ But `flush` and `close`, which were waiting for it, returned normally. A program
 **Left as it is.** A send that had failed before `flush` was called is not reported again. Its future is the only place for that: otherwise a program that had handled the failure, and resent, could not close its writer cleanly.
 
 **Cost.** None.
+
+## A send that failed in an earlier batch
+
+**Found by** an independent test of the Java client and the Kafka source.
+
+**How it showed.** A send spanned two partitions. One gave up, the program called `close`, and the other was answered. The send's future failed during the call, which returned normally.
+
+**Cause.** A send keeps its failure until all its batches have ended, and the last batch knew only of the failures that it had caused itself.
+
+**Fix.** A batch asks its sends whether they have failed, and keeps no record of its own.
+
+**Left as it is.** A partition that gives up on its oldest batch fails the later ones with it.
+
+**Test.** `OutboxTest.aFlushReportsAPendingSendOfWhichAnEarlierBatchHasFailed`.
+
+**Cost.** One more pass over a batch's sends.

@@ -62,6 +62,18 @@ class OutboxTest {
         assertThat(verdicts.exceptionNow()).hasMessageContaining("gave up");
     }
 
+    @Test
+    void aFlushReportsAPendingSendOfWhichAnEarlierBatchHasFailed() {
+        send(ReadingBatch.MAX_ROWS + 1);
+        outbox.fail(Objects.requireNonNull(outbox.take(0, true, true)), SuretyException.unavailable("gave up"));
+
+        CompletableFuture<Void> flushed = outbox.sealAll();
+        outbox.complete(Objects.requireNonNull(outbox.take(0, true, true)), Verdicts.allSaved(1), List.of());
+
+        assertThat(flushed).isCompletedExceptionally();
+        assertThat(flushed.exceptionNow()).hasMessageContaining("gave up");
+    }
+
     private void send(int rows) {
         ReadingBatch batch = new ReadingBatch(SCHEMA, rows);
         batch.resize(rows);

@@ -9,8 +9,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** One partition's rows from any number of sends, and the way back from its verdicts to theirs. */
 public final class MergedBatch {
@@ -24,7 +24,7 @@ public final class MergedBatch {
 
     public final ReadingBatch readings;
 
-    /** Completes after its sends have had its verdicts, and fails if it made any of them fail. */
+    /** Completes after its sends have had its verdicts, and fails if any of them has failed, in whichever batch. */
     public final CompletableFuture<Void> answered = new CompletableFuture<>();
 
     /** Whether it holds later rows of a send than the batch before it, and so must not overtake that one. */
@@ -33,7 +33,6 @@ public final class MergedBatch {
     private final List<Piece> pieces = new ArrayList<>();
     private final int[] textColumns;
     private long otherBytes = BATCH_BYTES;
-    private @Nullable SuretyException failureOfSome;
     private int[] rowsInSend;
     private boolean sealed;
 
@@ -103,16 +102,15 @@ public final class MergedBatch {
             }
         }
         answerSends();
-        if (failureOfSome == null) {
-            answered.complete(null);
-        } else {
-            answered.completeExceptionally(failureOfSome);
-        }
+        pieces.stream()
+                .map(each -> each.send().failure())
+                .filter(Objects::nonNull)
+                .findFirst()
+                .ifPresentOrElse(answered::completeExceptionally, () -> answered.complete(null));
     }
 
     /** Fails the sends that have a row in this run. The others can still be completed. */
     public void failSendsIn(Verdicts.Run run, SuretyException failure) {
-        failureOfSome = failure;
         int found = Collections.binarySearch(
                 pieces, new Piece(pieces.getFirst().send(), run.first()), Comparator.comparingInt(Piece::first));
         for (int piece = found >= 0 ? found : -found - 2;

@@ -34,6 +34,11 @@ public final class Send {
         }
     }
 
+    @Nullable
+    SuretyException failure() {
+        return failure;
+    }
+
     public void answered(int count) {
         unanswered -= count;
         if (unanswered <= 0 && failure != null) {
