@@ -7,7 +7,6 @@ import io.surety.protocol.SuretyException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.SocketTimeoutException;
@@ -134,7 +133,7 @@ final class ResultReader implements Runnable {
                 InputStream body = Objects.requireNonNullElseGet(http.getErrorStream(), InputStream::nullInputStream);
                 throw HttpFailures.ofReply(new String(body.readNBytes(1 << 16), UTF_8));
             }
-            readLines(new BufferedReader(new InputStreamReader(http.getInputStream(), UTF_8), 1 << 16));
+            readLines(new BufferedReader(new EndlessReader(http.getInputStream()), 1 << 16));
         } catch (SocketTimeoutException e) {
             fruitlessWaits++;
             throw e;
@@ -150,10 +149,8 @@ final class ResultReader implements Runnable {
         long deadlineNs = deadline();
         long loadedNs = System.nanoTime() + LONGEST_LOAD.toNanos();
         while (!sequence.ended()) {
-            String json = lines.readLine();
-            if (json == null) {
-                sequence.end(null);
-            } else if (takeProgress(json)) {
+            String json = Objects.requireNonNull(lines.readLine());
+            if (takeProgress(json)) {
                 // The opening line only says where the connection starts.
                 if (!opened) {
                     opened = true;

@@ -37,6 +37,17 @@ final class ProgressLines {
         return due ? line(next, nowMs) : null;
     }
 
+    /**
+     * The line, once, by which a subscriber can tell a reply that has reached {@code until} from one that was cut short. With
+     * a limit it may have ended sooner.
+     */
+    byte @Nullable [] closing(long nowMs) {
+        Long until = query.until();
+        return query.tracking().progress() && query.limit() == Long.MAX_VALUE && until != null && told <= until
+                ? line(until + 1, nowMs)
+                : null;
+    }
+
     private byte[] line(long from, long nowMs) {
         told = from;
         toldMs = nowMs;

@@ -215,7 +215,7 @@ final class ResultSubscription implements Subscription {
         boolean waits = awaitsLines(task);
         Reader place = Objects.requireNonNull(reader);
         if (!waits) {
-            send(reply, queue.isEmpty() ? finish(place) : queue.take());
+            send(reply, queue.isEmpty() ? finish(place, nowMs) : queue.take());
             return;
         }
         byte[] position = progress.after(place.next(), nowMs);
@@ -247,10 +247,14 @@ final class ResultSubscription implements Subscription {
         return state == null ? null : state.startedTask(taskId).orElse(null);
     }
 
-    private byte[] finish(Reader done) {
+    private byte[] finish(Reader done, long nowMs) {
         SuretyException failure = done.failure();
         if (failure != null) {
             throw failure;
+        }
+        byte[] closing = progress.closing(nowMs);
+        if (closing != null) {
+            return closing;
         }
         onClose.accept(this);
         return new byte[0];

@@ -1,0 +1,89 @@
+package io.surety.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** One connection, to a node whose replies all end cleanly, as they do behind a proxy. */
+@Timeout(60)
+class ResultReaderTest {
+    private static final long UNTIL = 1_000_000;
+    private static final ResultQuery QUERY =
+            new ResultQuery("t", UNTIL, Long.MAX_VALUE, 1, Results.RowMode.ALL, List.of(), false, "", Credentials.NONE);
+    private static final Duration LONG = Duration.ofHours(1);
+
+    private final Queue<Consumer<PrintStream>> replies = new ConcurrentLinkedQueue<>();
+    private HttpServer node;
+    private ResultSequence sequence;
+
+    @BeforeEach
+    void start() throws IOException {
+        node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            try (PrintStream body = new PrintStream(exchange.getResponseBody(), true, UTF_8)) {
+                (replies.size() > 1 ? replies.remove() : replies.element()).accept(body);
+            }
+        });
+        node.start();
+        URI url = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
+        sequence = new ResultSequence(QUERY, null, 1L, List.of(url));
+    }
+
+    @AfterEach
+    void stop() {
+        sequence.close();
+        node.stop(0);
+    }
+
+    @Test
+    void onlyTheNodesWordEndsASubscriptionShortOfItsLastSecond() throws InterruptedException {
+        replies.add(body -> body.print(progress(1) + result(1) + "\n"));
+        replies.add(body -> body.print(progress(2) + result(2) + "\n" + progress(UNTIL + 1)));
+        read(LONG, LONG);
+
+        assertThat(next()).contains(result(1));
+        assertThat(next()).contains(result(2));
+        assertThat(next()).isEmpty();
+    }
+
+    @Test
+    void halfALineIsNoResult() throws InterruptedException {
+        replies.add(body -> body.print(progress(1) + "{\"window_end\":1,\"ro"));
+        replies.add(body -> body.print(progress(1) + result(1) + "\n"));
+        read(LONG, LONG);
+
+        assertThat(next()).contains(result(1));
+    }
+
+    private void read(Duration overdue, Duration giveUpAfter) {
+        Thread.ofPlatform().daemon().start(new ResultReader(QUERY, sequence, overdue, giveUpAfter, 0, 2));
+    }
+
+    private Optional<String> next() throws InterruptedException {
+        return sequence.take().map(Results.Line::json);
+    }
+
+    private static String progress(long from) {
+        return "{\"task_id\":\"a1\",\"from\":" + from + "}\n";
+    }
+
+    private static String result(long windowEnd) {
+        return "{\"window_end\":" + windowEnd + ",\"rows\":[]}";
+    }
+}
