@@ -3,6 +3,7 @@ package io.surety.simulation;
 import static io.surety.cluster.api.ResultQuery.Rows.ALL;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.surety.cluster.api.Gateway;
 import io.surety.cluster.api.ResultQuery;
@@ -26,6 +27,15 @@ class ProgressLinesTest {
         assertThat(next(reply)).contains("\"window_end\":" + windowEnd);
         assertThat(next(reply)).contains("\"from\":" + (windowEnd + 1));
         assertThat(next(reply)).isEmpty();
+    }
+
+    @Test
+    void aReplyNamesItsTaskEvenIfTheQueryFailsAtItsFirstSlide() {
+        long windowEnd = decide("10 / (COUNT(*) - COUNT(*))");
+        Subscription reply = subscribeTo(windowEnd);
+
+        assertThat(next(reply)).contains("task_id");
+        assertThatThrownBy(() -> next(reply)).hasMessageContaining("window_end " + windowEnd);
     }
 
     /** Returns the window_end of a decided result with readings. */

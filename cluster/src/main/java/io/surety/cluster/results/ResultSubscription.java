@@ -176,7 +176,8 @@ final class ResultSubscription implements Subscription {
             return;
         }
         SuretyException failure = reader == null ? null : reader.failure();
-        if (failure != null && queue.isEmpty()) {
+        // Any other failure is the reply's last line, and so comes after its opening one.
+        if (failure != null && failure.code() == ErrorCode.OVERLOADED && queue.isEmpty()) {
             throw failure;
         }
         granted.complete(this);
