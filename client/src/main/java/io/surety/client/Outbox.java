@@ -88,7 +88,7 @@ final class Outbox {
     }
 
     synchronized CompletableFuture<Verdicts> add(ReadingBatch batch, Runnable wakeDispatcher) {
-        awaitRoom(MergedBatch.leastBytes(schema, batch.size()));
+        awaitRoom();
         // Its caller may send a failed one again, and nothing of the first may then leave with a later sighting.
         Send send = new Send(batch.size(), false);
         if (batch.size() == 0) {
@@ -199,9 +199,10 @@ final class Outbox {
         unanswered.remove(batch);
     }
 
-    private void awaitRoom(long bytes) {
+    /** The same for a send of any size, or small ones would keep a large one waiting. */
+    private void awaitRoom() {
         try {
-            while (!closed && pendingBytes > 0 && bytes > maxPendingBytes - pendingBytes) {
+            while (!closed && pendingBytes >= maxPendingBytes) {
                 wait();
             }
         } catch (InterruptedException e) {

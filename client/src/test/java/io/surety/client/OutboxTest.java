@@ -13,8 +13,10 @@ import io.surety.protocol.merge.MergedBatch;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class OutboxTest {
     private static final StreamSchema SCHEMA = new StreamSchema(
@@ -28,8 +30,7 @@ class OutboxTest {
             10_000,
             600_000);
 
-    private final Outbox outbox = new Outbox(
-            StreamRoute.even(7, SCHEMA, List.of("a:1"), List.of("a:1")), ClientOptions.DEFAULTS, Runnable::run);
+    private Outbox outbox = open(ClientOptions.DEFAULTS, Runnable::run);
 
     @Test
     void aBacklogOfSmallSendsLeavesInBatchesThatAreCheapToSendAgain() {
@@ -74,10 +75,25 @@ class OutboxTest {
         assertThat(flushed.exceptionNow()).hasMessageContaining("gave up");
     }
 
+    /** On a shared writer there may never be a moment with nothing pending. */
+    @Test
+    @Timeout(30)
+    void aSendLargerThanTheBoundDoesNotWaitForAFewReadings() {
+        outbox = open(ClientOptions.DEFAULTS.withMaxPendingBytes(100_000), Runnable::run);
+        send(1);
+        send(100_000);
+
+        assertThat(batchSizes()).containsExactly(100_001);
+    }
+
     private void send(int rows) {
         ReadingBatch batch = new ReadingBatch(SCHEMA, rows);
         batch.resize(rows);
         var _ = outbox.add(batch, () -> {});
+    }
+
+    private static Outbox open(ClientOptions options, Executor callbacks) {
+        return new Outbox(StreamRoute.even(7, SCHEMA, List.of("a:1"), List.of("a:1")), options, callbacks);
     }
 
     private List<Integer> batchSizes() {
