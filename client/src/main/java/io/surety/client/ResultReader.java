@@ -44,6 +44,8 @@ final class ResultReader implements Runnable {
     private final int silenceMs;
     private long fruitlessWaits;
     private long pauseMs;
+    /** The window_end that this connection has got to. Another may have taken the sequence further. */
+    private @Nullable Long position;
 
     ResultReader(
             ResultQuery query,
@@ -103,22 +105,25 @@ final class ResultReader implements Runnable {
     /** Changes go on from the last result that was had, whose line is dropped. Only then can a node say what it withholds. */
     private void resume(URI node) throws IOException, InterruptedException {
         Long last = query.rows() == Results.RowMode.CHANGES ? sequence.last() : null;
-        if (last != null) {
+        position = last == null ? sequence.next() : last;
+        while (true) {
             try {
-                follow(node, last);
+                follow(node);
                 return;
             } catch (SuretyException e) {
-                if (e.code() != ErrorCode.GONE) {
+                // What is gone matters only if it is still wanted.
+                Long wanted = sequence.next();
+                if (e.code() != ErrorCode.GONE || Objects.equals(position, wanted)) {
                     throw e;
                 }
+                position = wanted;
             }
         }
-        follow(node, sequence.next());
     }
 
-    private void follow(URI node, @Nullable Long from) throws IOException, InterruptedException {
+    private void follow(URI node) throws IOException, InterruptedException {
         HttpURLConnection http = (HttpURLConnection)
-                query.uri(node, sequence.taskId(), from).toURL().openConnection(Proxy.NO_PROXY);
+                query.uri(node, sequence.taskId(), position).toURL().openConnection(Proxy.NO_PROXY);
         if (http instanceof HttpsURLConnection https) {
             query.credentials().tls().ifPresent(tls -> {
                 https.setSSLSocketFactory(tls.getSocketFactory());
@@ -146,6 +151,7 @@ final class ResultReader implements Runnable {
     private void readLines(BufferedReader lines) throws IOException, InterruptedException {
         boolean first = true;
         boolean opened = false;
+        Long wanted = sequence.next();
         long deadlineNs = deadline();
         long loadedNs = System.nanoTime() + LONGEST_LOAD.toNanos();
         while (!sequence.ended()) {
@@ -158,19 +164,18 @@ final class ResultReader implements Runnable {
                 }
                 deadlineNs = advanced();
             } else if (!json.isEmpty()) {
-                Matcher result = WINDOW_END.matcher(json);
-                if (!result.find()) {
-                    throw HttpFailures.ofReply(json);
+                takeResult(json, first);
+                // A line that the program has had shows no progress, unless another connection is making some.
+                Long wantedBefore = wanted;
+                wanted = sequence.next();
+                if (!Objects.equals(wanted, wantedBefore)) {
+                    deadlineNs = advanced();
+                } else if (first) {
+                    deadlineNs = deadline();
                 }
-                boolean whole =
-                        query.rows() == Results.RowMode.ALL || (first && query.rows() == Results.RowMode.CHANGES);
-                long windowEnd = Long.parseLong(result.group(1));
-                boolean isNew = !Objects.equals(sequence.last(), windowEnd);
-                sequence.offer(new Results.Line(windowEnd, json, whole, Instant.now()));
-                // The line that a connection goes on from shows no progress.
-                deadlineNs = !first || isNew ? advanced() : deadline();
                 first = false;
-            } else if (System.nanoTime() - deadlineNs > 0) {
+            }
+            if (System.nanoTime() - deadlineNs > 0) {
                 fruitlessWaits++;
                 sequence.noteAdmitted();
                 return;
@@ -182,14 +187,25 @@ final class ResultReader implements Runnable {
         }
     }
 
+    private void takeResult(String json, boolean first) throws InterruptedException {
+        Matcher result = WINDOW_END.matcher(json);
+        if (!result.find()) {
+            throw HttpFailures.ofReply(json);
+        }
+        boolean whole = query.rows() == Results.RowMode.ALL || (first && query.rows() == Results.RowMode.CHANGES);
+        long windowEnd = Long.parseLong(result.group(1));
+        sequence.offer(new Results.Line(windowEnd, json, whole, Instant.now()));
+        position = windowEnd + query.step();
+    }
+
     /** Says whether the line was one that tells where to resume. */
     private boolean takeProgress(String json) {
         Matcher progress = PROGRESS.matcher(json);
         if (!progress.lookingAt()) {
             return false;
         }
-        sequence.reach(
-                progress.group(1), progress.group(2) == null ? ResultQuery.FIRST : Long.parseLong(progress.group(2)));
+        position = progress.group(2) == null ? ResultQuery.FIRST : Long.parseLong(progress.group(2));
+        sequence.reach(progress.group(1), position);
         return true;
     }
 

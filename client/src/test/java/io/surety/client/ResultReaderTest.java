@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -69,6 +70,34 @@ class ResultReaderTest {
         read(LONG, LONG);
 
         assertThat(next()).contains(result(1));
+    }
+
+    @Test
+    void resultsThatAnotherConnectionHasGivenMayBeGone() throws InterruptedException {
+        replies.add(body -> {
+            sequence.reach("a1", UNTIL);
+            body.print(progress(1) + result(1) + "\n{\"error\":\"gone\",\"detail\":\"no longer retained\"}\n");
+        });
+        replies.add(body -> body.print(progress(UNTIL) + result(UNTIL) + "\n"));
+        read(LONG, LONG);
+
+        assertThat(next()).contains(result(UNTIL));
+    }
+
+    @Test
+    void aConnectionThatIsBehindSkipsAheadOnceAResultIsOverdue() throws InterruptedException {
+        replies.add(body -> {
+            sequence.reach("a1", UNTIL);
+            body.print(progress(1));
+            for (long windowEnd = 1; !body.checkError(); windowEnd++) {
+                body.print(result(windowEnd) + "\n");
+                LockSupport.parkNanos(10_000_000);
+            }
+        });
+        replies.add(body -> body.print(progress(UNTIL) + result(UNTIL) + "\n"));
+        read(Duration.ofSeconds(1), LONG);
+
+        assertThat(next()).contains(result(UNTIL));
     }
 
     private void read(Duration overdue, Duration giveUpAfter) {
