@@ -168,7 +168,7 @@ public final class ClusterApi {
         if (!TAKES_A_TICKET.matcher(path).matches()) {
             return call(path, request);
         }
-        long deadlineNs = System.nanoTime() + patience.toNanos();
+        long deadlineNs = System.nanoTime() + Waits.toNanos(patience);
         for (int attempt = 0; ; attempt++) {
             try {
                 return call(path, request.setHeader("Surety-Ticket", ticket()));
@@ -198,7 +198,7 @@ public final class ClusterApi {
 
     private String call(String path, HttpRequest.Builder request, Consumer<SuretyException> onRepeat)
             throws InterruptedException {
-        long deadlineNs = System.nanoTime() + patience.toNanos();
+        long deadlineNs = System.nanoTime() + Waits.toNanos(patience);
         int first = turn.getAndIncrement();
         for (int attempt = 0; ; attempt++) {
             try {

@@ -120,7 +120,7 @@ final class Lane {
             failAll(new SuretyException(
                     ErrorCode.NOT_FOUND, "the stream's cluster is gone: all its addresses now belong to another"));
         }
-        if (waitedNs() >= options.giveUpAfter().toNanos()) {
+        if (waitedNs() >= Waits.toNanos(options.giveUpAfter())) {
             failAll(SuretyException.unavailable("no verdict from partition " + partition + " in "
                     + options.giveUpAfter().toSeconds() + " s, so its readings may or may not be saved: "
                     + lastFailure));
@@ -143,7 +143,7 @@ final class Lane {
                 break;
             }
             flights.add(new Flight(batch, outbox.encode(batch), nowNs, horizon.nextRequest()));
-            nextBatchNs = nowNs + options.batchInterval().toNanos();
+            nextBatchNs = nowNs + Waits.toNanos(options.batchInterval());
             send(flights.getLast());
         }
     }

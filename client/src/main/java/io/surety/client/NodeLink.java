@@ -49,7 +49,7 @@ final class NodeLink {
         this.name = name;
         this.address = parse(name);
         this.loop = loop;
-        this.silenceNs = options.silence().toNanos();
+        this.silenceNs = Waits.toNanos(options.silence());
         this.credentials = options.credentials();
         this.nowNs = nowNs;
     }

@@ -94,7 +94,7 @@ final class ResultReader implements Runnable {
     private void failed(SuretyException failure) throws InterruptedException {
         long unservedNs =
                 Math.max(sequence.unservedNs(), failure.code() == ErrorCode.OVERLOADED ? sequence.noteRefused() : 0);
-        if (!failure.code().retryable() || unservedNs > giveUpAfter.toNanos()) {
+        if (!failure.code().retryable() || unservedNs > Waits.toNanos(giveUpAfter)) {
             sequence.end(failure);
             return;
         }
@@ -222,6 +222,6 @@ final class ResultReader implements Runnable {
     }
 
     private Duration patience() {
-        return overdue.multipliedBy(1L << Math.min(fruitlessWaits, MOST_DOUBLINGS));
+        return Duration.ofNanos(Waits.toNanos(overdue) << Math.min(fruitlessWaits, MOST_DOUBLINGS));
     }
 }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A task's results as JSON lines, in order, with no gap or repeat, from whichever node has them. */
@@ -162,7 +163,7 @@ public final class Results implements AutoCloseable {
 
         /** Tries another node after this long with no result. The wait doubles while no node has one. */
         public Builder overdue(Duration wait) {
-            positive(wait.toMillis(), "overdue");
+            positive(TimeUnit.MILLISECONDS.convert(wait), "overdue");
             overdue = wait;
             return this;
         }

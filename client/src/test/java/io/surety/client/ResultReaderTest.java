@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -98,6 +99,15 @@ class ResultReaderTest {
         read(Duration.ofSeconds(1), LONG);
 
         assertThat(next()).contains(result(UNTIL));
+    }
+
+    @Test
+    void waitsMayBeEndless() throws InterruptedException {
+        replies.add(body -> body.print("{\"error\":\"unavailable\",\"detail\":\"cut off\"}\n"));
+        replies.add(body -> body.print(progress(1) + result(1) + "\n"));
+        read(ChronoUnit.FOREVER.getDuration(), ChronoUnit.FOREVER.getDuration());
+
+        assertThat(next()).contains(result(1));
     }
 
     private void read(Duration overdue, Duration giveUpAfter) {

@@ -224,6 +224,16 @@ class StreamWriterTest {
     }
 
     @Test
+    void waitsMayBeEndless() throws IOException {
+        Duration endless = Duration.ofMillis(Long.MAX_VALUE);
+        StreamWriter writer = open(ClientOptions.DEFAULTS
+                .withBatchInterval(endless)
+                .withSilence(endless)
+                .withGiveUpAfter(endless));
+        assertThat(writer.send(readings(0, 1)).join().of(0)).isEqualTo(Verdict.SAVED);
+    }
+
+    @Test
     void doesNotResendToABusyNode() throws IOException {
         StreamWriter writer = open(ClientOptions.DEFAULTS.withSilence(Duration.ofSeconds(1)));
         cluster.gateways.getFirst().beforeIngest = () -> after(2000);
