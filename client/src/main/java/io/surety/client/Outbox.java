@@ -34,7 +34,7 @@ final class Outbox {
             "a reading is older than the stream remembers, so it is unknown whether an unanswered attempt saved it";
 
     private final StreamSchema schema;
-    private final Executor callbacks;
+    private final CallbackQueue callbacks;
     private final int maxBatchRows;
     private final long maxPendingBytes;
     /** By partition number. */
@@ -52,7 +52,7 @@ final class Outbox {
 
     Outbox(StreamRoute route, ClientOptions options, Executor callbacks) {
         this.schema = route.schema();
-        this.callbacks = callbacks;
+        this.callbacks = new CallbackQueue(callbacks, options.maxPendingBytes());
         this.maxBatchRows = Frame.maxRows(schema);
         this.maxPendingBytes = options.maxPendingBytes();
         this.routing = route.routing();
@@ -87,7 +87,12 @@ final class Outbox {
         return unsent.computeIfAbsent(partition, _ -> new ArrayDeque<>());
     }
 
-    synchronized CompletableFuture<Verdicts> add(ReadingBatch batch, Runnable wakeDispatcher) {
+    CompletableFuture<Verdicts> add(ReadingBatch batch, Runnable wakeDispatcher) {
+        callbacks.awaitRoom();
+        return merge(batch, wakeDispatcher);
+    }
+
+    private synchronized CompletableFuture<Verdicts> merge(ReadingBatch batch, Runnable wakeDispatcher) {
         awaitRoom();
         // Its caller may send a failed one again, and nothing of the first may then leave with a later sighting.
         Send send = new Send(batch.size(), false);
@@ -184,7 +189,7 @@ final class Outbox {
     private synchronized void finish(MergedBatch batch, Runnable answer) {
         pendingBytes -= batch.heapBytes();
         notifyAll();
-        callbacks.execute(() -> {
+        callbacks.add(batch.heapBytes(), () -> {
             try {
                 answer.run();
             } catch (RuntimeException | Error e) {

@@ -10,13 +10,18 @@ import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
 import io.surety.protocol.merge.MergedBatch;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutboxTest {
     private static final StreamSchema SCHEMA = new StreamSchema(
@@ -84,6 +89,70 @@ class OutboxTest {
         send(100_000);
 
         assertThat(batchSizes()).containsExactly(100_001);
+    }
+
+    @Test
+    @Timeout(60)
+    void aSendWaitsForCallbacksThatAreFarBehind() throws InterruptedException {
+        assertThatASendWaitsForACallbackThatRepeats(Thread::onSpinWait, Duration.ofMillis(500));
+    }
+
+    @Test
+    @Timeout(60)
+    @ExpectedToFail("a callback that waits may be waiting for the sender, so it holds nobody back")
+    void aSendWaitsForCallbacksThatAreFarBehindAndAsleep() throws InterruptedException {
+        assertThatASendWaitsForACallbackThatRepeats(() -> LockSupport.parkNanos(100_000_000), Duration.ofSeconds(30));
+    }
+
+    private void assertThatASendWaitsForACallbackThatRepeats(Runnable step, Duration wait) throws InterruptedException {
+        CompletableFuture<Void> caughtUp = new CompletableFuture<>();
+        try (ExecutorService callbacks = Executors.newSingleThreadExecutor()) {
+            fallBehind(callbacks, () -> {
+                while (!caughtUp.isDone()) {
+                    step.run();
+                }
+            });
+            Thread sender = Thread.ofPlatform().daemon().start(() -> send(1));
+            boolean sentAtOnce = sender.join(wait);
+            caughtUp.complete(null);
+            sender.join();
+
+            assertThat(sentAtOnce).isFalse();
+        }
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aSendDoesNotWaitForACallbackThatWaitsForItsThread() {
+        CompletableFuture<Void> sent = new CompletableFuture<>();
+        try (ExecutorService callbacks = Executors.newSingleThreadExecutor()) {
+            fallBehind(callbacks, sent::join);
+            send(1);
+            sent.complete(null);
+        }
+        assertThat(batchSizes()).containsExactly(1);
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aCallbackThatSendsDoesNotWaitForItself() {
+        fallBehind(Runnable::run, () -> send(1));
+
+        assertThat(batchSizes()).containsExactly(1);
+    }
+
+    /** Returns once the callback of a send that is larger than the bound has begun. */
+    private void fallBehind(Executor callbacks, Runnable callback) {
+        outbox = open(ClientOptions.DEFAULTS.withMaxPendingBytes(1), callbacks);
+        ReadingBatch batch = new ReadingBatch(SCHEMA, 1);
+        batch.resize(1);
+        CompletableFuture<Void> begun = new CompletableFuture<>();
+        var _ = outbox.add(batch, () -> {}).thenRun(() -> {
+            begun.complete(null);
+            callback.run();
+        });
+        outbox.complete(Objects.requireNonNull(outbox.take(0, true, true)), Verdicts.allSaved(1), List.of());
+        begun.join();
     }
 
     private void send(int rows) {
