@@ -9,6 +9,8 @@
 **Fix.** The end of a reply is always a failure to the client, which drops an unfinished line and resumes elsewhere. A subscription ends only when its `limit` is reached or its position is past `until`.
 The last result need not be at `until`, so a node ends such a reply with a progress line that is past it.
 
+**Failed attempt.** At first only a reply with `until` had that line. But one whose steps never meet the task's slides ends too, and the client asked for it again and again. Its line has the largest position.
+
 **Cost.** One more line in a reply with `progress=true` and `until`.
 
 **Test.** `ResultReaderTest.onlyTheNodesWordEndsASubscriptionShortOfItsLastSecond`, `halfALineIsNoResult` and `ProgressLinesTest.aReplyThatHasReachedUntilSaysSo`.

@@ -83,7 +83,8 @@ final class ResultSequence {
             throw SuretyException.unavailable("two nodes have different tasks of the name " + query.task());
         }
         next = next == null ? from : Math.max(next, from);
-        ended |= next > query.until();
+        // With no `until`, a node names the end of time if the steps never meet the task's slides.
+        ended |= next > query.until() || next == Long.MAX_VALUE;
         notifyAll();
     }
 

@@ -115,6 +115,14 @@ class ResultSequenceTest {
     }
 
     @Test
+    void aSubscriptionWithNoEndIsOverWhenANodeSaysThatNothingWillCome() {
+        ResultSequence sequence = new ResultSequence(QUERY, null, null, List.of(URI.create("http://node")));
+        sequence.reach("a1", Long.MAX_VALUE);
+
+        assertThat(sequence.ended()).isTrue();
+    }
+
+    @Test
     void everyNodeIsTriedOnceAndNoneRightAfterItsNeighbour() {
         List<URI> nodes = IntStream.range(0, 10)
                 .mapToObj(node -> URI.create("http://node" + node))

@@ -21,7 +21,7 @@ class ProgressLinesTest {
     @Test
     void aReplyThatHasReachedUntilSaysSo() {
         long windowEnd = decide("COUNT(*)");
-        Subscription reply = subscribeTo(windowEnd);
+        Subscription reply = subscribe(windowEnd, windowEnd, 1);
 
         assertThat(next(reply)).contains("\"from\":" + windowEnd);
         assertThat(next(reply)).contains("\"window_end\":" + windowEnd);
@@ -32,10 +32,23 @@ class ProgressLinesTest {
     @Test
     void aReplyNamesItsTaskEvenIfTheQueryFailsAtItsFirstSlide() {
         long windowEnd = decide("10 / (COUNT(*) - COUNT(*))");
-        Subscription reply = subscribeTo(windowEnd);
+        Subscription reply = subscribe(windowEnd, windowEnd, 1);
 
         assertThat(next(reply)).contains("task_id");
         assertThatThrownBy(() -> next(reply)).hasMessageContaining("window_end " + windowEnd);
+    }
+
+    @Test
+    void aReplyWhoseStepsNeverMeetASlideSaysSo() {
+        String sql = "SELECT home, COUNT(*) AS n FROM TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '5' SECOND)"
+                + " GROUP BY window_end, home";
+        homes.apply("", Homes.task("t", sql, ""));
+        homes.run(10);
+        Subscription reply = subscribe(1, null, 5);
+
+        assertThat(next(reply)).contains("\"from\":1}");
+        assertThat(next(reply)).contains("\"from\":" + Long.MAX_VALUE);
+        assertThat(next(reply)).isEmpty();
     }
 
     /** Returns the window_end of a decided result with readings. */
@@ -50,11 +63,11 @@ class ProgressLinesTest {
         return windowEnd;
     }
 
-    private Subscription subscribeTo(long windowEnd) {
+    private Subscription subscribe(long from, Long until, long step) {
         Gateway gateway = homes.cluster.gateway(0);
         ResultQuery.Tracking tracking = new ResultQuery.Tracking(gateway.clusterId(), null, true);
-        ResultQuery query = new ResultQuery(
-                windowEnd, windowEnd, ALL, Long.MAX_VALUE, 1, List.of(), false, HashRange.ALL, tracking);
+        ResultQuery query =
+                new ResultQuery(from, until, ALL, Long.MAX_VALUE, step, List.of(), false, HashRange.ALL, tracking);
         return homes.simulation.await(gateway.subscribe("t", query));
     }
 

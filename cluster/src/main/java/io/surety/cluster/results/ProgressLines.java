@@ -38,14 +38,14 @@ final class ProgressLines {
     }
 
     /**
-     * The line, once, by which a subscriber can tell a reply that has reached {@code until} from one that was cut short. With
+     * The line, once, by which a subscriber can tell a reply that has no more to send from one that was cut short. With
      * a limit it may have ended sooner.
      */
     byte @Nullable [] closing(long nowMs) {
         Long until = query.until();
-        return query.tracking().progress() && query.limit() == Long.MAX_VALUE && until != null && told <= until
-                ? line(until + 1, nowMs)
-                : null;
+        long end = until == null ? WantedSlides.NO_MORE : until + 1;
+        boolean due = query.tracking().progress() && query.limit() == Long.MAX_VALUE && told < end;
+        return due ? line(end, nowMs) : null;
     }
 
     private byte[] line(long from, long nowMs) {
