@@ -10,11 +10,18 @@ import io.surety.protocol.StreamSchema;
 import io.surety.protocol.SuretyException;
 import io.surety.protocol.Verdicts;
 import io.surety.protocol.merge.MergedBatch;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutboxTest {
     private static final StreamSchema SCHEMA = new StreamSchema(
@@ -28,8 +35,7 @@ class OutboxTest {
             10_000,
             600_000);
 
-    private final Outbox outbox = new Outbox(
-            StreamRoute.even(7, SCHEMA, List.of("a:1"), List.of("a:1")), ClientOptions.DEFAULTS, Runnable::run);
+    private Outbox outbox = open(ClientOptions.DEFAULTS, Runnable::run);
 
     @Test
     void aBacklogOfSmallSendsLeavesInBatchesThatAreCheapToSendAgain() {
@@ -62,10 +68,101 @@ class OutboxTest {
         assertThat(verdicts.exceptionNow()).hasMessageContaining("gave up");
     }
 
+    @Test
+    void aFlushReportsAPendingSendOfWhichAnEarlierBatchHasFailed() {
+        send(ReadingBatch.MAX_ROWS + 1);
+        outbox.fail(Objects.requireNonNull(outbox.take(0, true, true)), SuretyException.unavailable("gave up"));
+
+        CompletableFuture<Void> flushed = outbox.sealAll();
+        outbox.complete(Objects.requireNonNull(outbox.take(0, true, true)), Verdicts.allSaved(1), List.of());
+
+        assertThat(flushed).isCompletedExceptionally();
+        assertThat(flushed.exceptionNow()).hasMessageContaining("gave up");
+    }
+
+    /** On a shared writer there may never be a moment with nothing pending. */
+    @Test
+    @Timeout(30)
+    void aSendLargerThanTheBoundDoesNotWaitForAFewReadings() {
+        outbox = open(ClientOptions.DEFAULTS.withMaxPendingBytes(100_000), Runnable::run);
+        send(1);
+        send(100_000);
+
+        assertThat(batchSizes()).containsExactly(100_001);
+    }
+
+    @Test
+    @Timeout(60)
+    void aSendWaitsForCallbacksThatAreFarBehind() throws InterruptedException {
+        assertThatASendWaitsForACallbackThatRepeats(Thread::onSpinWait, Duration.ofMillis(500));
+    }
+
+    @Test
+    @Timeout(60)
+    @ExpectedToFail("a callback that waits may be waiting for the sender, so it holds nobody back")
+    void aSendWaitsForCallbacksThatAreFarBehindAndAsleep() throws InterruptedException {
+        assertThatASendWaitsForACallbackThatRepeats(() -> LockSupport.parkNanos(100_000_000), Duration.ofSeconds(30));
+    }
+
+    private void assertThatASendWaitsForACallbackThatRepeats(Runnable step, Duration wait) throws InterruptedException {
+        CompletableFuture<Void> caughtUp = new CompletableFuture<>();
+        try (ExecutorService callbacks = Executors.newSingleThreadExecutor()) {
+            fallBehind(callbacks, () -> {
+                while (!caughtUp.isDone()) {
+                    step.run();
+                }
+            });
+            Thread sender = Thread.ofPlatform().daemon().start(() -> send(1));
+            boolean sentAtOnce = sender.join(wait);
+            caughtUp.complete(null);
+            sender.join();
+
+            assertThat(sentAtOnce).isFalse();
+        }
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aSendDoesNotWaitForACallbackThatWaitsForItsThread() {
+        CompletableFuture<Void> sent = new CompletableFuture<>();
+        try (ExecutorService callbacks = Executors.newSingleThreadExecutor()) {
+            fallBehind(callbacks, sent::join);
+            send(1);
+            sent.complete(null);
+        }
+        assertThat(batchSizes()).containsExactly(1);
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aCallbackThatSendsDoesNotWaitForItself() {
+        fallBehind(Runnable::run, () -> send(1));
+
+        assertThat(batchSizes()).containsExactly(1);
+    }
+
+    /** Returns once the callback of a send that is larger than the bound has begun. */
+    private void fallBehind(Executor callbacks, Runnable callback) {
+        outbox = open(ClientOptions.DEFAULTS.withMaxPendingBytes(1), callbacks);
+        ReadingBatch batch = new ReadingBatch(SCHEMA, 1);
+        batch.resize(1);
+        CompletableFuture<Void> begun = new CompletableFuture<>();
+        var _ = outbox.add(batch, () -> {}).thenRun(() -> {
+            begun.complete(null);
+            callback.run();
+        });
+        outbox.complete(Objects.requireNonNull(outbox.take(0, true, true)), Verdicts.allSaved(1), List.of());
+        begun.join();
+    }
+
     private void send(int rows) {
         ReadingBatch batch = new ReadingBatch(SCHEMA, rows);
         batch.resize(rows);
         var _ = outbox.add(batch, () -> {});
+    }
+
+    private static Outbox open(ClientOptions options, Executor callbacks) {
+        return new Outbox(StreamRoute.even(7, SCHEMA, List.of("a:1"), List.of("a:1")), options, callbacks);
     }
 
     private List<Integer> batchSizes() {

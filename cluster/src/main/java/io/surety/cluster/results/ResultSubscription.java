@@ -176,7 +176,8 @@ final class ResultSubscription implements Subscription {
             return;
         }
         SuretyException failure = reader == null ? null : reader.failure();
-        if (failure != null && queue.isEmpty()) {
+        // Any other failure is the reply's last line, and so comes after its opening one.
+        if (failure != null && failure.code() == ErrorCode.OVERLOADED && queue.isEmpty()) {
             throw failure;
         }
         granted.complete(this);
@@ -215,7 +216,7 @@ final class ResultSubscription implements Subscription {
         boolean waits = awaitsLines(task);
         Reader place = Objects.requireNonNull(reader);
         if (!waits) {
-            send(reply, queue.isEmpty() ? finish(place) : queue.take());
+            send(reply, queue.isEmpty() ? finish(place, nowMs) : queue.take());
             return;
         }
         byte[] position = progress.after(place.next(), nowMs);
@@ -247,10 +248,14 @@ final class ResultSubscription implements Subscription {
         return state == null ? null : state.startedTask(taskId).orElse(null);
     }
 
-    private byte[] finish(Reader done) {
+    private byte[] finish(Reader done, long nowMs) {
         SuretyException failure = done.failure();
         if (failure != null) {
             throw failure;
+        }
+        byte[] closing = progress.closing(nowMs);
+        if (closing != null) {
+            return closing;
         }
         onClose.accept(this);
         return new byte[0];
