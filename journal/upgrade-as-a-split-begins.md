@@ -10,5 +10,6 @@ So it seemed newer than every group, including those that were in the map but ha
 **Fix.** A directory of an earlier release counts as older than every group. An empty one is still dated by its join, since it is of no release.
 
 **Cost.** If two disks were emptied under the earlier release, and had been given their identities but no log when it was stopped, they are trusted as that release would have trusted them.
+And two nodes on copies from before the upgrade, beside a third that is behind, are now taken for a restore, as two later copies always were. An independent test showed that, and passed eight upgrades from both releases.
 
 **Test.** `UpgradeAsAGroupBeginsTest` failed without the fix, with the same reasons.

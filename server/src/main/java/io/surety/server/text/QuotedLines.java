@@ -27,13 +27,15 @@ final class QuotedLines {
                 .toArray();
         int last = counts.length - 1;
         lineEnds += last;
-        // Rows would begin with the fields after this one, and end with those before it. Any prose has enough spaces.
-        if (separator != ' ' && counts[0] >= fields - 1 - place && counts[last] >= place) {
+        int[] whole = Arrays.copyOfRange(counts, 1, last);
+        // Rows would begin with the fields after this one, and end with those before it.
+        boolean endsFit = counts[0] >= fields - 1 - place && counts[last] >= place;
+        // Any prose has enough spaces.
+        if (separator != ' ' && (endsFit || Arrays.stream(whole).anyMatch(count -> count >= fields - 1))) {
             separators += Arrays.stream(counts).sum();
         }
-        long likeRows = Arrays.stream(counts, 1, last)
-                .filter(count -> count == fields - 1)
-                .count();
+        long likeRows =
+                Arrays.stream(whole).filter(count -> count == fields - 1).count();
         mostlyRows |= likeRows > 1 && 2 * likeRows >= last;
     }
 

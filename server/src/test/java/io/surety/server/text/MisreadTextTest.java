@@ -239,6 +239,8 @@ class MisreadTextTest {
             strings = {
                 "ts,device,load,note\n1,a,1,\"x\n2,a,1,x\n3,a,1\n4,a,1,x\n5,a,1,x\"\n",
                 "ts,device,load,note,more\n1,a,1,x,\"x\n2,a,1,x,\n3,a,1,x,\n4,a,1,x,\n5,a,1,x\",\n",
+                "ts,device,load,size,note,\n1,a,1,x,\"x,\n2,a,1,x,,\n3,a,1,x,,\n4,a,1,x,,\n5,a,1,5\",,\n",
+                "ts,device,load,size,note\n1,a,1,x,\"x, y\n2,a,1,x,p, q\n3,a,1,x,p, q\n4,a,1,x,\n5,a,1,5\",\n",
                 "ts device load note\n1 a 1 \"x\n2 a  1 x\n3 a 1 x\n4 a 1 x\n5 a 1 x\"\n"
             })
     void twoStrayQuotesHideNoRowsThoughTheSeparatorsDoNotAddUp(String text) throws IOException {

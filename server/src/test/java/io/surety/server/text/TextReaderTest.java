@@ -36,6 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TextReaderTest {
     private static final StreamSchema SCHEMA = new StreamSchema(
@@ -330,6 +331,12 @@ class TextReaderTest {
                                 : Instant.ofEpochMilli(Long.parseLong(row.split(" ", 2)[0]))
                                         .toString())
                 .contains(expected);
+    }
+
+    @Test
+    @ExpectedToFail("Java has only today's names for a zone's times")
+    void readsANameThatWasOnceItsZonesSummerTime() throws IOException {
+        readsTimesInAFormat("yyyy-MM-dd HH:mm z", "Africa/Windhoek", "2010-01-15 12:00 CAT", "2010-01-15T10:00:00Z");
     }
 
     @ParameterizedTest
