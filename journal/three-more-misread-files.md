@@ -6,7 +6,8 @@
 It now also asks that the field's first line have those of a row's later columns, and its last line those of the earlier ones, unless a line between has a row's. Without that exception it let through rows that it used to find, as the next test showed. `MisreadTextTest.anAddressOfTwoLinesIsNotTakenForRows` failed before. A field whose lines are shaped just like rows is still refused, aloud.
 
 **The same guard missed 890 rows of 1,000**, as the next test found, if one separator was lacking among them, or the separator was a space. The command exited with 0.
-`QuotedLines` now also takes a field for rows if most of its whole lines, and at least two, have just a row's separators. `twoStrayQuotesHideNoRowsThoughTheSeparatorsDoNotAddUp` failed before. With fewer lines than that, the text is valid CSV, and is read as such.
+`QuotedLines` now also takes a field for rows if most of its whole lines, and at least twenty, have just a row's separators. `twoStrayQuotesDoNotHideManyRowsThoughTheSeparatorsDoNotAddUp` failed before.
+My first limit was two, and a third test had a note that quoted two old rows counted as readings. Both texts are valid CSV, so no rule is right for all, and with few lines the standard's reading wins. `norAFew` is expected to fail.
 
 **`CDT` in 2010 was refused with `--time-zone America/Mexico_City`**, with advice to give that option. `ZoneNames` knew only the summer times that zones keep today.
 A former one now counts for the user's own zone, at times when it was in force. Counting it always would have turned `PDT` into Manila's. A row of `TextReaderTest.readsTimesInAFormat` failed before.

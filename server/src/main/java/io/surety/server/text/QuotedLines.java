@@ -10,6 +10,9 @@ final class QuotedLines {
 
     private static final Pattern SPACES = Pattern.compile(" ++");
 
+    /** A note may quote a few rows, or have some lines like them by chance. */
+    private static final int MANY_ROWS = 20;
+
     private int lineEnds;
     private int separators;
     private boolean mostlyRows;
@@ -36,7 +39,7 @@ final class QuotedLines {
         }
         long likeRows =
                 Arrays.stream(whole).filter(count -> count == fields - 1).count();
-        mostlyRows |= likeRows > 1 && 2 * likeRows >= last;
+        mostlyRows |= likeRows >= MANY_ROWS && 2 * likeRows >= last;
     }
 
     boolean any() {

@@ -26,6 +26,7 @@ final class RepeatedTimes {
         int rowsBefore;
         boolean turned;
         boolean wentBack;
+        boolean restarted;
         int text;
         boolean hasPlainTime;
         List<Object> lastRow = List.of();
@@ -46,8 +47,8 @@ final class RepeatedTimes {
         }
 
         /** Whether a later text's first row follows this trail. If not, the two texts may overlap. */
-        boolean runsOnInto(List<Object> row, long stepMs, long hourMs) {
-            return turned ? stepMs + hourMs >= 0 : stepMs > 0 || (isUsualGap(stepMs + hourMs) && !row.equals(lastRow));
+        boolean runsOnBy(long stepMs, long hourMs) {
+            return turned ? stepMs + hourMs >= 0 : stepMs > 0;
         }
 
         boolean isUsualGap(long stepMs) {
@@ -94,8 +95,9 @@ final class RepeatedTimes {
                 batch.valuesOf(row, IntStream.range(0, schema.columns().size()));
         timesMs[row] += direction < 0 ? repeatMs : 0;
         long stepMs = direction * (timesMs[row] - trail.timeMs);
-        if (trail.text != text && !trail.runsOnInto(whole, stepMs, repeatMs)) {
+        if (trail.text != text && trail.rows > 0 && !trail.runsOnBy(stepMs, repeatMs)) {
             trail = new Trail();
+            trail.restarted = true;
             trails.put(batch.keyOf(row), trail);
         }
         trail.text = text;
@@ -123,13 +125,16 @@ final class RepeatedTimes {
 
     private @Nullable String passPlainTime(Trail trail, long timeMs) {
         long localStepMs = direction * (timeMs - trail.timeMs) - trail.repeatMs;
-        boolean lacksAnHour = !trail.hasPlainTime && !trail.turned && localStepMs > 0 && localStepMs <= trail.repeatMs;
+        boolean lacksAnHour = !trail.hasPlainTime
+                && !trail.turned
+                && localStepMs > 0
+                && (trail.restarted || localStepMs <= trail.repeatMs + DRIFT_MS);
         trail.text = text;
         trail.turned = false;
         trail.add(timeMs, false);
         return lacksAnHour
-                ? "its key's first rows are in an hour that occurs twice, and never turn back;"
-                        + " they need the rows before, or an offset"
+                ? "its key's first rows here are in an hour that occurs twice, and never turn back;"
+                        + " they need the rows before in the same file, or an offset"
                 : null;
     }
 

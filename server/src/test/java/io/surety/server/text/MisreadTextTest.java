@@ -216,7 +216,7 @@ class MisreadTextTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             02:40=1 02:00=2         | 02:20=3                 | 01:20
-            02:00=1 02:20=2 02:40=3 | 02:00=4 02:20=5         | 01:00 01:20
+            01:30=1 02:00=2 02:30=3 | 02:00=2 02:30=3 02:00=4 | 00:00 00:30 01:00
             02:00=1 02:20=2 02:40=3 | 02:20=2 02:40=3 02:00=4 | 00:20 00:40 01:00
             00:00=1 01:00=2 02:00=3 | 02:00=3 02:00=4         | 00:00 01:00
             """)
@@ -228,6 +228,23 @@ class MisreadTextTest {
     }
 
     @Test
+    void aStepBackBetweenTwoFilesWithNoLaterTurnCouldBeReadTwoWays() throws IOException {
+        order = RepeatedHour.OLDEST_FIRST;
+        var _ = readAutumn("01:10=1 02:47=2");
+        assertThat(readAutumn("02:05=3 05:30=4").invalid())
+                .singleElement()
+                .matches(run -> run.detail().contains(Chunk.TWO_WAYS));
+    }
+
+    @Test
+    @ExpectedToFail("only a gap that is within 15 s of the last two counts as regular")
+    void anHourlyKeyWithJitterPassesTheTurn() throws IOException {
+        order = RepeatedHour.OLDEST_FIRST;
+        assertThat(timesInUtc(readAutumn("00:00=1 01:00=2 02:00=3 02:00:23=4 03:00=5")))
+                .contains("01:00");
+    }
+
+    @Test
     @ExpectedToFail("a row is placed before the later one that casts doubt on it is read")
     void noRowOfAnHourThatIsInDoubtIsTaken() throws IOException {
         order = RepeatedHour.OLDEST_FIRST;
@@ -235,18 +252,32 @@ class MisreadTextTest {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "ts,device,load,note\n1,a,1,\"x\n2,a,1,x\n3,a,1\n4,a,1,x\n5,a,1,x\"\n",
-                "ts,device,load,note,more\n1,a,1,x,\"x\n2,a,1,x,\n3,a,1,x,\n4,a,1,x,\n5,a,1,x\",\n",
-                "ts,device,load,size,note,\n1,a,1,x,\"x,\n2,a,1,x,,\n3,a,1,x,,\n4,a,1,x,,\n5,a,1,5\",,\n",
-                "ts,device,load,size,note\n1,a,1,x,\"x, y\n2,a,1,x,p, q\n3,a,1,x,p, q\n4,a,1,x,\n5,a,1,5\",\n",
-                "ts device load note\n1 a 1 \"x\n2 a  1 x\n3 a 1 x\n4 a 1 x\n5 a 1 x\"\n"
-            })
-    void twoStrayQuotesHideNoRowsThoughTheSeparatorsDoNotAddUp(String text) throws IOException {
-        Chunk chunk = read(CSV, text);
-        assertThat(chunk.rows()).isEqualTo(5);
+    @CsvSource(delimiter = '|', textBlock = """
+            ts,device,load,note       | 1,a,1,"x       | 2,a,1,x      | 3,a,1      | 4,a,1,x"
+            ts,device,load,note,more  | 1,a,1,x,"x     | 2,a,1,x,     | 3,a,1,x,   | 4,a,1,x",
+            ts,device,load,size,note, | 1,a,1,x,"x,    | 2,a,1,x,,    | 3,a,1,x,,  | 4,a,1,5",,
+            ts,device,load,size,note  | 1,a,1,x,"x, y  | 2,a,1,x,p, q | 3,a,1,x,   | 4,a,1,5",
+            ts device load note       | 1 a 1 "x       | 2 a  1 x     | 3 a 1 x    | 4 a 1 x"
+            """)
+    void twoStrayQuotesDoNotHideManyRowsThoughTheSeparatorsDoNotAddUp(
+            String header, String first, String usual, String odd, String last) throws IOException {
+        Chunk chunk = read(CSV, String.join("\n", header, first, (usual + "\n").repeat(30) + odd, last));
+        assertThat(chunk.rows()).isEqualTo(33);
         assertThat(chunk.invalid().getFirst().detail()).contains("stray quote");
+    }
+
+    @Test
+    @ExpectedToFail("the text is valid CSV with a note of three lines")
+    void norAFew() throws IOException {
+        assertThat(read(CSV, "ts,device,load,note\n1,a,1,\"x\n2,a,1\n3,a,1,x\"\n")
+                        .rows())
+                .isEqualTo(3);
+    }
+
+    @Test
+    void aNoteMayQuoteSomeRows() throws IOException {
+        Chunk chunk = read(CSV, "ts,device,load,note\n1,a,2,\"these were wrong:\n2,a,9,x\n3,a,9,x\nignore them\"\n");
+        assertThat(describe(chunk)).isEqualTo("a 2000");
     }
 
     @Test
