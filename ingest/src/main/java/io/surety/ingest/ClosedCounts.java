@@ -1,20 +1,23 @@
 package io.surety.ingest;
 
 import io.surety.protocol.Outage;
+import io.surety.protocol.StreamSchema;
 import io.surety.protocol.bytes.ByteReader;
 import io.surety.protocol.bytes.ByteWriter;
 import io.surety.storage.MissingSlidesException;
 import io.surety.storage.block.BlockStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The counts of the newest closed slides: those that make the usual one, and all that another partition may hold. Replicated. */
 final class ClosedCounts {
     /** Of the closed ones, since another partition may keep them open for a loan. */
     private static final int SLIDES_THAT_LEND = 3;
+
+    /** The present one, and the one that has just ended. */
+    private static final int SLIDES_ON_THEIR_WAY = 2;
 
     /** Fewer can come one after another by luck. */
     private static final int READINGS_OF_A_FLEET = 20;
@@ -116,23 +119,20 @@ final class ClosedCounts {
         keepNewest(through - keptAfter, through);
     }
 
-    /** Takes the fleet as it now is. If it has just begun, shrunk or stopped, the seconds from before are forgotten. */
-    void outageAdded(Outage outage, LongPredicate wasSilent) {
-        int median = median();
-        int from = counts.size();
-        while (from > 0
-                && (median == 0 ? counts.getInt(from - 1) > 0 : counts.getInt(from - 1) < outage.below() * median)) {
-            from--;
-        }
-        long least = leastReadings(outage.below());
-        boolean shrunk = IntStream.range(from, counts.size())
-                .anyMatch(index -> counts.getInt(index) < least || wasSilent.test(knownAfter() + 1 + index));
-        int kept = Math.max(SLIDES_THAT_LEND, counts.size() - from);
-        if (kept < counts.size() && (median == 0 || shrunk || usual().maySignalSilence(0))) {
-            keepNewest(kept, store.closedThrough());
-            // It may have changed more than once.
-            outageAdded(outage, wasSilent);
-        }
+    /** Forgets all but the slides that still lend, which ends a hold for good, unless the fleet is plainly steady. */
+    void outageAdded(Outage outage, long clockMs) {
+        long through = store.closedThrough();
+        int steady = isSteady(outage.below(), clockMs) ? UsualCount.SECONDS : 0;
+        keepNewest(Math.max(steady, through - after()), through);
+    }
+
+    /** Whether the last closed minute and the open slides are all alike, but for those whose readings may be on their way. */
+    private boolean isSteady(double below, long clockMs) {
+        long through = store.closedThrough();
+        long last = Math.max(through, StreamSchema.slideOf(clockMs) - SLIDES_ON_THEIR_WAY);
+        return counts.size() >= UsualCount.SECONDS
+                && LongStream.rangeClosed(through - UsualCount.SECONDS + 1, last)
+                        .allMatch(slide -> ofAll.isNear(readingsIn(slide), below));
     }
 
     private void keepNewest(long slides, long through) {

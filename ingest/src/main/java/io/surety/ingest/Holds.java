@@ -166,8 +166,8 @@ final class Holds {
         waiting.headMap(through, true).clear();
     }
 
-    void outageAdded(Outage outage) {
-        closed.outageAdded(outage, silences::covers);
+    void outageAdded(Outage outage, long clockMs) {
+        closed.outageAdded(outage, clockMs);
     }
 
     ClosedCounts closedCounts() {

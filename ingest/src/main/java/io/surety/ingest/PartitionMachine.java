@@ -328,7 +328,7 @@ final class PartitionMachine implements ReplicatedMachine<Object> {
         cutoffs.follow(entry.version(), allowances.terms(), entry.wallClock(), endMs, store.closedThrough());
         Outage outage = timing().outage();
         if (heldNothing && outage != null && !cutoffs.oldRules()) {
-            holds.outageAdded(outage);
+            holds.outageAdded(outage, endMs);
         }
     }
 

@@ -71,6 +71,12 @@ record UsualCount(
         return (long) Math.ceil(Math.max(0, Math.max(below * median - chance, Math.min(below * median, surelyShort))));
     }
 
+    /** Whether a second is too near the median, on either side, to be short or low under the narrowest margin. */
+    boolean isNear(int readings, double below) {
+        long distance = Math.abs(readings - median);
+        return 2 * distance < median && distance <= (1 - below) * median + LEAST_ROOTS * Math.sqrt(median);
+    }
+
     /** Whether a second may be part of a silence. */
     boolean isLow(int readings, double below) {
         return 2L * readings <= least && readings < below * median;

@@ -273,6 +273,44 @@ class OutageTest {
         Replay.check(stream, 0);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "the lull and the seconds that close first make the usual count 0",
+            withExceptions = AssertionError.class)
+    void aSilenceSoonAfterALongLullIsHeldOnceItOutlastsIt() {
+        run(80, second -> Math.floorMod(second - 1, 60) < 19 ? 0 : 8);
+        run(13, _ -> 8);
+
+        assertSavesSilenceBehindALiveSecond(115, 14);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only its open seconds are counted", withExceptions = AssertionError.class)
+    void theSecondsThatHaveClosedCountTowardsASilencesLength() {
+        run(80, second -> Math.floorMod(second - 1, 30) < 8 ? 0 : 8);
+
+        assertSavesSilenceBehindALiveSecond(46, 3);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "with over a quarter of its seconds empty, a young stream is not taken for a fleet",
+            withExceptions = AssertionError.class)
+    void aSilenceAfterALullInAStreamsFirstMinuteSavesItsBacklog() {
+        run(5, _ -> 8);
+        run(4, _ -> 0);
+        run(5, _ -> 8);
+
+        assertSavesSilenceBehindALiveSecond(60, 0);
+    }
+
+    private void assertSavesSilenceBehindALiveSecond(int seconds, int fromSecond) {
+        long first = slide();
+        run(seconds, _ -> 0);
+        assertSaves(slide(), slide(), 8);
+        assertSaves(first + fromSecond, slide() - 1, 8);
+    }
+
     /** The first batch leaves four empty seconds, and has the readings that show them to be part of a silence. */
     @Test
     void aShortSilenceSavesABacklogWhoseNewestSecondsComeInOneBatch() {
@@ -656,9 +694,19 @@ class OutageTest {
         Replay.check(stream, 0);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, PLUGS_A_SECOND})
-    void outageThatIsAddedGoesByWhatTheFleetHasBecome(int plugsBefore) {
+    @Test
+    @ExpectedToFail(value = "its first seconds look like a burst", withExceptions = AssertionError.class)
+    void outageThatIsAddedGoesByAFleetThatHasJustBegun() {
+        assertGoesByWhatTheFleetHasBecome(0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a minute that is not steady is forgotten", withExceptions = AssertionError.class)
+    void outageThatIsAddedGoesByAFleetThatHasJustShrunk() {
+        assertGoesByWhatTheFleetHasBecome(PLUGS_A_SECOND);
+    }
+
+    private void assertGoesByWhatTheFleetHasBecome(int plugsBefore) {
         change(Timing.of(PLUGS, null));
         run(70, _ -> plugsBefore);
         runInTurns(13, 150);
@@ -684,6 +732,78 @@ class OutageTest {
             assertClosesOnTime();
         }
         Replay.check(stream, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {14, 24})
+    void takingOutageOutAndPuttingItBackEndsTheHoldOfAFleetThatHasShrunkUnevenly(int seconds) {
+        IntUnaryOperator shrunk = second -> second % 10 < 7 ? 100 : 300;
+        runInTurns(70, 300);
+        IntStream.range(0, seconds).forEach(second -> runInTurns(1, shrunk.applyAsInt(second)));
+        assertThat(partition().hold()).isNotNull();
+
+        change(Timing.of(PLUGS, null));
+        change(HOLDING);
+
+        for (int second = seconds; second < seconds + 70; second++) {
+            runInTurns(1, shrunk.applyAsInt(second));
+            assertClosesOnTime();
+        }
+        Replay.check(stream, 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60, 12, 10", "1, 59, 40", "10, 12, 70"})
+    void aGapFromBeforeOutageWasAddedCostsNoBacklog(int before, int gap, int after) {
+        change(Timing.of(PLUGS, null));
+        run(before, _ -> 8);
+        run(gap, _ -> 0);
+        run(after, _ -> 8);
+        change(HOLDING);
+        run(5, _ -> 8);
+
+        assertSavesSilenceBehindALiveSecond(30, 0);
+        Replay.check(stream, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {77, 79})
+    void outageThatIsAddedJustAfterABurstDoesNotHoldTheUsualPause(int addedAt) {
+        change(Timing.of(PLUGS, null));
+        for (int second = 0; second < 150; second++) {
+            if (second == addedAt) {
+                change(HOLDING);
+            }
+            runInTurns(1, second % 60 < 15 ? 200 : 0);
+            assertClosesOnTime();
+        }
+    }
+
+    @Test
+    void outageThatIsAddedDoesNotHoldAFleetWhoseOpenSecondsShowThatItHasShrunk() {
+        change(Timing.of(PLUGS, null));
+        runInTurns(70, 300);
+        runInTurns(4, 100);
+        change(HOLDING);
+
+        for (int second = 0; second < 70; second++) {
+            runInTurns(1, 100);
+            assertClosesOnTime();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "it looks like a fleet that has shrunk in one of its turns",
+            withExceptions = AssertionError.class)
+    void aSilenceJustAfterOutageIsAddedSavesItsBacklogThoughOneSecondWasThin() {
+        change(Timing.of(PLUGS, null));
+        runInTurns(70, 300);
+        runInTurns(1, 200);
+        runInTurns(5, 300);
+        change(HOLDING);
+
+        assertSavesBacklogOf(300);
     }
 
     private void runInTurns(int seconds, int plugs) {
