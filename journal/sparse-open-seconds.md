@@ -17,3 +17,24 @@ Each entry also says how many seconds may be open: the present ones, and what fi
 A log in which an earlier release saved more than fits still needs a larger heap to replay.
 
 **Test.** `SparseSecondsTest` holds the room and the charge against what the collector frees. Without the fix, a room of 8 MiB took up to 79 MB.
+
+## A replay with a long `ahead` stalled
+
+**Found by** an independent test of the fix above.
+
+**How it showed.** `ingest --replay` of 20 sensors at 1 Hz, with `ahead: 1d` on six partitions and heaps of 512 MB, got 429 for a minute. It then ended with "Self-suppression not permitted".
+
+**Cause.** The load moved the clock after 2^21 rows, and did not count their seconds. All batches then failed with one exception, which closing the load threw a second time.
+
+**Fix.** `OpenWeight` counts each second in every partition that may have a row of it, with what the notes say that earlier loads left open. The clock may move in the middle of a batch.
+Seconds are priced far above their cost, so that they add little to what the rows need. With `--keep-open` they are priced at cost, since a later load may have rows for them.
+Where a long lateness would keep them all open, the clock runs ahead of the rows by that lateness, after a check that it has not changed. Each failed batch throws an exception of its own.
+
+**Failed attempt.** Moving the clock only as far as the rows. The same file still stalled with `lateness: 1d`.
+
+**Cost.** More waits for the clock: one for each hour of that file. With `--keep-open`, thin seconds close sooner than they did, so a later load of the same hours can be `late`.
+
+**Still open.** The clock does not run ahead with `--keep-open`, with rows beyond a gap, or if it had started before the load, when seconds may keep a shorter lateness than the declared one. Such a load stalls if a whole lateness of its data does not fit.
+A batch that opens more seconds than its share is resent, so the summary counts some of its saved rows as duplicates.
+
+**Test.** In `LoadTest`, from `thinSecondsAreClosedBeforeTheyFillTheHeap` to `batchesThatFailTogetherEndTheLoadWithTheirReason`.

@@ -94,7 +94,7 @@ final class IngestCommand implements Callable<Integer> {
         try (SuretyClient client =
                 SuretyClient.connect(List.of(status.node().ingest()), IN_ORDER.withCredentials(api.credentials()))) {
             StreamWriter writer = client.writer(stream);
-            Destination destination = Destination.of(writer, api, stream);
+            Destination destination = Destination.of(client, writer, api, stream);
             checkClock(status);
             Long clockMs = replay ? manualClockMs(status) : null;
             Report report = new Report(
@@ -103,12 +103,7 @@ final class IngestCommand implements Callable<Integer> {
                     refusedFile == null ? null : Files.newBufferedWriter(refusedFile));
             try (report;
                     Load load = replay
-                            ? new Replay(
-                                    writer.schema(),
-                                    clockMs,
-                                    destination,
-                                    report,
-                                    replaySettings(notesDirectory(status, writer)))
+                            ? new Replay(writer.schema(), clockMs, destination, report, replaySettings(status, writer))
                             : Load.direct(destination, report)) {
                 TextSeries texts = new TextSeries();
                 for (int file = 0; file < sources.size(); file++) {
@@ -158,12 +153,13 @@ final class IngestCommand implements Callable<Integer> {
         }
     }
 
-    private Replay.Settings replaySettings(Path notes) {
+    private Replay.Settings replaySettings(ClusterStatus status, StreamWriter writer) {
         return new Replay.Settings(
+                streamIn(status).partitions().size(),
                 maxGapDays == null ? null : Duration.ofDays(maxGapDays),
                 keepOpen,
                 skipOld,
-                notes,
+                notesDirectory(status, writer),
                 Math.min(SORT_MEMORY_BYTES, Runtime.getRuntime().maxMemory() / 8),
                 directory("TMPDIR", System.getProperty("java.io.tmpdir")),
                 Instant.now(),
@@ -191,12 +187,16 @@ final class IngestCommand implements Callable<Integer> {
         }
     }
 
-    private @Nullable Long manualClockMs(ClusterStatus status) {
-        ClusterStatus.StreamStatus found = status.streams().stream()
+    private ClusterStatus.StreamStatus streamIn(ClusterStatus status) {
+        return status.streams().stream()
                 .filter(each -> each.name().equals(stream))
                 .findFirst()
                 .orElseThrow(
                         () -> SuretyException.unavailable("this node does not know the clock of " + stream + " yet"));
+    }
+
+    private @Nullable Long manualClockMs(ClusterStatus status) {
+        ClusterStatus.StreamStatus found = streamIn(status);
         if (!found.clock().equals("manual")) {
             throw new IllegalArgumentException(
                     "--replay needs a stream with 'clock: manual', and " + stream + " has a wall clock");

@@ -24,18 +24,17 @@ final class ClosedRows {
 
     ClosedRows(
             StreamSchema schema,
-            long clockMs,
+            EarlierLoads earlier,
             Destination destination,
             Report report,
             LoadNotes notes,
-            Replay.Settings settings)
-            throws IOException {
+            Replay.Settings settings) {
         this.schema = schema;
         this.destination = destination;
         this.report = report;
         this.notes = notes;
         this.settings = settings;
-        earlier = new EarlierLoads(settings.notesDirectory(), schema, clockMs);
+        this.earlier = earlier;
         unnoted = new Batch(schema);
     }
 

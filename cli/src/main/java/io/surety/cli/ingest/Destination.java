@@ -2,6 +2,7 @@ package io.surety.cli.ingest;
 
 import io.surety.client.ClusterApi;
 import io.surety.client.StreamWriter;
+import io.surety.client.SuretyClient;
 import io.surety.protocol.ReadingBatch;
 import io.surety.protocol.Verdicts;
 import io.surety.query.Json;
@@ -20,7 +21,10 @@ public interface Destination {
     /** Moves the manual clock until each task can make a result that holds this time. Returns the time that this takes. */
     long closeWindows(long timeMs) throws InterruptedException;
 
-    static Destination of(StreamWriter writer, ClusterApi api, String stream) {
+    /** The lateness that the stream is declared with by now. */
+    long latenessMs();
+
+    static Destination of(SuretyClient client, StreamWriter writer, ClusterApi api, String stream) {
         return new Destination() {
             @Override
             public CompletableFuture<Verdicts> send(ReadingBatch batch) {
@@ -35,6 +39,13 @@ public interface Destination {
             @Override
             public void advanceClock(long nowMs) throws InterruptedException {
                 api.advanceClock(stream, nowMs);
+            }
+
+            @Override
+            public long latenessMs() {
+                try (StreamWriter fresh = client.writer(stream)) {
+                    return fresh.schema().latenessMs();
+                }
             }
 
             @Override

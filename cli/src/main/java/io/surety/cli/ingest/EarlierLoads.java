@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the {@link LoadNotes} of one stream on this machine. Rows are looked up in order of time, so it holds few. */
@@ -106,6 +107,19 @@ final class EarlierLoads {
             Head cut = new Head(new Period(head.driven().firstMs(), clockMs), doubt);
             notes.write(cut.encode().flip(), 0);
             return cut;
+        }
+    }
+
+    /** Gives the times and the size of each noted batch that has rows after a time. Call it before {@link #find}. */
+    void forEachBatchAfter(long timeMs, ObjIntConsumer<Period> action) throws IOException {
+        for (Place first : next) {
+            try (FileChannel in = FileChannel.open(first.file)) {
+                Place place = firstToReach(timeMs + 1, first.file, in, first.position);
+                while (place != null) {
+                    action.accept(place.times, place.rows);
+                    place = firstToReach(timeMs + 1, first.file, in, place.end());
+                }
+            }
         }
     }
 

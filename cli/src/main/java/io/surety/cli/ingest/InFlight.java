@@ -55,7 +55,10 @@ final class InFlight {
         try {
             return verdicts.join();
         } catch (CompletionException e) {
-            throw e.getCause() instanceof SuretyException cause ? cause : e;
+            // Many batches fail with one exception, and closing a load must not throw the one that ended it.
+            throw e.getCause() instanceof SuretyException cause
+                    ? new SuretyException(cause.code(), cause.detail())
+                    : new CompletionException(e.getCause());
         }
     }
 }

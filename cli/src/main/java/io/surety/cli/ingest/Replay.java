@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Replay implements Load {
     static final int BATCH_ROWS = 1 << 15;
-    /** The stream holds open seconds in memory, so a long {@code ahead} is not used to the full. */
-    private static final int MAX_OPEN_ROWS = 1 << 21;
 
     private static final int MANY_CLOCK_MOVES = 300;
     private static final long YEAR_1973_MS = 94_694_400_000L;
@@ -28,6 +26,7 @@ public final class Replay implements Load {
     /**
      * How to replay.
      *
+     * @param partitions how many the stream has
      * @param maxGap the longest gap that the clock follows; null to judge that from the data
      * @param keepOpen whether to leave the last windows open
      * @param skipOld whether to go on past rows of which nothing says whether they are saved
@@ -35,6 +34,7 @@ public final class Replay implements Load {
      * @param messages told what the user should know
      */
     public record Settings(
+            int partitions,
             @Nullable Duration maxGap,
             boolean keepOpen,
             boolean skipOld,
@@ -48,6 +48,7 @@ public final class Replay implements Load {
     private final Destination destination;
     private final Report report;
     private final LoadNotes notes;
+    private final EarlierLoads earlier;
     private final ClosedRows closedRows;
     private final Settings settings;
     private final TimeSorter sorter;
@@ -56,6 +57,7 @@ public final class Replay implements Load {
     private @Nullable Long clockMs;
     private int file = -1;
     private long fileLastMs = Long.MIN_VALUE;
+    private long latestMs = Long.MIN_VALUE;
 
     /** Takes the stream's clock, or null if it has not started. */
     public Replay(
@@ -67,7 +69,8 @@ public final class Replay implements Load {
         this.report = report;
         long startMs = Objects.requireNonNullElse(clockMs, Long.MIN_VALUE);
         notes = new LoadNotes(settings.notesDirectory(), startMs, settings.messages());
-        closedRows = new ClosedRows(schema, startMs, destination, report, notes, settings);
+        earlier = new EarlierLoads(settings.notesDirectory(), schema, startMs);
+        closedRows = new ClosedRows(schema, earlier, destination, report, notes, settings);
         this.settings = settings;
         inFlight = new InFlight(report);
         sorter = new TimeSorter(schema, settings.sortMemoryBytes(), settings.sortDirectory());
@@ -93,6 +96,7 @@ public final class Replay implements Load {
         fileLastMs = batch.timeMs(batch.size() - 1);
         for (int row = 0; row < batch.size(); row++) {
             timeline.add(batch.timeMs(row));
+            latestMs = Math.max(latestMs, batch.timeMs(row));
         }
         sorter.add(batch);
     }
@@ -109,13 +113,16 @@ public final class Replay implements Load {
         if (span == null) {
             return;
         }
+        // The seconds of a stream that had started may keep an earlier lateness, and a stray row must stay in the
+        // future.
+        boolean mayLead = clockMs == null && !settings.keepOpen() && latestMs <= span.lastMs();
         if (clockMs == null) {
             checkStart(span);
             notes.answeredAndMovingTo(span.firstMs());
             destination.advanceClock(span.firstMs());
             clockMs = span.firstMs();
         }
-        Sender sender = new Sender(clockMs, span.lastMs());
+        Sender sender = new Sender(clockMs, span.lastMs(), mayLead);
         sorter.drainTo(sender);
         sender.finish();
     }
@@ -145,18 +152,23 @@ public final class Replay implements Load {
         private final long stepMs = Math.max(1, schema.aheadMs());
         private final long closedAtStart;
         private final BatchNotes batchNotes = new BatchNotes(settings.notesDirectory());
+        private final OpenWeight weight = new OpenWeight(schema, settings.partitions(), settings.keepOpen());
         private Batch batch = new Batch(schema);
         private long batchFromMs;
         private long nowMs;
         private long newestMs = Long.MIN_VALUE;
-        private long openRows;
         private long moves;
         private long unfollowed;
 
-        Sender(long nowMs, long followedMs) {
+        /** Whether the clock may run ahead of the rows, by the lateness. */
+        private boolean mayLead;
+
+        Sender(long nowMs, long followedMs, boolean mayLead) throws IOException {
+            this.mayLead = mayLead;
             this.nowMs = nowMs;
             this.followedMs = followedMs;
             closedAtStart = schema.closedThrough(nowMs);
+            earlier.forEachBatchAfter(nowMs, weight::addEarlier);
         }
 
         @Override
@@ -220,15 +232,49 @@ public final class Replay implements Load {
             return full.select(row -> !wasClosed(full, row));
         }
 
+        /** The stream holds open seconds in memory, so a long {@code ahead} is not used to the full. */
         private void sendOpen(Batch open) throws IOException, InterruptedException {
             closedRows.finish();
-            long firstMs = open.timeMs(0);
-            if (firstMs > nowMs
-                    && firstMs <= followedMs
-                    && (newestMs > nowMs + schema.aheadMs() || openRows >= MAX_OPEN_ROWS)) {
-                moveClock(firstMs);
+            if (newestMs > nowMs + schema.aheadMs() && mayMoveTo(open.timeMs(0))) {
+                moveClock(open.timeMs(0));
+                countWaitForAhead(nowMs);
             }
-            openRows += open.size();
+            int from = 0;
+            for (int row = 0; row < open.size(); row++) {
+                long timeMs = open.timeMs(row);
+                if (weight.isFullBefore(timeMs)) {
+                    sendRows(open, from, row);
+                    from = row;
+                    makeRoomFor(timeMs);
+                }
+                weight.add(timeMs);
+            }
+            sendRows(open, from, open.size());
+        }
+
+        /** Closes seconds before a time. All their rows have been sent, so a long lateness need not keep them open. */
+        private void makeRoomFor(long timeMs) throws IOException, InterruptedException {
+            boolean mustLead = weight.isAllAfter(schema.closedThrough(Math.max(nowMs, timeMs)));
+            if (mustLead && mayLead) {
+                mayLead = destination.latenessMs() == schema.latenessMs();
+            }
+            if (mustLead && mayLead && timeMs + schema.latenessMs() > nowMs) {
+                moveClock(timeMs + schema.latenessMs());
+            } else if (mayMoveTo(timeMs)) {
+                moveClock(timeMs);
+            }
+            weight.clear();
+        }
+
+        private boolean mayMoveTo(long timeMs) {
+            return timeMs > nowMs && timeMs <= followedMs;
+        }
+
+        private void sendRows(Batch rows, int from, int to) throws IOException {
+            if (from == to) {
+                return;
+            }
+            Batch open = to - from == rows.size() ? rows : rows.select(row -> from <= row && row < to);
             notes.sending(open);
             inFlight.add(open, destination.send(open.readings), verdicts -> {
                 notes.add(open, verdicts);
@@ -243,7 +289,12 @@ public final class Replay implements Load {
             notes.answeredAndMovingTo(toMs);
             destination.advanceClock(toMs);
             nowMs = toMs;
-            openRows = 0;
+            if (!weight.isAllAfter(schema.closedThrough(toMs))) {
+                weight.clear();
+            }
+        }
+
+        private void countWaitForAhead(long toMs) {
             if (++moves == MANY_CLOCK_MOVES && followedMs - toMs > MANY_CLOCK_MOVES * stepMs) {
                 settings.messages()
                         .accept(

@@ -65,20 +65,32 @@ class LoadTest {
         @Nullable
         Long clockMs;
 
+        /** The reply to every send, which fails at a flush. */
+        @Nullable
+        CompletableFuture<Verdicts> stalled;
+
         StreamSchema schema = SCHEMA;
         long startMs;
         long closedMs;
+        long mostAheadMs;
+        long mostOpenMs;
+        long latenessMs = SCHEMA.latenessMs();
         int repliesLeft = Integer.MAX_VALUE;
         int movesLeft = Integer.MAX_VALUE;
         int movesBeforeALostOne = Integer.MAX_VALUE;
 
         @Override
         public CompletableFuture<Verdicts> send(ReadingBatch batch) {
+            if (stalled != null) {
+                return stalled;
+            }
             Verdicts.Builder verdicts = new Verdicts.Builder();
             long nowMs = Objects.requireNonNull(clockMs);
             for (int row = 0; row < batch.size(); row++) {
                 long timeMs = batch.longs(0)[row];
-                if (StreamSchema.slideOf(timeMs) <= SCHEMA.closedThrough(nowMs)) {
+                mostAheadMs = Math.max(mostAheadMs, timeMs - nowMs);
+                mostOpenMs = Math.max(mostOpenMs, timeMs - Math.max(startMs, nowMs - latenessMs));
+                if (StreamSchema.slideOf(timeMs) <= Math.floorDiv(nowMs - latenessMs, 1000)) {
                     verdicts.add(
                             row,
                             Verdict.LATE,
@@ -99,7 +111,13 @@ class LoadTest {
         }
 
         @Override
-        public void flush() {}
+        public void flush() {
+            if (stalled != null) {
+                SuretyException failure = SuretyException.unavailable("no room");
+                stalled.completeExceptionally(failure);
+                throw failure;
+            }
+        }
 
         @Override
         public void advanceClock(long nowMs) throws InterruptedException {
@@ -112,6 +130,11 @@ class LoadTest {
             if (--movesLeft == 0) {
                 throw new InterruptedException();
             }
+        }
+
+        @Override
+        public long latenessMs() {
+            return latenessMs;
         }
 
         @Override
@@ -130,6 +153,11 @@ class LoadTest {
     private final List<String> notes = new ArrayList<>();
     private @Nullable Duration maxGap;
     private boolean skipOld;
+    private boolean keepOpen;
+    private long aheadMs = 86_400_000;
+    private long declaredLatenessMs = SCHEMA.latenessMs();
+    private int partitions = 6;
+    private long sortMemoryBytes = 2000;
 
     private static StreamSchema schema(long aheadMs) {
         return schema(aheadMs, 5000);
@@ -154,11 +182,12 @@ class LoadTest {
     /** Sorts in so little memory that a few thousand rows fill hundreds of runs. */
     private String replay(String... files) throws IOException, InterruptedException {
         Replay.Settings settings = new Replay.Settings(
+                partitions,
                 maxGap,
-                false,
+                keepOpen,
                 skipOld,
                 directory.resolve("log"),
-                2000,
+                sortMemoryBytes,
                 directory,
                 Instant.ofEpochSecond(1_800_000_000),
                 notes::add);
@@ -226,6 +255,67 @@ class LoadTest {
                 .startsWith(saved + " saved")
                 .contains(refusal == null ? "0 refused" : refusal);
         assertThat(stream.closedMs).isEqualTo(stream.saved.getLast().timeMs);
+    }
+
+    /** A row from each sensor in each second. */
+    private String replayEverySecond(int sensors, int fromSecond, int toSecond)
+            throws IOException, InterruptedException {
+        stream.schema = schema(aheadMs, declaredLatenessMs);
+        sortMemoryBytes = 1 << 24;
+        return replay(IntStream.range(sensors * fromSecond, sensors * toSecond)
+                .mapToObj(row -> (START + row / sensors) + ",a" + row % sensors + ",1\n")
+                .collect(Collectors.joining("", HEADER, "")));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 6", "10, 6", "20, 256", "200, 256"})
+    void thinSecondsAreClosedBeforeTheyFillTheHeap(int sensors, int partitions)
+            throws IOException, InterruptedException {
+        this.partitions = partitions;
+        assertThat(replayEverySecond(sensors, 0, 80_000 / sensors)).startsWith("80,000 saved, 0 duplicate, 0 refused");
+        assertThat(stream.mostAheadMs / 1000 * Math.min(sensors, partitions)).isBetween(10_000L, 40_000L);
+        assertThat(replayEverySecond(sensors, 0, 80_000 / sensors)).startsWith("0 saved, 80,000 duplicate, 0 refused");
+    }
+
+    @Test
+    void secondsThatAreKeptOpenCloseOnlyOnceAllLoadsTogetherHaveSentTooMany() throws IOException, InterruptedException {
+        keepOpen = true;
+        replayEverySecond(6, 0, 30_000);
+        assertThat(stream.clockMs).isEqualTo(START * 1000);
+        assertThat(replayEverySecond(6, 30_000, 50_000)).startsWith("120,000 saved, 0 duplicate, 0 refused");
+        assertThat(stream.mostAheadMs).isLessThan(45_000_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {10_000, 86_400_000})
+    void aLongLatenessDoesNotKeepLoadedSecondsOpen(long aheadMs) throws IOException, InterruptedException {
+        this.aheadMs = aheadMs;
+        declaredLatenessMs = 86_400_000;
+        stream.latenessMs = declaredLatenessMs;
+        assertThat(replayEverySecond(6, 0, 15_000)).startsWith("90,000 saved, 0 duplicate, 0 refused");
+        assertThat(stream.mostOpenMs).isLessThan(7_200_000);
+    }
+
+    @Test
+    @ExpectedToFail("a load cannot learn which lateness the seconds of a started stream have")
+    void norDoesItOnceTheClockHasStarted() throws IOException, InterruptedException {
+        stream.advanceClock(START * 1000);
+        aLongLatenessDoesNotKeepLoadedSecondsOpen(10_000);
+    }
+
+    @Test
+    void aLatenessThatIsCutDuringALoadMakesNoRowLate() throws IOException, InterruptedException {
+        declaredLatenessMs = 86_400_000;
+        assertThat(replayEverySecond(6, 0, 5000)).startsWith("30,000 saved, 0 duplicate, 0 refused");
+    }
+
+    @Test
+    void batchesThatFailTogetherEndTheLoadWithTheirReason() {
+        stream.stalled = new CompletableFuture<>();
+        stream.schema = schema(86_400_000);
+        assertThatThrownBy(() -> replay(file(Stream.of(0L, 80_000L))))
+                .isInstanceOf(SuretyException.class)
+                .hasMessage("no room");
     }
 
     @Test
