@@ -6,10 +6,9 @@
 
 **Cause.** A batch gave its room back when it was answered, and then waited for the callback thread in a queue with no bound.
 
-**Fix.** `CallbackQueue` counts those batches, and a send waits while they take over `maxPendingBytes` and the callback thread is running.
+**Tried, and undone.** In c6f18658 a send waited while such batches took over `maxPendingBytes` and the callback thread was runnable. The heap fell to 29 MiB.
+But a thread that is blocked on a socket counts as runnable, and an independent test hung a gateway for good: its callback wrote verdicts to a peer that was still sending. The released client runs that program, and the hang is the worse bug.
 
-**Still open.** The queue has no bound while a callback sleeps or waits for another thread. Keeping the room until the callbacks have run would bound it, but would deadlock a program that sends under a lock which its callbacks take. Such a program works with the released client, and the client cannot tell what a callback waits for.
+**Still open.** Any bound deadlocks some program whose callbacks wait for its sender, and the client cannot tell what a callback waits for. Waiting only while callbacks keep completing would mend the case above, and was not built.
 
-**Cost.** A sender goes no faster than its callbacks. A writer may hold twice `maxPendingBytes`.
-
-**Test.** `OutboxTest.aSendWaitsForCallbacksThatAreFarBehind`. Two others there guard against the deadlocks. `aSendWaitsForCallbacksThatAreFarBehindAndAsleep` is expected to fail.
+**Test.** `OutboxTest.aSendWaitsForCallbacksThatAreFarBehind` is expected to fail. Two others there guard against the deadlocks.

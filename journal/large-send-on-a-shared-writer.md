@@ -6,10 +6,12 @@
 
 **Cause.** A send that did not fit waited until nothing was pending, while smaller ones went past it.
 
-**Fix.** A send of any size waits only while the limit is reached.
+**Fix.** A send that has not fitted for a second waits only while the limit is reached.
+
+The first fix let it in at once. An independent test then ran two bulk senders beside one of single rows, which found the limit always passed: 15,763 of its 20,000 rows were `late`.
 
 **Not done.** Serving sends in order would stop every thread behind a large send for as long as one partition is down.
 
 **Cost.** The heap may hold the limit and one send, as the docs say. It used to hold about the larger of the two.
 
-**Test.** `OutboxTest.aSendLargerThanTheBoundDoesNotWaitForAFewReadings`.
+**Test.** `OutboxTest.aSendLargerThanTheBoundDoesNotWaitForAFewReadings`, and `aSendThatDoesNotFitLeavesTheRoomToSmallOnesForASecond`, which failed on the first fix.

@@ -32,9 +32,10 @@ final class Outbox {
             "a reading is too far ahead of the clock, but an unanswered attempt might still save it later";
     private static final String FORGOTTEN =
             "a reading is older than the stream remembers, so it is unknown whether an unanswered attempt saved it";
+    private static final long YIELD_MS = 1_000;
 
     private final StreamSchema schema;
-    private final CallbackQueue callbacks;
+    private final Executor callbacks;
     private final int maxBatchRows;
     private final long maxPendingBytes;
     /** By partition number. */
@@ -52,7 +53,7 @@ final class Outbox {
 
     Outbox(StreamRoute route, ClientOptions options, Executor callbacks) {
         this.schema = route.schema();
-        this.callbacks = new CallbackQueue(callbacks, options.maxPendingBytes());
+        this.callbacks = callbacks;
         this.maxBatchRows = Frame.maxRows(schema);
         this.maxPendingBytes = options.maxPendingBytes();
         this.routing = route.routing();
@@ -87,13 +88,8 @@ final class Outbox {
         return unsent.computeIfAbsent(partition, _ -> new ArrayDeque<>());
     }
 
-    CompletableFuture<Verdicts> add(ReadingBatch batch, Runnable wakeDispatcher) {
-        callbacks.awaitRoom();
-        return merge(batch, wakeDispatcher);
-    }
-
-    private synchronized CompletableFuture<Verdicts> merge(ReadingBatch batch, Runnable wakeDispatcher) {
-        awaitRoom();
+    synchronized CompletableFuture<Verdicts> add(ReadingBatch batch, Runnable wakeDispatcher) {
+        awaitRoom(MergedBatch.leastBytes(schema, batch.size()));
         // Its caller may send a failed one again, and nothing of the first may then leave with a later sighting.
         Send send = new Send(batch.size(), false);
         if (batch.size() == 0) {
@@ -189,7 +185,7 @@ final class Outbox {
     private synchronized void finish(MergedBatch batch, Runnable answer) {
         pendingBytes -= batch.heapBytes();
         notifyAll();
-        callbacks.add(batch.heapBytes(), () -> {
+        callbacks.execute(() -> {
             try {
                 answer.run();
             } catch (RuntimeException | Error e) {
@@ -204,11 +200,14 @@ final class Outbox {
         unanswered.remove(batch);
     }
 
-    /** The same for a send of any size, or small ones would keep a large one waiting. */
-    private void awaitRoom() {
+    /** A send that does not fit leaves the room to smaller ones, but not for ever, since they may never stop. */
+    private void awaitRoom(long bytes) {
+        long startedNs = System.nanoTime();
+        long wantedBytes = bytes;
         try {
-            while (!closed && pendingBytes >= maxPendingBytes) {
-                wait();
+            while (!closed && pendingBytes > 0 && wantedBytes > maxPendingBytes - pendingBytes) {
+                wait(YIELD_MS);
+                wantedBytes = (System.nanoTime() - startedNs) / 1_000_000 < YIELD_MS ? bytes : 1;
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

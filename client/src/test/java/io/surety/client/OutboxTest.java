@@ -17,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -92,28 +91,29 @@ class OutboxTest {
     }
 
     @Test
-    @Timeout(60)
-    void aSendWaitsForCallbacksThatAreFarBehind() throws InterruptedException {
-        assertThatASendWaitsForACallbackThatRepeats(Thread::onSpinWait, Duration.ofMillis(500));
+    @Timeout(30)
+    void aSendThatDoesNotFitLeavesTheRoomToSmallOnesForASecond() {
+        outbox = open(ClientOptions.DEFAULTS.withMaxPendingBytes(10_000), Runnable::run);
+        send(1);
+        long startedNs = System.nanoTime();
+        send(1_000);
+
+        assertThat(Duration.ofNanos(System.nanoTime() - startedNs)).isGreaterThanOrEqualTo(Duration.ofSeconds(1));
     }
 
     @Test
     @Timeout(60)
-    @ExpectedToFail("a callback that waits may be waiting for the sender, so it holds nobody back")
-    void aSendWaitsForCallbacksThatAreFarBehindAndAsleep() throws InterruptedException {
-        assertThatASendWaitsForACallbackThatRepeats(() -> LockSupport.parkNanos(100_000_000), Duration.ofSeconds(30));
-    }
-
-    private void assertThatASendWaitsForACallbackThatRepeats(Runnable step, Duration wait) throws InterruptedException {
+    @ExpectedToFail("a callback may be waiting for the sender, so it holds nobody back")
+    void aSendWaitsForCallbacksThatAreFarBehind() throws InterruptedException {
         CompletableFuture<Void> caughtUp = new CompletableFuture<>();
         try (ExecutorService callbacks = Executors.newSingleThreadExecutor()) {
             fallBehind(callbacks, () -> {
                 while (!caughtUp.isDone()) {
-                    step.run();
+                    Thread.onSpinWait();
                 }
             });
             Thread sender = Thread.ofPlatform().daemon().start(() -> send(1));
-            boolean sentAtOnce = sender.join(wait);
+            boolean sentAtOnce = sender.join(Duration.ofSeconds(30));
             caughtUp.complete(null);
             sender.join();
 

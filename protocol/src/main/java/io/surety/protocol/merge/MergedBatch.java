@@ -44,7 +44,7 @@ public final class MergedBatch {
     }
 
     /** The least that a batch holds for so many more rows. */
-    private static long leastBytes(StreamSchema schema, int rows) {
+    public static long leastBytes(StreamSchema schema, int rows) {
         return (long) rows * (Integer.BYTES + Long.BYTES * schema.columns().size());
     }
 

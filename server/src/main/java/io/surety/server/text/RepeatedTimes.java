@@ -100,6 +100,8 @@ final class RepeatedTimes {
             trail.restarted = true;
             trails.put(batch.keyOf(row), trail);
         }
+        // Past a file's end the turn is only assumed, since the next may begin before it.
+        trail.wentBack &= trail.text == text;
         trail.text = text;
         boolean copiesFirstRow = trail.gapMs == 0 && whole.equals(trail.lastRow);
         if (copiesFirstRow && timesMs[row] % repeatMs == 0) {

@@ -227,11 +227,12 @@ class MisreadTextTest {
         assertThat(timesInUtc(readAutumn(next))).containsExactly(timesInUtc.split(" "));
     }
 
-    @Test
-    void aStepBackBetweenTwoFilesWithNoLaterTurnCouldBeReadTwoWays() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"01:10=1 02:47=2, 02:05=3 05:30=4", "02:00=1 02:30=2 02:00=3, 02:30=2 02:00=3"})
+    void aStepBackBetweenTwoFilesOrInBothCouldBeReadTwoWays(String first, String next) throws IOException {
         order = RepeatedHour.OLDEST_FIRST;
-        var _ = readAutumn("01:10=1 02:47=2");
-        assertThat(readAutumn("02:05=3 05:30=4").invalid())
+        var _ = readAutumn(first);
+        assertThat(readAutumn(next).invalid())
                 .singleElement()
                 .matches(run -> run.detail().contains(Chunk.TWO_WAYS));
     }
