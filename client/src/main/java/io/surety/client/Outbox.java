@@ -203,11 +203,11 @@ final class Outbox {
     /** A send that does not fit leaves the room to smaller ones, but not for ever, since they may never stop. */
     private void awaitRoom(long bytes) {
         long startedNs = System.nanoTime();
-        long wantedBytes = bytes;
+        boolean yielding = true;
         try {
-            while (!closed && pendingBytes > 0 && wantedBytes > maxPendingBytes - pendingBytes) {
-                wait(YIELD_MS);
-                wantedBytes = (System.nanoTime() - startedNs) / 1_000_000 < YIELD_MS ? bytes : 1;
+            while (!closed && pendingBytes > 0 && (yielding ? bytes : 1) > maxPendingBytes - pendingBytes) {
+                wait(yielding ? YIELD_MS : 0);
+                yielding = (System.nanoTime() - startedNs) / 1_000_000 < YIELD_MS;
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

@@ -22,6 +22,16 @@ record ResultQuery(
     /** As {@code from}: the task's first result. */
     static final long FIRST = Long.MIN_VALUE;
 
+    /** The window_end that is wanted after one, or the end of time. */
+    long after(long windowEnd) {
+        return windowEnd > Long.MAX_VALUE - step ? Long.MAX_VALUE : windowEnd + step;
+    }
+
+    /** With no `until`, a node names the end of time if the steps never meet the task's slides. */
+    boolean endsBefore(long windowEnd) {
+        return windowEnd > until || windowEnd == Long.MAX_VALUE;
+    }
+
     URI uri(URI node, @Nullable String taskId, @Nullable Long from) {
         StringBuilder path = new StringBuilder("/v1/tasks/" + encode(task) + "/results?progress=true&step=" + step);
         path.append("&rows=").append(rows.name().toLowerCase(Locale.ROOT));

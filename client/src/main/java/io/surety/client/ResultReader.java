@@ -195,7 +195,7 @@ final class ResultReader implements Runnable {
         boolean whole = query.rows() == Results.RowMode.ALL || (first && query.rows() == Results.RowMode.CHANGES);
         long windowEnd = Long.parseLong(result.group(1));
         sequence.offer(new Results.Line(windowEnd, json, whole, Instant.now()));
-        position = windowEnd + query.step();
+        position = query.after(windowEnd);
     }
 
     /** Says whether the line was one that tells where to resume. */

@@ -83,8 +83,7 @@ final class ResultSequence {
             throw SuretyException.unavailable("two nodes have different tasks of the name " + query.task());
         }
         next = next == null ? from : Math.max(next, from);
-        // With no `until`, a node names the end of time if the steps never meet the task's slides.
-        ended |= next > query.until() || next == Long.MAX_VALUE;
+        ended |= query.endsBefore(next);
         notifyAll();
     }
 
@@ -119,8 +118,8 @@ final class ResultSequence {
         if (!ended && isNew(line)) {
             unread.add(line);
             last = line.windowEnd();
-            next = last + query.step();
-            ended = ++count == query.limit() || next > query.until();
+            next = query.after(last);
+            ended = ++count == query.limit() || query.endsBefore(next);
             notifyAll();
         }
     }

@@ -47,6 +47,24 @@ class ResultSequenceTest {
     }
 
     @Test
+    void aStepPastTheEndOfTimeEndsItAfterOneResult() throws InterruptedException {
+        ResultQuery once = new ResultQuery(
+                "task",
+                Long.MAX_VALUE,
+                Long.MAX_VALUE,
+                Long.MAX_VALUE,
+                Results.RowMode.ALL,
+                List.of(),
+                false,
+                "",
+                Credentials.NONE);
+        ResultSequence sequence = new ResultSequence(once, null, null, List.of(URI.create("http://node")));
+        sequence.offer(new Results.Line(5, "{}", true, Instant.EPOCH));
+
+        assertThat(sequence.ended()).isTrue();
+    }
+
+    @Test
     @Timeout(60)
     void aReaderThatRunsOutOfHeapEndsTheSubscription() {
         List<String> tooLarge = new AbstractList<>() {

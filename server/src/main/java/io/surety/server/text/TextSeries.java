@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class TextSeries {
     private @Nullable RepeatedTimes repeatedTimes;
 
-    /** @param live whether rows are sent as they come, so that one with a stray quote must not hold back the next */
+    /** A live text's rows are sent as they come, so one with a stray quote must not hold back the next. */
     public TextReader openNext(
             TextReader.Format format, InputStream in, StreamSchema schema, TextOptions options, boolean live)
             throws IOException {
