@@ -95,6 +95,7 @@ final class Member {
             return NodeReport.make(
                     platform,
                     witness.report(),
+                    control.storedEra(),
                     services.guards().causes(),
                     replicas.health().load(controlReplica),
                     feeds);

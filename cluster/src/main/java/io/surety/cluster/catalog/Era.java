@@ -1,5 +1,6 @@
 package io.surety.cluster.catalog;
 
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -20,6 +21,11 @@ public record Era(
         long skippedThrough,
         SortedMap<Long, Long> safe,
         SortedMap<Long, Integer> reserved) {
+    /** 0 if there is none. */
+    public static long lastIdOf(List<Era> eras) {
+        return eras.isEmpty() ? 0 : eras.getLast().id;
+    }
+
     Era reserving(long streamId, int number) {
         SortedMap<Long, Integer> more = new TreeMap<>(reserved);
         more.merge(streamId, number, Math::max);

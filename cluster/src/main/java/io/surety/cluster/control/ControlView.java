@@ -143,6 +143,11 @@ public final class ControlView implements FeedDirectory {
         return version > provenance.firstVersion();
     }
 
+    /** See {@link ProvenanceFile#storedEra}. */
+    public long storedEra() {
+        return provenance.storedEra();
+    }
+
     /** The groups whose logs this directory has from another history. Called on the main loop. */
     public List<String> strays() {
         return provenance.strays();

@@ -323,6 +323,7 @@ final class Controller {
         long nowMs = links.platform().clock().monotonicMs();
         draft.noteAcquainted(taken.loadsSince(0).keySet());
         taken.forgetRestarted(draft.map());
+        taken.doubtOtherEras(draft.map());
         Retention.advance(draft, taken, replica.machine(), recorder);
         DiskPressure.review(draft, taken);
         replica.held().forgetOld();

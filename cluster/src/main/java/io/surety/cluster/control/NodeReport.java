@@ -19,11 +19,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * One node's part of a survey.
  *
+ * @param storedEra the id of the latest era that its directory is known to have been in
  * @param stopped the exceptions that have stopped work there, by the id of its task or counts
  * @param holdings null if it could not force its feeds in time
  */
 public record NodeReport(
         NodeRun run,
+        long storedEra,
         long heapBytes,
         SortedMap<Long, String> stopped,
         NodeLoad load,
@@ -47,7 +49,7 @@ public record NodeReport(
             new Codec<>(
                     (out, report) -> {
                         NodeRun.CODEC.write(out, report.run);
-                        STOPPED.write(out.putVarint(report.heapBytes), report.stopped);
+                        STOPPED.write(out.putLong(report.storedEra).putVarint(report.heapBytes), report.stopped);
                         NodeLoad.CODEC.write(out, report.load);
                         if (report.holdings != null) {
                             HOLDINGS.write(out, report.holdings);
@@ -55,6 +57,7 @@ public record NodeReport(
                     },
                     in -> new NodeReport(
                             NodeRun.CODEC.read(in),
+                            in.getLong(),
                             in.getVarint(),
                             STOPPED.read(in),
                             NodeLoad.CODEC.read(in),
@@ -64,6 +67,7 @@ public record NodeReport(
     public static CompletableFuture<NodeReport> make(
             Platform platform,
             NodeRun run,
+            long storedEra,
             SortedMap<Long, String> stopped,
             CompletableFuture<NodeLoad> load,
             FeedStore feeds) {
@@ -74,11 +78,12 @@ public record NodeReport(
                 measured -> Async.map(
                         loop,
                         feeds.secure(),
-                        held -> new NodeReport(run, platform.heapBytes(), stopped, measured, held)));
+                        held -> new NodeReport(run, storedEra, platform.heapBytes(), stopped, measured, held)));
         CompletableFuture<NodeReport> inTime = Async.within(loop, PATIENCE_MS, "the feeds", full);
         return Async.then(
                 loop,
                 load,
-                measured -> Async.orElse(inTime, new NodeReport(run, platform.heapBytes(), stopped, measured, null)));
+                measured -> Async.orElse(
+                        inTime, new NodeReport(run, storedEra, platform.heapBytes(), stopped, measured, null)));
     }
 }

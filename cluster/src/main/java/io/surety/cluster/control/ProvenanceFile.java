@@ -26,6 +26,7 @@ final class ProvenanceFile {
     private @Nullable ControlState unwritten;
     private boolean resting;
     private long askingAs;
+    private long storedEra;
 
     ProvenanceFile(Platform platform, String self, boolean ofEarlierRelease) {
         this.platform = platform;
@@ -68,6 +69,11 @@ final class ProvenanceFile {
 
     long firstVersion() {
         return firstVersion;
+    }
+
+    /** The id of the latest era that this run has noted on the disk, or 0. */
+    long storedEra() {
+        return storedEra;
     }
 
     /** The logs that are to be neither opened nor deleted. The cluster may yet return to the history that they are of. */
@@ -119,13 +125,15 @@ final class ProvenanceFile {
         // A state that has come from nodes of a history that is being given up does not list this process.
         byte[] content = CODEC.encode(
                 Provenance.of(unwritten, firstVersion, strays, self).askingAs(askingAs));
+        long era = Era.lastIdOf(unwritten.map().eras());
         unwritten = null;
         Loop loop = platform.mainLoop();
-        loop.when(
-                CheckedFile.write(platform.disk(), FILE, FORMAT_VERSION, content),
-                _ -> loop.schedule(WRITE_GAP_MS, () -> {
-                    resting = false;
-                    write();
-                }));
+        loop.when(CheckedFile.write(platform.disk(), FILE, FORMAT_VERSION, content), _ -> {
+            storedEra = era;
+            loop.schedule(WRITE_GAP_MS, () -> {
+                resting = false;
+                write();
+            });
+        });
     }
 }

@@ -2,6 +2,7 @@ package io.surety.cluster.control;
 
 import io.surety.cluster.api.NodeAddress;
 import io.surety.cluster.catalog.ClusterMap;
+import io.surety.cluster.catalog.Era;
 import io.surety.cluster.catalog.NodeSize;
 import io.surety.cluster.catalog.Part;
 import io.surety.cluster.catalog.PartitionEntry;
@@ -39,6 +40,7 @@ final class Survey {
     private final SortedMap<String, NodeLoad> loads = new TreeMap<>();
     private final Map<String, Double> busy = new TreeMap<>();
     private final Map<String, NodeRun> runs = new TreeMap<>();
+    private final Map<String, Long> storedEras = new HashMap<>();
     private final Map<Long, String> stopped = new TreeMap<>();
     private final Set<String> hung = new TreeSet<>();
     private final Set<String> low = new TreeSet<>();
@@ -60,6 +62,7 @@ final class Survey {
 
     private void note(String node, NodeReport report) {
         runs.put(node, report.run());
+        storedEras.put(node, report.storedEra());
         stopped.putAll(report.stopped());
         sizes.put(node, new NodeSize(report.heapBytes(), report.load().cores()));
         busy.put(node, report.load().busy());
@@ -81,6 +84,15 @@ final class Survey {
         current.nodes().stream()
                 .filter(node -> !map.node(node.id()).equals(Optional.of(node)))
                 .forEach(node -> holdings.values().forEach(held -> held.remove(node.id())));
+    }
+
+    /** A directory that has yet to note the present era would cut its counts and rows back to that era's start at a restart. */
+    void doubtOtherEras(ClusterMap current) {
+        Long era = Era.lastIdOf(current.eras());
+        holdings.forEach(
+                (feed, held) -> held.replaceAll((node, holding) -> feed.isDerived() && !era.equals(storedEras.get(node))
+                        ? new Holding(feed, Long.MIN_VALUE, holding.whole())
+                        : holding));
     }
 
     /** How busy each node was, even one that was too busy to say more in time. */
