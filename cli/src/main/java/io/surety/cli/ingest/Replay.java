@@ -168,7 +168,10 @@ public final class Replay implements Load {
             this.nowMs = nowMs;
             this.followedMs = followedMs;
             closedAtStart = schema.closedThrough(nowMs);
-            earlier.forEachBatchAfter(nowMs, weight::addEarlier);
+            // Loads that keep seconds open often share them, and must not close them on each other.
+            if (!settings.keepOpen()) {
+                earlier.forEachBatchAfter(nowMs, weight::addEarlier);
+            }
         }
 
         @Override
@@ -256,6 +259,7 @@ public final class Replay implements Load {
         private void makeRoomFor(long timeMs) throws IOException, InterruptedException {
             boolean mustLead = weight.isAllAfter(schema.closedThrough(Math.max(nowMs, timeMs)));
             if (mustLead && mayLead) {
+                awaitVerdicts();
                 mayLead = destination.latenessMs() == schema.latenessMs();
             }
             if (mustLead && mayLead && timeMs + schema.latenessMs() > nowMs) {
@@ -282,10 +286,14 @@ public final class Replay implements Load {
             });
         }
 
-        private void moveClock(long toMs) throws IOException, InterruptedException {
-            // Every verdict is noted before the stream can forget it.
+        private void awaitVerdicts() throws IOException, InterruptedException {
             destination.flush();
             inFlight.drain();
+        }
+
+        private void moveClock(long toMs) throws IOException, InterruptedException {
+            // Every verdict is noted before the stream can forget it.
+            awaitVerdicts();
             notes.answeredAndMovingTo(toMs);
             destination.advanceClock(toMs);
             nowMs = toMs;
