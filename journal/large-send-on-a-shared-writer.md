@@ -6,9 +6,10 @@
 
 **Cause.** A send that did not fit waited until nothing was pending, while smaller ones went past it.
 
-**Fix.** A send that has not fitted for a second waits only while the limit is reached.
+**Fix.** A send that has not fitted for a second waits only for half of the room.
 
 The first fix let it in at once. An independent test then ran two bulk senders beside one of single rows, which found the limit always passed: 15,763 of its 20,000 rows were `late`.
+The second let any send in after a second, and the next test did the same with twelve senders. Sends of up to half the limit now go by the old rule alone, which `aSendOfUnderHalfTheBoundNeverGoesPastIt` holds.
 
 **Not done.** Serving sends in order would stop every thread behind a large send for as long as one partition is down.
 

@@ -12,6 +12,7 @@ With `--repeated-hour`, three kinds of file had readings saved an hour early, an
 
 **Two faults of that fix**, which the next independent test found within minutes. Files that overlap in the first hour stepped back at the second file's first row, which was taken for the turn. A trail now crosses into a file only if that row is later.
 I first also let it cross by the key's usual gap, and a third test doubled two half-hourly rows that way. A step back between files now starts a new trail, which is in doubt if it never turns.
+A fourth test doubled a two-hourly row, since the step back into an overlap before that hour had counted as one of the key's gaps. It no longer does.
 And I had allowed a minute of drift, so an hourly key's extra row after 30 s turned it. Any wrong turn is followed by the true one, so a key that turns twice now could be read two ways. That also catches two rows out of order, which had always turned a key in silence.
 
 **Cost.** An hourly meter's extra reading within 15 s of its first 02:00 stops a replay.

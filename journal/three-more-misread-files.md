@@ -8,6 +8,7 @@ It now also asks that the field's first line have those of a row's later columns
 **The same guard missed 890 rows of 1,000**, as the next test found, if one separator was lacking among them, or the separator was a space. The command exited with 0.
 `QuotedLines` now also takes a field for rows if most of its whole lines, and at least twenty, have just a row's separators. `twoStrayQuotesDoNotHideManyRowsThoughTheSeparatorsDoNotAddUp` failed before.
 My first limit was two, and a third test had a note that quoted two old rows counted as readings. Both texts are valid CSV, so no rule is right for all, and with few lines the standard's reading wins. `norAFew` is expected to fail.
+So is `aNoteMayQuoteManyRows`, which the released reader passes. The fix stays, since such a note is rarer than two stray quotes, and its own row is refused aloud.
 
 **`CDT` in 2010 was refused with `--time-zone America/Mexico_City`**, with advice to give that option. `ZoneNames` knew only the summer times that zones keep today.
 A former one now counts for the user's own zone, at times when it was in force. Counting it always would have turned `PDT` into Manila's. A row of `TextReaderTest.readsTimesInAFormat` failed before.

@@ -200,12 +200,15 @@ final class Outbox {
         unanswered.remove(batch);
     }
 
-    /** A send that does not fit leaves the room to smaller ones, but not for ever, since they may never stop. */
+    /** A send that does not fit leaves the room to smaller ones. Those may never stop, so after a while half of it will do. */
     private void awaitRoom(long bytes) {
         long startedNs = System.nanoTime();
         boolean yielding = true;
         try {
-            while (!closed && pendingBytes > 0 && (yielding ? bytes : 1) > maxPendingBytes - pendingBytes) {
+            while (!closed
+                    && pendingBytes > 0
+                    && (yielding ? bytes : Math.min(bytes, Math.ceilDiv(maxPendingBytes, 2)))
+                            > maxPendingBytes - pendingBytes) {
                 wait(yielding ? YIELD_MS : 0);
                 yielding = (System.nanoTime() - startedNs) / 1_000_000 < YIELD_MS;
             }

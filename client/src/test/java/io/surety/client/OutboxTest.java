@@ -103,6 +103,19 @@ class OutboxTest {
 
     @Test
     @Timeout(60)
+    void aSendOfUnderHalfTheBoundNeverGoesPastIt() throws InterruptedException {
+        outbox =
+                open(ClientOptions.DEFAULTS.withMaxPendingBytes(MergedBatch.leastBytes(SCHEMA, 10_000)), Runnable::run);
+        send(6_000);
+        Thread sender = Thread.ofPlatform().daemon().start(() -> send(4_900));
+
+        assertThat(sender.join(Duration.ofSeconds(3))).isFalse();
+        outbox.complete(Objects.requireNonNull(outbox.take(0, true, true)), Verdicts.allSaved(6_000), List.of());
+        sender.join();
+    }
+
+    @Test
+    @Timeout(60)
     @ExpectedToFail("a callback may be waiting for the sender, so it holds nobody back")
     void aSendWaitsForCallbacksThatAreFarBehind() throws InterruptedException {
         CompletableFuture<Void> caughtUp = new CompletableFuture<>();

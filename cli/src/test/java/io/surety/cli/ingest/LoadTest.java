@@ -156,6 +156,7 @@ class LoadTest {
     private @Nullable Duration maxGap;
     private boolean skipOld;
     private boolean keepOpen;
+    private String site = "a";
     private long aheadMs = 86_400_000;
     private long declaredLatenessMs = SCHEMA.latenessMs();
     private int partitions = 6;
@@ -265,7 +266,7 @@ class LoadTest {
         stream.schema = schema(aheadMs, declaredLatenessMs);
         sortMemoryBytes = 1 << 24;
         return replay(IntStream.range(sensors * fromSecond, sensors * toSecond)
-                .mapToObj(row -> (START + row / sensors) + ",a" + row % sensors + ",1\n")
+                .mapToObj(row -> (START + row / sensors) + "," + site + row % sensors + ",1\n")
                 .collect(Collectors.joining("", HEADER, "")));
     }
 
@@ -282,8 +283,9 @@ class LoadTest {
     @Test
     void loadsOfTheSameHoursThatAreKeptOpenCloseNothing() throws IOException, InterruptedException {
         keepOpen = true;
-        for (int sensors = 6; sensors < 9; sensors++) {
-            replayEverySecond(sensors, 0, 15_000);
+        for (String each : List.of("a", "b", "c")) {
+            site = each;
+            replayEverySecond(6, 0, 15_000);
         }
         assertThat(stream.clockMs).isEqualTo(START * 1000);
     }

@@ -131,6 +131,10 @@ final class RepeatedTimes {
                 && !trail.turned
                 && localStepMs > 0
                 && (trail.restarted || localStepMs <= trail.repeatMs + DRIFT_MS);
+        if (trail.text != text && direction * (timeMs - trail.timeMs) < 0) {
+            // The step back into an overlap is no gap of the key's.
+            trail.rows = 0;
+        }
         trail.text = text;
         trail.turned = false;
         trail.add(timeMs, false);

@@ -218,6 +218,7 @@ class MisreadTextTest {
             02:40=1 02:00=2         | 02:20=3                 | 01:20
             01:30=1 02:00=2 02:30=3 | 02:00=2 02:30=3 02:00=4 | 00:00 00:30 01:00
             02:00=1 02:20=2 02:40=3 | 02:20=2 02:40=3 02:00=4 | 00:20 00:40 01:00
+            00:00=1 01:30=2 02:00=3 03:30=4 | 01:30=2 02:00=3 | 23:30 01:00
             00:00=1 01:00=2 02:00=3 | 02:00=3 02:00=4         | 00:00 01:00
             """)
     void theRepeatedHourGoesOnIntoTheNextFileUnlessTheyOverlap(String first, String next, String timesInUtc)
@@ -273,6 +274,13 @@ class MisreadTextTest {
         assertThat(read(CSV, "ts,device,load,note\n1,a,1,\"x\n2,a,1\n3,a,1,x\"\n")
                         .rows())
                 .isEqualTo(3);
+    }
+
+    @Test
+    @ExpectedToFail("it looks the same as the rows between two stray quotes")
+    void aNoteMayQuoteManyRows() throws IOException {
+        Chunk chunk = read(CSV, "ts,device,load,note\n1,a,2,\"wrong:\n" + "2,a,9,x\n".repeat(20) + "ignore them\"\n");
+        assertThat(describe(chunk)).isEqualTo("a 2000");
     }
 
     @Test
