@@ -34,11 +34,12 @@ Where a long lateness would keep them all open, the clock runs ahead of the rows
 
 **Two faults of that fix**, from the next independent test. Eight sites' files of the same two hours, loaded with `--keep-open`, had their seconds counted eight times, and the last lost 3,264 rows as `late`.
 Such a load now counts only its own: a stall can be resumed, and a closed second cannot be opened. And the lateness was checked before the long wait for verdicts, so a cut during that wait made rows late.
-It is now checked just before the move, which leaves the time of one call. `loadsOfTheSameHoursThatAreKeptOpenCloseNothing` and `aLatenessThatIsCutDuringALoadMakesNoRowLate` failed before.
+It is now checked just before the move, which leaves the time of one call (`norDoesOneThatIsCutJustBeforeTheClockMoves`). `loadsOfTheSameHoursThatAreKeptOpenCloseNothing` and `aLatenessThatIsCutDuringALoadMakesNoRowLate` failed before.
 
 **Cost.** More waits for the clock: one for each hour of that file. With `--keep-open`, thin seconds close sooner than they did, so a later load of the same hours can be `late`.
 
 **Still open.** The clock does not run ahead with `--keep-open`, with rows beyond a gap, or if it had started before the load, when seconds may keep a shorter lateness than the declared one. Such a load stalls if a whole lateness of its data does not fit.
+With `--keep-open`, a wide stream and `ahead: 1d`, a load that fitted 512 MB before the charge now stalls too. The charge stays, since a refusal is better than three nodes that exit at every start.
 A batch that opens more seconds than its share is resent, so the summary counts some of its saved rows as duplicates.
 
 **Test.** In `LoadTest`, from `thinSecondsAreClosedBeforeTheyFillTheHeap` to `batchesThatFailTogetherEndTheLoadWithTheirReason`.

@@ -662,6 +662,20 @@ class OutageTest {
     }
 
     @Test
+    @ExpectedToFail("the reserve is a share of the room, which can shrink below what is held")
+    void soDoesOneWhoseRoomThenShrinks() {
+        change(Timing.of(PLUGS, new Outage(0.95, 86_400_000)));
+        stream.room = new Room(Integer.MAX_VALUE, 12_000);
+        run(30, _ -> PLUGS_A_SECOND);
+        long first = slide();
+        run(1, _ -> 0);
+        assertThatThrownBy(() -> run(1_000, _ -> PLUGS_A_SECOND)).hasMessageContaining("as the heap allows");
+        stream.room = new Room(Integer.MAX_VALUE, 8_000);
+
+        assertThat(stream.send(readings(first, 0, PLUGS_A_SECOND))).isEqualTo(Verdicts.allSaved(PLUGS_A_SECOND));
+    }
+
+    @Test
     void aHoldCanBeExtendedAndEndedButNothingReopens() {
         run(70, _ -> PLUGS_A_SECOND);
         long first = slide();

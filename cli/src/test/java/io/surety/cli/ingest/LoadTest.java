@@ -73,6 +73,7 @@ class LoadTest {
         long startMs;
         long closedMs;
         Runnable onFlush = () -> {};
+        Runnable afterLatenessIsAsked = () -> {};
         long mostAheadMs;
         long mostOpenMs;
         long latenessMs = SCHEMA.latenessMs();
@@ -136,7 +137,9 @@ class LoadTest {
 
         @Override
         public long latenessMs() {
-            return latenessMs;
+            long answerMs = latenessMs;
+            afterLatenessIsAsked.run();
+            return answerMs;
         }
 
         @Override
@@ -322,6 +325,15 @@ class LoadTest {
         declaredLatenessMs = 86_400_000;
         stream.latenessMs = declaredLatenessMs;
         stream.onFlush = () -> stream.latenessMs = SCHEMA.latenessMs();
+        assertThat(replayEverySecond(6, 0, 5000)).startsWith("30,000 saved, 0 duplicate, 0 refused");
+    }
+
+    @Test
+    @ExpectedToFail("asking for the lateness and moving the clock are two calls")
+    void norDoesOneThatIsCutJustBeforeTheClockMoves() throws IOException, InterruptedException {
+        declaredLatenessMs = 86_400_000;
+        stream.latenessMs = declaredLatenessMs;
+        stream.afterLatenessIsAsked = () -> stream.latenessMs = SCHEMA.latenessMs();
         assertThat(replayEverySecond(6, 0, 5000)).startsWith("30,000 saved, 0 duplicate, 0 refused");
     }
 
