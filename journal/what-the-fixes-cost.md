@@ -57,6 +57,9 @@ A later test found the worst: [a fix for restored backups erased intact disks](a
 The later fixes went the same way. Independent tests found new faults in those for [holds](backlogs-that-are-not-held.md), [spills](backlog-past-the-heap.md), [resends](arrival-resends.md), [restores](abandoned-history.md) and [drains](what-a-cluster-can-hold.md), and several of them lost readings that the release kept.
 The project's own tests and seeds had passed on each. Comparing every find with the release told a regression from an old bug, and was the most useful thing that those tests did.
 
+The fixes after 1626841e were not timed. Those that removed a plain mistake held, as MQTT's did. Those that guessed at what a file or a sender meant took up to four tries:
+[the repeated hour](repeated-hour-without-a-turn.md), [stray quotes](three-more-misread-files.md) and [large sends](large-send-on-a-shared-writer.md). What ended each was to keep the old rule wherever the bug did not show. Their last changes were checked with the finders' scripts alone.
+
 Maven skips the linter for a module whose classes are up to date, so a lint run after a test run proves nothing. `.ci/run` lints a fresh copy.
 
 `SmallHeapTest`'s small stream failed twice on a check of its own setting: the room left at one instant, which any change to a run's course shifts. I first widened the bound from 200 bytes to 960, and the next change gave 1,157. It now takes the least room over the run, under the old bound, and still fails if partitions keep no share.
