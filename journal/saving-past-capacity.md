@@ -32,3 +32,6 @@ With only the first three changes, the quiet stream was safe but waited up to 3.
 ## Cost
 
 A burst that takes a partition over a second to take in now gets 429 where it used to wait. Up to four more threads parse.
+
+**The first script still fails with large bodies**, in two runs of two on 9eaad646, with three one-core nodes. In the run whose figures were kept, the quiet stream lost none of its 95,000 readings, but 10 of its 94 results were delayed, by up to 5 s.
+Eight of those fell in the first 20 s, while the nodes were cold, and none at the two highest rates. The loud stream saved nothing in its last ten seconds, when its senders were 17 s behind.
